@@ -1,0 +1,49 @@
+package io.quorate.schema;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a table.
+ *
+ * @param id permanent and never reused in the table; also the index of the column's field in an encoded row
+ * @param initialValue the value in rows that were written before the column was added
+ */
+public record Column(
+        int id,
+        String name,
+        ColumnType type,
+        boolean nullable,
+        ColumnDefault defaultValue,
+        boolean onUpdateCurrentTimestamp,
+        String comment,
+        @Nullable Object initialValue) {
+
+    /** Returns a column with no default and no other attributes. */
+    public static Column of(int id, String name, ColumnType type, boolean nullable) {
+        return new Column(id, name, type, nullable, new ColumnDefault.None(), false, "", null);
+    }
+
+    public boolean isAutoIncrement() {
+        return defaultValue instanceof ColumnDefault.AutoIncrement;
+    }
+
+    public Column withName(String newName) {
+        return new Column(id, newName, type, nullable, defaultValue, onUpdateCurrentTimestamp, comment, initialValue);
+    }
+
+    public Column withType(ColumnType newType) {
+        return new Column(id, name, newType, nullable, defaultValue, onUpdateCurrentTimestamp, comment, initialValue);
+    }
+
+    public Column withNullable(boolean newNullable) {
+        return new Column(id, name, type, newNullable, defaultValue, onUpdateCurrentTimestamp, comment, initialValue);
+    }
+
+    public Column withDefault(ColumnDefault newDefault) {
+        return new Column(id, name, type, nullable, newDefault, onUpdateCurrentTimestamp, comment, initialValue);
+    }
+
+    public Column withInitialValue(@Nullable Object newValue) {
+        return new Column(id, name, type, nullable, defaultValue, onUpdateCurrentTimestamp, comment, newValue);
+    }
+}

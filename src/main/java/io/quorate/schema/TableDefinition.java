@@ -1,0 +1,115 @@
+package io.quorate.schema;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/**
+ * The immutable layout of a table. Database and table names are case-sensitive; column and index names are not.
+ *
+ * @param id permanent; 0 until the store assigns it
+ * @param columns in the order of {@code SELECT *}; a "position" is an index into this list
+ * @param indexes the primary key, then the secondary indexes
+ * @param nextColumnId above the id of every column that the table has ever had
+ * @param collation the default for new columns
+ */
+public record TableDefinition(
+        long id,
+        String database,
+        String name,
+        List<Column> columns,
+        List<IndexDefinition> indexes,
+        int nextColumnId,
+        Collation collation,
+        String comment) {
+
+    public TableDefinition {
+        columns = List.copyOf(columns);
+        indexes = List.copyOf(indexes);
+        if (indexes.isEmpty() || !indexes.getFirst().isPrimary()) {
+            throw new IllegalArgumentException("the first index must be the primary key: table=" + name);
+        }
+    }
+
+    public String getQualifiedName() {
+        return database + "." + name;
+    }
+
+    public IndexDefinition primaryKey() {
+        return indexes.getFirst();
+    }
+
+    public List<IndexDefinition> secondaryIndexes() {
+        return indexes.subList(1, indexes.size());
+    }
+
+    /** Returns the position of the column named {@code columnName}, or -1. */
+    public int findColumnPosition(String columnName) {
+        return findPosition(column -> column.name().equalsIgnoreCase(columnName));
+    }
+
+    /** Returns the position of the column with {@code columnId}, or -1. */
+    public int findColumnPositionById(int columnId) {
+        return findPosition(column -> column.id() == columnId);
+    }
+
+    /** Returns the position of the AUTO_INCREMENT column, or -1. */
+    public int findAutoIncrementPosition() {
+        return findPosition(Column::isAutoIncrement);
+    }
+
+    public Optional<Column> findColumnById(int columnId) {
+        int position = findColumnPositionById(columnId);
+        return position < 0 ? Optional.empty() : Optional.of(columns.get(position));
+    }
+
+    public List<Column> getIndexColumns(IndexDefinition index) {
+        return index.columnIds().stream()
+                .map(columnId -> findColumnById(columnId).orElseThrow())
+                .toList();
+    }
+
+    public Optional<IndexDefinition> findIndex(String indexName) {
+        return indexes.stream()
+                .filter(index -> index.name().equalsIgnoreCase(indexName))
+                .findFirst();
+    }
+
+    public TableDefinition withId(long newId) {
+        return new TableDefinition(newId, database, name, columns, indexes, nextColumnId, collation, comment);
+    }
+
+    public TableDefinition withName(String newDatabase, String newName) {
+        return new TableDefinition(id, newDatabase, newName, columns, indexes, nextColumnId, collation, comment);
+    }
+
+    /** Returns this table with {@code newColumns}; {@code nextColumnId} never decreases. */
+    public TableDefinition withColumns(List<Column> newColumns) {
+        int newNextColumnId =
+                newColumns.stream().mapToInt(column -> column.id() + 1).reduce(nextColumnId, Math::max);
+        return new TableDefinition(id, database, name, newColumns, indexes, newNextColumnId, collation, comment);
+    }
+
+    public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
+        return new TableDefinition(id, database, name, columns, newIndexes, nextColumnId, collation, comment);
+    }
+
+    /** Replaces each {@link IndexDefinition#UNASSIGNED} keyspace id, in index order, with one from {@code allocator}. */
+    public TableDefinition assignKeyspaceIds(LongSupplier allocator) {
+        List<IndexDefinition> assigned = new ArrayList<>(indexes);
+        assigned.replaceAll(index ->
+                index.keyspaceId() == IndexDefinition.UNASSIGNED ? index.withKeyspaceId(allocator.getAsLong()) : index);
+        return withIndexes(assigned);
+    }
+
+    private int findPosition(Predicate<Column> predicate) {
+        for (int position = 0; position < columns.size(); position++) {
+            if (predicate.test(columns.get(position))) {
+                return position;
+            }
+        }
+        return -1;
+    }
+}

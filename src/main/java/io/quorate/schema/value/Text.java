@@ -1,0 +1,46 @@
+package io.quorate.schema.value;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A character string as UTF-8 bytes, which must not be modified. Equality is bytewise, not by collation. */
+public record Text(byte[] bytes) {
+    public static final Text EMPTY = new Text(new byte[0]);
+
+    public static Text of(String value) {
+        return new Text(value.getBytes(UTF_8));
+    }
+
+    public boolean isAscii() {
+        int union = 0;
+        for (byte value : bytes) {
+            union |= value;
+        }
+        return union >= 0;
+    }
+
+    public int countCharacters() {
+        int count = 0;
+        for (byte value : bytes) {
+            count += (value & 0xC0) == 0x80 ? 0 : 1;
+        }
+        return count;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Text text && Arrays.equals(bytes, text.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
+    }
+
+    @Override
+    public String toString() {
+        return new String(bytes, UTF_8);
+    }
+}
