@@ -1,0 +1,66 @@
+package io.quorate.replication;
+
+import io.quorate.replication.message.Envelope;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inputs of one node's protocol state. Its effects go to {@link LogStorage}, {@link Transport} and {@link
+ * ReplicationListener}.
+ *
+ * <p>One thread makes all calls, and calls {@link #poll} after each batch of other inputs. Callbacks run on that thread
+ * and must not call into the protocol. An {@link IllegalStateException} reports a violated invariant and must stop the
+ * node.
+ */
+public interface ReplicationProtocol {
+    /** Returned instead of an index or ticket when this node is not the primary of the given epoch. */
+    long REFUSED = -1;
+
+    /**
+     * Runs timers, and emits the batched messages and the sync request for the inputs since the last call.
+     *
+     * @return the number of milliseconds after which to call again if no input arrives
+     */
+    int poll(long nowMillis);
+
+    /** Delivers a message from an authenticated peer, which need not be in this node's membership. */
+    void onMessage(NodeId sender, Envelope envelope);
+
+    /** Reports a new connection to {@code peer}; earlier messages to it may have been lost. */
+    void onPeerConnected(NodeId peer);
+
+    /** Reports that there is no connection to {@code peer} and that an attempt to connect was refused. */
+    void onPeerDown(NodeId peer);
+
+    /** Completes {@link LogStorage#requestSync}. */
+    void onSynced(long sequence);
+
+    /** Reports the applied index, after a batch of entries or the durable installation of a snapshot. */
+    void onApplied(long appliedIndex);
+
+    void setReadiness(Readiness readiness);
+
+    /** Appends a DATA entry and returns its index, or {@link #REFUSED}, after which all of {@code epoch} is refused. */
+    long submit(long epoch, byte[] payload);
+
+    /** Returns a ticket for {@link ReplicationListener#onReadsConfirmed}, ascending in an epoch, or {@link #REFUSED}. */
+    long requestReadConfirmation(long epoch);
+
+    /** Gives up the entries through {@code index}, which must not exceed the durable applied index of the tables. */
+    void trimLog(long index);
+
+    /** Creates the group from these nodes and their {@link Member#descriptor}s. All must be running and empty. */
+    void createGroup(Map<NodeId, String> descriptors, Consumer<OperationResult> callback);
+
+    /** On any node: promotes a node if a sufficient set has lost the primary. UNNECESSARY if there is a primary. */
+    void requestFailover(Consumer<OperationResult> callback);
+
+    /** On the primary of {@code epoch}: hands over to {@code target}, or to the best replica if it is null. */
+    void requestSwitchover(long epoch, @Nullable NodeId target, Consumer<OperationResult> callback);
+
+    /** On the primary: commits one membership change. */
+    void changeMembership(MembershipChange change, Consumer<OperationResult> callback);
+
+    ReplicationStatus getStatus();
+}

@@ -1,0 +1,22 @@
+package io.quorate.replication;
+
+/**
+ * Timeouts and limits. None of them affects safety.
+ *
+ * @param primaryTimeoutMillis the silence after which a replica considers the primary lost. A primary steps down after
+ *     twice this time without replies from a sufficient set.
+ * @param stallTimeoutMillis the time without commit, fsync or apply progress after which a primary steps down
+ * @param maxBatchBytes the payload size at which an append message is closed
+ * @param maxWindowBytes the limit on bytes sent to one replica and not yet fsynced by it
+ * @param maxPromotionBacklog the number of unapplied entries above which another node is preferred as primary
+ */
+public record ReplicationSettings(
+        int heartbeatIntervalMillis,
+        int primaryTimeoutMillis,
+        int stallTimeoutMillis,
+        int maxBatchBytes,
+        int maxWindowBytes,
+        int maxPromotionBacklog) {
+    public static final ReplicationSettings DEFAULT =
+            new ReplicationSettings(50, 450, 4000, 256 << 10, 8 << 20, 10_000);
+}

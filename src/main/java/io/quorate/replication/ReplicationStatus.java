@@ -1,0 +1,36 @@
+package io.quorate.replication;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable view of one node's protocol state.
+ *
+ * @param groupId {@link DurableState#NO_GROUP} until the node has joined a group
+ * @param baseIndex the index that precedes the first retained entry
+ * @param replicas the other members as the primary sees them; empty on any other node
+ * @param problem why this node has no primary, if it knows
+ */
+public record ReplicationStatus(
+        long groupId,
+        RoleState roleState,
+        TrustState trust,
+        long incarnation,
+        long baseIndex,
+        LogPosition lastPosition,
+        long durableIndex,
+        long commitIndex,
+        long appliedIndex,
+        Membership membership,
+        List<ReplicaStatus> replicas,
+        @Nullable String problem) {
+
+    /** The last report of one replica. Its values are unknown or outdated unless it is {@code reachable}. */
+    public record ReplicaStatus(
+            NodeId id,
+            boolean reachable,
+            TrustState trust,
+            long durableIndex,
+            long appliedIndex,
+            boolean awaitingSnapshot) {}
+}

@@ -1,0 +1,41 @@
+package io.quorate.replication.message;
+
+import io.quorate.replication.LogPosition;
+import io.quorate.replication.Member;
+import io.quorate.replication.Readiness;
+import io.quorate.replication.TrustState;
+
+/**
+ * A node's description of itself, included in every reply that counts toward a sufficient set.
+ *
+ * @param nonce random; replaced at each start and whenever the node learns that it is stale
+ * @param lastPosition the last received entry, durable or not
+ */
+public record NodeReport(
+        TrustState trust,
+        long incarnation,
+        long nonce,
+        Readiness readiness,
+        long baseIndex,
+        LogPosition lastPosition,
+        long commitIndex,
+        long appliedIndex) {
+
+    /** Returns whether entries are missing between the node's tables and its log. */
+    public boolean isAwaitingSnapshot() {
+        return appliedIndex < baseIndex;
+    }
+
+    /**
+     * Returns the position that a candidate must hold to count this node. A node that awaits a snapshot demands none:
+     * it has counted toward no commit since its log was reset to a position that a sufficient set of others held.
+     */
+    public LogPosition getRequiredPosition() {
+        return isAwaitingSnapshot() ? LogPosition.ORIGIN : lastPosition;
+    }
+
+    /** Returns the reported trust, or STALE if {@code member} shows that the reporting incarnation is superseded. */
+    public TrustState getTrustAs(Member member) {
+        return trust == TrustState.VERIFIED && incarnation < member.incarnation() ? TrustState.STALE : trust;
+    }
+}
