@@ -1,0 +1,52 @@
+package io.quorate.node.replica;
+
+import io.quorate.replication.Membership;
+import io.quorate.replication.MembershipChange;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.OperationResult;
+import io.quorate.replication.ReplicationStatus;
+import io.quorate.replication.RoleState;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's part in its group, whatever its role. Every method is thread-safe and none blocks. Futures complete on
+ * the replication thread, so their dependent actions must not block.
+ */
+public interface Replica {
+    NodeId getNodeId();
+
+    RoleState getRoleState();
+
+    Membership getMembership();
+
+    /** Returns whether this process has applied its read barrier. Once true, it stays true. */
+    boolean isServingReads();
+
+    long getCommitIndex();
+
+    long getAppliedIndex();
+
+    /** Returns the time since this node learned of the oldest commit that it has not applied; zero if there is none. */
+    Duration getApplyLag();
+
+    /**
+     * Calls {@code listener} after each change of the role state, the membership or {@link #isServingReads}, on the
+     * replication thread. It must not block.
+     */
+    void addStateListener(Runnable listener);
+
+    CompletableFuture<ReplicationStatus> fetchStatus();
+
+    /** Creates the group from these nodes and their member descriptors. */
+    CompletableFuture<OperationResult> createGroup(Map<NodeId, String> descriptors);
+
+    CompletableFuture<OperationResult> requestFailover();
+
+    /** On the primary of {@code epoch}: hands over to {@code target}, or to the best replica if it is null. */
+    CompletableFuture<OperationResult> requestSwitchover(long epoch, @Nullable NodeId target);
+
+    CompletableFuture<OperationResult> changeMembership(MembershipChange change);
+}
