@@ -1,0 +1,42 @@
+package io.quorate.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+
+/** Replaces small text files durably, so that a reader sees the old or the new content. */
+public final class AtomicFiles {
+    private AtomicFiles() {}
+
+    /** Writes {@code file} with mode 0600. */
+    public static void writePrivateFile(Path file, String content) {
+        writeFile(file, content, "rw-------");
+    }
+
+    /** Writes {@code file} with mode 0644. */
+    public static void writePublicFile(Path file, String content) {
+        writeFile(file, content, "rw-r--r--");
+    }
+
+    private static void writeFile(Path file, String content, String permissions) {
+        try {
+            Path directory = Files.createDirectories(
+                    Objects.requireNonNull(file.toAbsolutePath().getParent()));
+            // createTempFile uses mode 0600, so a secret is never readable by other users.
+            Path temporaryFile = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");
+            Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            try (FileChannel channel = FileChannel.open(directory)) {
+                channel.force(true);
+            }
+        } catch (IOException e) {
+            throw OperationException.ofFailure("cannot write " + file, e);
+        }
+    }
+}

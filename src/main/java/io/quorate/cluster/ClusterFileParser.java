@@ -1,0 +1,150 @@
+package io.quorate.cluster;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.snakeyaml.engine.v2.nodes.Node;
+
+/** Converts the YAML tree of one cluster file to a validated {@link ClusterConfig}. */
+final class ClusterFileParser {
+    private static final List<String> ROOT_KEYS = List.of(
+            "version",
+            "credentials_directory",
+            "memory_profile",
+            "coordinator_group",
+            "groups",
+            "routers",
+            "coordinators");
+    private static final List<String> GROUP_KEYS = List.of("name", "nodes");
+    private static final List<String> NODE_KEYS =
+            List.of("id", "zone", "peer_address", "sql_address", "http_address", "data_directory");
+    private static final List<String> ROUTER_KEYS =
+            List.of("id", "zone", "write_address", "read_address", "http_address");
+    private static final List<String> COORDINATOR_KEYS = List.of("id", "http_address");
+
+    private final Path file;
+    /** Maps the description of each value that must be unique to the line of its first use. */
+    private final Map<String, Integer> firstLines = new HashMap<>();
+
+    ClusterFileParser(Path file) {
+        this.file = file;
+    }
+
+    ClusterConfig parseCluster(Node document) {
+        YamlMapping root = new YamlMapping(file, document, ROOT_KEYS);
+        String version = root.findValue("version", String::strip).orElse(ClusterFile.FORMAT_VERSION);
+        if (!version.equals(ClusterFile.FORMAT_VERSION)) {
+            throw root.createError(
+                    "version",
+                    "version=%s is not supported, expected version=%s; a newer file needs a newer release"
+                            .formatted(version, ClusterFile.FORMAT_VERSION));
+        }
+        List<GroupConfig> groups = root.getItems("groups", GROUP_KEYS).stream()
+                .map(this::parseGroup)
+                .toList();
+        if (groups.isEmpty()) {
+            throw root.createError("groups", "expected at least one item under 'groups'");
+        }
+        String coordinatorGroup = root.findValue("coordinator_group", Names::validateName)
+                .orElse(groups.getFirst().name());
+        if (groups.stream().noneMatch(group -> group.name().equals(coordinatorGroup))) {
+            throw root.createError(
+                    "coordinator_group", "coordinator_group '" + coordinatorGroup + "' is not under 'groups'");
+        }
+        return new ClusterConfig(
+                file,
+                root.findValue("credentials_directory", this::resolvePath)
+                        .orElse(ClusterFile.getDefaultCredentialsDirectory(file)),
+                root.findValue("memory_profile", ClusterFileParser::parseMemoryProfile)
+                        .orElse(MemoryProfile.STANDARD),
+                coordinatorGroup,
+                groups,
+                root.getItems("routers", ROUTER_KEYS).stream()
+                        .map(this::parseRouter)
+                        .toList(),
+                root.getItems("coordinators", COORDINATOR_KEYS).stream()
+                        .map(this::parseCoordinator)
+                        .toList());
+    }
+
+    private GroupConfig parseGroup(YamlMapping group) {
+        String name = group.getValue("name", Names::validateName);
+        requireUnique(group, "name", "group name '" + name + "'");
+        List<NodeConfig> nodes = group.getItems("nodes", NODE_KEYS).stream()
+                .map(node -> parseNode(name, node))
+                .toList();
+        if (nodes.isEmpty()) {
+            throw group.createError("name", "group '" + name + "' has no items under 'nodes'");
+        }
+        return new GroupConfig(name, nodes);
+    }
+
+    private NodeConfig parseNode(String group, YamlMapping node) {
+        String id = parseId(node);
+        Address peerAddress = parseAddress(node, "peer_address");
+        Path dataDirectory = node.findValue("data_directory", this::resolvePath)
+                .orElse(ClusterFile.getDefaultDataDirectory(file, id));
+        requireUnique(node, "data_directory", "data_directory " + dataDirectory + " on host " + peerAddress.host());
+        return new NodeConfig(
+                id,
+                group,
+                node.getValue("zone", Names::validateName),
+                peerAddress,
+                parseAddress(node, "sql_address"),
+                parseAddress(node, "http_address"),
+                dataDirectory);
+    }
+
+    private RouterConfig parseRouter(YamlMapping router) {
+        return new RouterConfig(
+                parseId(router),
+                router.findValue("zone", Names::validateName).orElse(null),
+                parseAddress(router, "write_address"),
+                parseAddress(router, "read_address"),
+                parseAddress(router, "http_address"));
+    }
+
+    private CoordinatorConfig parseCoordinator(YamlMapping coordinator) {
+        return new CoordinatorConfig(parseId(coordinator), parseAddress(coordinator, "http_address"));
+    }
+
+    private String parseId(YamlMapping process) {
+        String id = process.getValue("id", Names::validateName);
+        requireUnique(process, "id", "id '" + id + "'");
+        return id;
+    }
+
+    private Address parseAddress(YamlMapping process, String key) {
+        Address address = process.getValue(key, Address::parse);
+        if (address.host().equals("0.0.0.0") || address.host().equals("::")) {
+            throw process.createError(
+                    key, key + " " + address + " is a wildcard, expected a host that other processes can connect to");
+        }
+        requireUnique(process, key, "address " + address);
+        return address;
+    }
+
+    private void requireUnique(YamlMapping mapping, String key, String description) {
+        Integer firstLine = firstLines.putIfAbsent(description, mapping.getLine(key));
+        if (firstLine != null) {
+            throw mapping.createError(key, description + " is already used on line " + firstLine);
+        }
+    }
+
+    private Path resolvePath(String text) {
+        if (text.startsWith("~")) {
+            throw new IllegalArgumentException(
+                    "'~' is not expanded in '" + text + "', expected an absolute or relative path");
+        }
+        return file.resolveSibling(text).normalize();
+    }
+
+    private static MemoryProfile parseMemoryProfile(String text) {
+        return Arrays.stream(MemoryProfile.values())
+                .filter(profile -> profile.name().equalsIgnoreCase(text))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("'" + text + "', expected standard or small"));
+    }
+}

@@ -1,0 +1,47 @@
+package io.quorate.cluster;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/** Selects Netty's epoll transport where it is available, and NIO elsewhere. */
+public final class NettyTransport {
+    private NettyTransport() {}
+
+    /** Creates {@code threadCount} event loops on daemon threads. */
+    public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(threadName, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    public static Class<? extends SocketChannel> getSocketChannelClass() {
+        return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    /** Sets the channel class of {@code bootstrap}, binds it to {@code address} and returns the listening channel. */
+    public static Channel bindListener(ServerBootstrap bootstrap, Address address) {
+        ChannelFuture result = bootstrap
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .bind(address.toSocketAddress())
+                .awaitUninterruptibly();
+        if (!result.isSuccess()) {
+            throw OperationException.ofFailure("cannot listen on " + address, result.cause());
+        }
+        return result.channel();
+    }
+}

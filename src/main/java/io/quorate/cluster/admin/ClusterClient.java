@@ -1,0 +1,157 @@
+package io.quorate.cluster.admin;
+
+import io.quorate.cluster.Address;
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.OperationException.Kind;
+import io.quorate.cluster.Parallel;
+import io.quorate.cluster.admin.GroupView.NodeView;
+import io.quorate.cluster.security.Credentials;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * Addresses the groups of a cluster without a coordinator. The cluster file only provides the first addresses to ask:
+ * the replicated membership that nodes report overrides it. Thread-safe.
+ */
+public final class ClusterClient implements AutoCloseable {
+    /** The time after which a node that has not reported its status counts as unreachable. */
+    public static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+    /** Covers the restart of a process, so that a request is not refused for a momentary loss of the majority. */
+    private static final Duration NO_MAJORITY_TIMEOUT = Duration.ofSeconds(3);
+
+    private final AdminClient adminClient;
+    private final Map<String, List<GroupMember>> knownMembers = new ConcurrentHashMap<>();
+    private final Map<String, Address> knownPrimaries = new ConcurrentHashMap<>();
+
+    public ClusterClient(Credentials credentials) {
+        adminClient = new AdminClient(credentials);
+    }
+
+    public AdminClient getAdminClient() {
+        return adminClient;
+    }
+
+    public List<GroupView> readGroups(List<GroupConfig> groups) {
+        return Parallel.mapAll(groups, this::readGroup);
+    }
+
+    /** Asks every member of {@code group} for its status, in parallel. */
+    public GroupView readGroup(GroupConfig group) {
+        List<GroupMember> configured =
+                group.nodes().stream().map(GroupMember::fromConfig).toList();
+        List<GroupMember> previous = knownMembers.getOrDefault(group.name(), configured);
+        Map<String, NodeView> replies = new HashMap<>();
+        readMissingNodes(Stream.concat(previous.stream(), configured.stream()).toList(), replies);
+        List<GroupMember> members = replies.values().stream()
+                .map(NodeView::status)
+                .filter(Objects::nonNull)
+                .filter(status -> !status.members().isEmpty())
+                .max(Comparator.comparing(NodeStatus::isWritable)
+                        .thenComparingLong(NodeStatus::membershipIndex)
+                        .thenComparingLong(NodeStatus::appliedIndex))
+                .map(NodeStatus::members)
+                .orElse(previous);
+        knownMembers.put(group.name(), members);
+        readMissingNodes(members, replies);
+        return new GroupView(
+                group.name(),
+                members.stream()
+                        .map(member -> {
+                            NodeView reply = Objects.requireNonNull(replies.get(toReplyKey(member)));
+                            return new NodeView(member, reply.status(), reply.error());
+                        })
+                        .toList());
+    }
+
+    /** Returns the primary of {@code group}, or refuses if there is none by {@code deadline} or no majority is reachable. */
+    public GroupMember waitForPrimary(GroupConfig group, Deadline deadline) {
+        Deadline majorityDeadline = Deadline.after(NO_MAJORITY_TIMEOUT);
+        while (true) {
+            GroupView view = readGroup(group);
+            Optional<GroupMember> primary = view.findPrimary();
+            if (primary.isPresent()) {
+                return primary.get();
+            }
+            if (deadline.isExpired() || (!view.hasReachableMajority() && majorityDeadline.isExpired())) {
+                throw OperationException.ofRefusal("group %s has no %s: %s; run 'quorate status %1$s --problems'"
+                        .formatted(
+                                group.name(),
+                                view.hasReachableMajority() ? "primary" : "reachable majority",
+                                view.describeNodes()));
+            }
+            deadline.sleepAtMost(RETRY_INTERVAL);
+        }
+    }
+
+    /** Calls the primary of {@code group}, following failovers for as long as the request has certainly had no effect. */
+    public <Q, R> R callPrimary(GroupConfig group, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
+        Deadline deadline = Deadline.after(timeout);
+        while (true) {
+            Address address = locatePrimary(group, deadline);
+            try {
+                return adminClient.call(address, endpoint, request, deadline.getRemaining());
+            } catch (OperationException e) {
+                if (deadline.isExpired() || (e.getKind() != Kind.NOT_PRIMARY && e.getKind() != Kind.UNREACHABLE)) {
+                    throw e;
+                }
+                deadline.sleepAtMost(RETRY_INTERVAL);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        adminClient.close();
+    }
+
+    /** Tries the previous primary first, so that a frozen replica does not delay every call. */
+    private Address locatePrimary(GroupConfig group, Deadline deadline) {
+        Address address = knownPrimaries.get(group.name());
+        if (address == null
+                || adminClient
+                        .findStatus(address, STATUS_TIMEOUT)
+                        .filter(NodeStatus::isWritable)
+                        .isEmpty()) {
+            knownPrimaries.remove(group.name());
+            address = waitForPrimary(group, deadline).httpAddress();
+            knownPrimaries.put(group.name(), address);
+        }
+        return address;
+    }
+
+    private void readMissingNodes(List<GroupMember> members, Map<String, NodeView> replies) {
+        Map<String, GroupMember> missing = new HashMap<>();
+        members.forEach(member -> missing.put(toReplyKey(member), member));
+        missing.keySet().removeAll(replies.keySet());
+        Parallel.mapAll(missing.values(), this::readNode).forEach(node -> replies.put(toReplyKey(node.member()), node));
+    }
+
+    private NodeView readNode(GroupMember member) {
+        try {
+            NodeStatus status = adminClient.call(member.httpAddress(), NodeApi.STATUS, Empty.INSTANCE, STATUS_TIMEOUT);
+            return status.id().equals(member.id())
+                    ? new NodeView(member, status, null)
+                    : new NodeView(
+                            member,
+                            null,
+                            "%s is node %s, expected %s".formatted(member.httpAddress(), status.id(), member.id()));
+        } catch (OperationException e) {
+            return new NodeView(member, null, e.getMessage());
+        }
+    }
+
+    private static String toReplyKey(GroupMember member) {
+        return member.id() + "@" + member.httpAddress();
+    }
+}

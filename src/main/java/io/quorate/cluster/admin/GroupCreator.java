@@ -1,0 +1,74 @@
+package io.quorate.cluster.admin;
+
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.Parallel;
+import io.quorate.cluster.admin.GroupView.NodeView;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** The one-time creation of a group from nodes that all run and are empty. */
+public final class GroupCreator {
+    private GroupCreator() {}
+
+    /** Creates {@code group} and returns its first primary. */
+    public static GroupMember createGroup(ClusterClient client, GroupConfig group, Duration timeout) {
+        validateZones(group);
+        Deadline deadline = Deadline.after(timeout);
+        AdminClient adminClient = client.getAdminClient();
+        List<GroupMember> members =
+                group.nodes().stream().map(GroupMember::fromConfig).toList();
+        GroupView view = new GroupView(
+                group.name(),
+                Parallel.mapAll(
+                        members,
+                        member -> new NodeView(
+                                member,
+                                adminClient
+                                        .findStatus(member.httpAddress(), deadline.limitTimeout(Duration.ofSeconds(10)))
+                                        .orElse(null),
+                                null)));
+        if (!view.nodes().stream().allMatch(node -> node.hasState(NodeStatus.State.EMPTY))) {
+            throw OperationException.ofRefusal(
+                    "cannot create group %s: %s, expected every node to be running with state=empty"
+                            .formatted(group.name(), view.describeNodes()));
+        }
+        NodeApi.CreateGroupRequest request = new NodeApi.CreateGroupRequest(UUID.randomUUID(), members);
+        try {
+            Parallel.runAll(
+                    members,
+                    members.size(),
+                    member -> adminClient.call(
+                            member.httpAddress(), NodeApi.CREATE_GROUP, request, deadline.getRemaining()));
+            return client.waitForPrimary(group, deadline);
+        } catch (OperationException e) {
+            throw new OperationException(
+                    OperationException.Kind.OUTCOME_UNKNOWN,
+                    "creation of group %s started but is not confirmed: %s".formatted(group.name(), e.getMessage()),
+                    e);
+        }
+    }
+
+    /** A group in one zone makes no claim about zone loss; a group in several must survive the loss of any one. */
+    private static void validateZones(GroupConfig group) {
+        Map<String, Long> nodeCounts = group.nodes().stream()
+                .collect(Collectors.groupingBy(NodeConfig::zone, TreeMap::new, Collectors.counting()));
+        nodeCounts.forEach((zone, nodeCount) -> {
+            if (nodeCounts.size() > 1 && 2 * nodeCount >= group.nodes().size()) {
+                throw OperationException.ofRefusal(
+                        "cannot create group %s: zone %s holds %d of %d nodes, so its loss would leave no majority; use three zones, such as 2 + 2 + 1"
+                                .formatted(
+                                        group.name(),
+                                        zone,
+                                        nodeCount,
+                                        group.nodes().size()));
+            }
+        });
+    }
+}

@@ -1,0 +1,82 @@
+package io.quorate.cluster.admin;
+
+import io.quorate.cluster.Names;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The members of a group and what each reported at about the same time. */
+public record GroupView(String name, List<NodeView> nodes) {
+    /** A member with either its {@code status} or the {@code error} that prevented reading it. */
+    public record NodeView(
+            GroupMember member,
+            @Nullable NodeStatus status,
+            @Nullable String error) {
+        public String id() {
+            return member.id();
+        }
+
+        public boolean hasState(NodeStatus.State state) {
+            return status != null && status.state() == state;
+        }
+    }
+
+    /** Returns the reports of the reachable nodes. */
+    public List<NodeStatus> listStatuses() {
+        return nodes.stream().map(NodeView::status).filter(Objects::nonNull).toList();
+    }
+
+    /** Returns the highest reported epoch. */
+    public Optional<Long> findEpoch() {
+        return listStatuses().stream().map(NodeStatus::epoch).max(Long::compare);
+    }
+
+    /** Returns the node that accepts writes. A deposed primary that is unaware of a reported successor is ignored. */
+    public Optional<GroupMember> findPrimary() {
+        long newestEpoch = listStatuses().stream()
+                .filter(status -> status.primary() != null)
+                .mapToLong(NodeStatus::epoch)
+                .max()
+                .orElse(0);
+        return nodes.stream()
+                .filter(node -> node.status() != null
+                        && node.status().isWritable()
+                        && node.status().epoch() >= newestEpoch)
+                .map(NodeView::member)
+                .findFirst();
+    }
+
+    public Optional<NodeView> findNode(String id) {
+        return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
+    }
+
+    public List<NodeView> listVoters() {
+        return nodes.stream().filter(node -> node.member().voter()).toList();
+    }
+
+    public int getMajoritySize() {
+        return listVoters().size() / 2 + 1;
+    }
+
+    public int countReachableVoters() {
+        return (int) listVoters().stream().filter(node -> node.status() != null).count();
+    }
+
+    public boolean hasReachableMajority() {
+        return countReachableVoters() >= getMajoritySize();
+    }
+
+    /** Returns the reachable count and the state of each node, for error messages. */
+    public String describeNodes() {
+        String states = nodes.stream()
+                .map(node -> node.id() + "="
+                        + (node.status() == null
+                                ? "unreachable"
+                                : Names.formatConstant(node.status().state())))
+                .collect(Collectors.joining(", "));
+        return "reachable=%d/%d, majority=%d (%s)"
+                .formatted(countReachableVoters(), listVoters().size(), getMajoritySize(), states);
+    }
+}

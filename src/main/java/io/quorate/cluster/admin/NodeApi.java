@@ -1,0 +1,54 @@
+package io.quorate.cluster.admin;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The admin API of a node. An operation that needs the primary fails with {@code NOT_PRIMARY} on a replica. */
+public final class NodeApi {
+    /** Answered from memory by any node, whether or not its group has a majority. */
+    public static final Endpoint<Empty, NodeStatus> STATUS = Endpoint.ofQuery("status", Empty.class, NodeStatus.class);
+
+    public static final Endpoint<Empty, EventList> EVENTS = Endpoint.ofQuery("events", Empty.class, EventList.class);
+
+    /** Sent to every member of a new group. Repeating it with the same {@code groupId} has no effect. */
+    public static final Endpoint<CreateGroupRequest, Empty> CREATE_GROUP =
+            Endpoint.ofCommand("group/create", CreateGroupRequest.class, Empty.class);
+
+    /** Sent to any reachable node; returns once a primary serves. */
+    public static final Endpoint<FailoverRequest, PromotionResult> FAILOVER =
+            Endpoint.ofCommand("failover", FailoverRequest.class, PromotionResult.class);
+
+    /** Sent to the primary; returns once its successor serves. */
+    public static final Endpoint<SwitchoverRequest, PromotionResult> SWITCHOVER =
+            Endpoint.ofCommand("switchover", SwitchoverRequest.class, PromotionResult.class);
+
+    /** Sent to the primary, which replicates the change. */
+    public static final Endpoint<DrainRequest, Empty> DRAIN =
+            Endpoint.ofCommand("drain", DrainRequest.class, Empty.class);
+
+    public static final Endpoint<Empty, Empty> TRUST_DISK = Endpoint.ofCommand("trust-disk", Empty.class, Empty.class);
+
+    public static final Endpoint<DelayApplyRequest, Empty> DELAY_APPLY =
+            Endpoint.ofCommand("fault/delay-apply", DelayApplyRequest.class, Empty.class);
+
+    private NodeApi() {}
+
+    public record EventList(List<GroupEvent> events) {}
+
+    /** {@code groupId} distinguishes this group from any earlier one with the same name. */
+    public record CreateGroupRequest(UUID groupId, List<GroupMember> members) {}
+
+    public record FailoverRequest(long timeoutMillis) {}
+
+    /** Refused if {@code from} is not the primary. Without {@code to}, the primary chooses its successor. */
+    public record SwitchoverRequest(
+            @Nullable String from, @Nullable String to, long timeoutMillis) {}
+
+    public record PromotionResult(String primary, long epoch) {}
+
+    public record DrainRequest(List<String> nodes, boolean drained) {}
+
+    /** A {@code delayMillis} of 0 clears the delay. */
+    public record DelayApplyRequest(long delayMillis) {}
+}

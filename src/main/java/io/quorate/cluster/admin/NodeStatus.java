@@ -1,0 +1,81 @@
+package io.quorate.cluster.admin;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node reports about itself.
+ *
+ * @param groupId null until the node has created or joined its group
+ * @param primary the primary that this node follows, or the node itself
+ * @param applyLagSeconds the age of the oldest committed entry that is not applied
+ * @param membershipIndex the log index of {@code members}; the report with the highest one is current
+ * @param members empty until the node has created or joined its group
+ * @param alerts node-local conditions that need an operator, such as a verification mismatch
+ */
+public record NodeStatus(
+        String id,
+        String group,
+        @Nullable UUID groupId,
+        Role role,
+        State state,
+        Trust trust,
+        long epoch,
+        @Nullable String primary,
+        long logIndex,
+        long commitIndex,
+        long appliedIndex,
+        long schemaVersion,
+        double applyLagSeconds,
+        long membershipIndex,
+        List<GroupMember> members,
+        List<String> alerts,
+        Resources resources,
+        Traffic traffic) {
+    public enum Role {
+        PRIMARY,
+        REPLICA
+    }
+
+    public enum State {
+        /** The data directory belongs to no group yet. */
+        EMPTY,
+        /** A primary that accepts writes. */
+        RUNNING,
+        /** A primary that applies its backlog before it accepts writes. */
+        PROMOTING,
+        /** A replica that follows a primary and serves reads. */
+        STREAMING,
+        /** Like {@code STREAMING}, with more than a second of apply lag. */
+        LAGGING,
+        /** A replica that follows a primary and serves no reads yet. */
+        RECOVERING,
+        INSTALLING_SNAPSHOT,
+        /** A replica that has no contact with a primary. */
+        NO_PRIMARY,
+        /** No longer a member of the group. */
+        REMOVED
+    }
+
+    /** Whether the node's disk is known to hold everything that it acknowledged. */
+    public enum Trust {
+        VERIFIED,
+        UNVERIFIED,
+        STALE
+    }
+
+    public record Resources(long diskFreeBytes, long diskTotalBytes, Instant certificateExpiry) {}
+
+    /** Rates and latencies of the most recent sampling interval; a latency is null if there was no request. */
+    public record Traffic(
+            double writesPerSecond,
+            double readsPerSecond,
+            @Nullable Double writeP99Millis,
+            @Nullable Double readP99Millis) {}
+
+    public boolean isWritable() {
+        return state == State.RUNNING;
+    }
+}

@@ -1,0 +1,25 @@
+package io.quorate.cluster.admin.migration;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a migration would do in one group.
+ *
+ * @param method how the change is made: {@code metadata}, {@code index_build} or {@code rewrite}
+ * @param requiredDiskBytes the additional space on each node
+ * @param conflicts descriptions of the first rows that would not fit
+ * @param refusal why the migration would be refused at its start
+ * @param currentDefinition the table's CREATE TABLE statement without its AUTO_INCREMENT value, for finding schema drift
+ */
+public record DryRunReport(
+        String group,
+        String table,
+        String method,
+        boolean rewrite,
+        long estimatedRows,
+        long requiredDiskBytes,
+        double estimatedSeconds,
+        List<String> conflicts,
+        @Nullable String refusal,
+        String currentDefinition) {}

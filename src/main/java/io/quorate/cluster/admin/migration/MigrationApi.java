@@ -1,0 +1,54 @@
+package io.quorate.cluster.admin.migration;
+
+import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.Endpoint;
+import java.util.List;
+
+/** The migration operations of one group, answered by its primary. An unknown id fails with {@code NOT_FOUND}. */
+public final class MigrationApi {
+    /** Returns once the start is committed. Repeating an id with the same statement returns the existing migration. */
+    public static final Endpoint<MigrationRequest, GroupMigration> START =
+            Endpoint.ofCommand("migration/start", MigrationRequest.class, GroupMigration.class);
+
+    public static final Endpoint<MigrationRequest, DryRunReport> DRY_RUN =
+            Endpoint.ofQuery("migration/dry-run", MigrationRequest.class, DryRunReport.class);
+
+    public static final Endpoint<ShowRequest, GroupMigration> SHOW =
+            Endpoint.ofQuery("migration/show", ShowRequest.class, GroupMigration.class);
+
+    public static final Endpoint<Empty, MigrationList> LIST =
+            Endpoint.ofQuery("migration/list", Empty.class, MigrationList.class);
+
+    /** Returns the migration after the control is committed; for {@code REVERT}, the inverse migration. */
+    public static final Endpoint<ControlRequest, GroupMigration> CONTROL =
+            Endpoint.ofCommand("migration/control", ControlRequest.class, GroupMigration.class);
+
+    private MigrationApi() {}
+
+    /** Returns the id of the migration that reverts migration {@code id}. It is the same in every group. */
+    public static String getRevertId(String id) {
+        return id + "-revert";
+    }
+
+    /** An operator control. Repeating one that is already in effect succeeds and changes nothing. */
+    public enum Action {
+        PAUSE,
+        RESUME,
+        THROTTLE,
+        CANCEL,
+        /** Ends the postponement of the cut-over. */
+        COMPLETE,
+        /** Runs a rolled-back migration again under the same id. */
+        RETRY,
+        /** Starts the inverse of a completed migration under {@link #getRevertId}. */
+        REVERT
+    }
+
+    public record ShowRequest(String id) {}
+
+    /** Oldest first. */
+    public record MigrationList(List<GroupMigration> migrations) {}
+
+    /** {@code maxRowsPerSecond} applies to {@code THROTTLE} only; 0 removes the limit. */
+    public record ControlRequest(String id, Action action, long maxRowsPerSecond) {}
+}

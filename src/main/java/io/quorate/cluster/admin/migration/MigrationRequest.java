@@ -1,0 +1,20 @@
+package io.quorate.cluster.admin.migration;
+
+/**
+ * A schema change to run. The client always chooses {@code id}, so that it can repeat the request after a lost reply.
+ *
+ * @param maxRowsPerSecond the backfill rate limit on each node, or 0 for none
+ */
+public record MigrationRequest(
+        String id,
+        String database,
+        String statement,
+        boolean postponeCutOver,
+        long maxRowsPerSecond,
+        OnConflict onConflict) {
+    /** What happens when a row does not fit the new layout. */
+    public enum OnConflict {
+        ROLLBACK,
+        WAIT
+    }
+}

@@ -1,0 +1,128 @@
+package io.quorate.cluster.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.OperationException.Kind;
+import io.quorate.cluster.admin.Endpoint;
+import io.quorate.cluster.admin.ProcessApi;
+import io.quorate.cluster.security.Credentials;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Maps paths to handlers and authenticates requests. Thread-safe.
+ *
+ * <p>Each request has its own thread, so handlers may block. They report errors by throwing {@link OperationException}.
+ */
+public final class HttpRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpRoutes.class);
+    private static final String BEARER_PREFIX = "Bearer ";
+
+    /** A route without {@code tokens} is public. */
+    private record Route(String method, List<String> tokens, Function<WebRequest, WebResponse> handler) {}
+
+    private final String adminToken;
+    private final Map<String, Route> routes = new ConcurrentHashMap<>();
+
+    /** Creates the routes that every process has: {@code /health} and {@code /metrics}. */
+    public HttpRoutes(Credentials credentials, PrometheusRegistry registry) {
+        adminToken = credentials.adminToken();
+        addPublicPage("/health", _ -> WebResponse.ofText(200, "ok"));
+        addPublicPage("/metrics", _ -> scrapeMetrics(registry));
+        addEndpoint(
+                ProcessApi.IDENTIFY,
+                _ -> new ProcessApi.ProcessIdentity(ProcessHandle.current().pid()));
+    }
+
+    /** Adds an operation that needs the admin token. */
+    public <Q, R> void addEndpoint(Endpoint<Q, R> endpoint, Function<Q, R> handler) {
+        routes.put(
+                endpoint.path(),
+                new Route(
+                        endpoint.getMethod(),
+                        List.of(adminToken),
+                        request -> WebResponse.ofJson(
+                                200,
+                                handler.apply(RequestDecoder.decodeBody(request.body(), endpoint.requestType())))));
+    }
+
+    /** Adds or replaces a GET route that needs no credentials. */
+    public void addPublicPage(String path, Function<WebRequest, WebResponse> handler) {
+        routes.put(path, new Route("GET", List.of(), handler));
+    }
+
+    /** Adds a GET route that needs {@code readToken} or the admin token. */
+    public void addProtectedPage(String path, String readToken, Function<WebRequest, WebResponse> handler) {
+        routes.put(path, new Route("GET", List.of(adminToken, readToken), handler));
+    }
+
+    /** Handles {@code request}; {@code confidential} says that it arrived over TLS or from a loopback address. */
+    WebResponse handleRequest(WebRequest request, boolean confidential) {
+        try {
+            return selectRoute(request, confidential).handler().apply(request);
+        } catch (OperationException e) {
+            return WebResponse.ofError(e.getKind(), e.getMessage());
+        } catch (RuntimeException e) {
+            LOG.error("request {} failed", request.path(), e);
+            return WebResponse.ofError(
+                    Kind.FAILED, "request " + request.path() + " failed: " + OperationException.describeCause(e));
+        }
+    }
+
+    private Route selectRoute(WebRequest request, boolean confidential) {
+        Route route = routes.get(request.path());
+        List<String> tokens = route == null ? List.of(adminToken) : route.tokens();
+        if (!tokens.isEmpty()) {
+            authenticateRequest(request, confidential, tokens);
+        }
+        if (route == null) {
+            throw OperationException.ofInvalidInput("unknown path %s; this release serves the admin API under %s"
+                    .formatted(request.path(), Endpoint.PATH_PREFIX));
+        }
+        // HAProxy's health checks use OPTIONS unless configured otherwise.
+        String method =
+                request.method().equals("HEAD") || request.method().equals("OPTIONS") ? "GET" : request.method();
+        if (!route.method().equals(method)) {
+            throw OperationException.ofInvalidInput("%s does not accept method=%s, expected %s"
+                    .formatted(request.path(), request.method(), route.method()));
+        }
+        return route;
+    }
+
+    private static void authenticateRequest(WebRequest request, boolean confidential, List<String> tokens) {
+        if (!confidential) {
+            throw new OperationException(
+                    Kind.UNAUTHENTICATED, "requests from a non-loopback address need TLS; use https");
+        }
+        String header = request.authorization();
+        byte[] presented = header.startsWith(BEARER_PREFIX)
+                ? header.substring(BEARER_PREFIX.length()).getBytes(UTF_8)
+                : new byte[0];
+        if (tokens.stream().noneMatch(token -> MessageDigest.isEqual(presented, token.getBytes(UTF_8)))) {
+            throw new OperationException(
+                    Kind.UNAUTHENTICATED,
+                    "missing or wrong credentials, expected 'Authorization: Bearer' with this cluster's credentials/admin-token");
+        }
+    }
+
+    private static WebResponse scrapeMetrics(PrometheusRegistry registry) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(output, registry.scrape());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new WebResponse(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
+    }
+}

@@ -1,0 +1,110 @@
+package io.quorate.cluster.security;
+
+import io.quorate.cluster.AtomicFiles;
+import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.ProcessConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The generated identity and secrets of a cluster.
+ *
+ * @param adminToken authenticates requests to the admin API of every process, and is the password of the SQL account
+ *     {@link #INTERNAL_USER}
+ * @param adminPassword the initial password of the SQL account {@link #ADMIN_USER}
+ */
+public record Credentials(Path directory, UUID clusterId, String adminToken, String adminPassword) {
+    /** The SQL account that every group starts with. */
+    public static final String ADMIN_USER = "admin";
+    /** The SQL account of routers and coordinators. It has the admin role and cannot be changed or removed. */
+    public static final String INTERNAL_USER = "quorate_internal";
+
+    private static final String CLUSTER_ID_FILE = "cluster-id";
+    private static final String ADMIN_TOKEN_FILE = "admin-token";
+    private static final String ADMIN_PASSWORD_FILE = "admin-password";
+
+    public static Credentials read(ClusterConfig cluster) {
+        Path directory = cluster.credentialsDirectory();
+        if (!isInitialized(cluster)) {
+            throw OperationException.ofFailure(
+                    "no credentials in %s; run 'quorate init --cluster %s' once and copy the directory to each host"
+                            .formatted(directory, cluster.file()));
+        }
+        return new Credentials(
+                directory,
+                UUID.fromString(readValue(directory.resolve(CLUSTER_ID_FILE))),
+                readValue(directory.resolve(ADMIN_TOKEN_FILE)),
+                readValue(directory.resolve(ADMIN_PASSWORD_FILE)));
+    }
+
+    public static boolean isInitialized(ClusterConfig cluster) {
+        return !Files.notExists(cluster.credentialsDirectory().resolve(CLUSTER_ID_FILE));
+    }
+
+    /** Generates the secrets, certificates and client option file that are missing, and keeps those that exist. */
+    public static Credentials initialize(ClusterConfig cluster) {
+        Path directory = cluster.credentialsDirectory();
+        if (!isInitialized(cluster)) {
+            Credentials generated = new Credentials(directory, UUID.randomUUID(), generateSecret(), generateSecret());
+            CertificateAuthority.create(generated);
+            AtomicFiles.writePrivateFile(directory.resolve(ADMIN_TOKEN_FILE), generated.adminToken + "\n");
+            AtomicFiles.writePrivateFile(directory.resolve(ADMIN_PASSWORD_FILE), generated.adminPassword + "\n");
+            // Written last, because its presence marks the directory as initialized.
+            AtomicFiles.writePublicFile(directory.resolve(CLUSTER_ID_FILE), generated.clusterId + "\n");
+        }
+        Credentials credentials = read(cluster);
+        List<ProcessConfig> uncertified = cluster.listProcesses().stream()
+                .filter(process -> Files.notExists(credentials.getIdentityFile(process.id())))
+                .toList();
+        if (!uncertified.isEmpty()) {
+            CertificateAuthority.open(credentials).issueCertificates(uncertified);
+        }
+        ClientOptionFile.writeIfMissing(cluster, credentials);
+        return credentials;
+    }
+
+    /** Returns 128 random bits as hexadecimal digits, which need no quoting in option files or URLs. */
+    public static String generateSecret() {
+        byte[] bytes = new byte[16];
+        new SecureRandom().nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    /** Returns the PEM file of the trusted authorities' certificates. */
+    public Path getAuthorityFile() {
+        return directory.resolve("ca.pem");
+    }
+
+    public Path getAdminTokenFile() {
+        return directory.resolve(ADMIN_TOKEN_FILE);
+    }
+
+    /** Returns the PEM file with the certificate and private key of a process; one file, so that rotation is atomic. */
+    public Path getIdentityFile(String processId) {
+        return directory.resolve("identities", processId + ".pem");
+    }
+
+    @Override
+    public String toString() {
+        return "Credentials[directory=" + directory + ", clusterId=" + clusterId + "]";
+    }
+
+    private static String readValue(Path file) {
+        try {
+            String value = Files.readString(file).strip();
+            if (value.isEmpty()) {
+                throw OperationException.ofFailure(
+                        "credentials file " + file + " is empty; copy it again from the host that ran 'quorate init'");
+            }
+            return value;
+        } catch (IOException e) {
+            throw OperationException.ofFailure("cannot read credentials", e);
+        }
+    }
+}

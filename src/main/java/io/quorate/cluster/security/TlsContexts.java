@@ -1,0 +1,139 @@
+package io.quorate.cluster.security;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.PeriodicTask;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The TLS contexts of one process. Thread-safe.
+ *
+ * <p>Call a getter for each new connection. Getters never block: a background thread rebuilds the contexts when the
+ * identity or authority file changes, and keeps the previous ones if the new files are unusable. Established
+ * connections are unaffected by a rotation.
+ */
+public final class TlsContexts implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TlsContexts.class);
+    private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(2);
+
+    private record Contexts(SslContext server, SslContext peerServer, SslContext peerClient, Instant expiry) {}
+
+    private final Credentials credentials;
+    private final String processId;
+    private final PeriodicTask reloadTask;
+    private volatile Contexts contexts;
+    private TlsMaterial lastReadMaterial;
+
+    private TlsContexts(Credentials credentials, String processId) throws IOException, GeneralSecurityException {
+        this.credentials = credentials;
+        this.processId = processId;
+        lastReadMaterial = TlsMaterial.read(credentials, processId);
+        contexts = buildContexts(lastReadMaterial);
+        reloadTask = PeriodicTask.start("reload certificates", RELOAD_INTERVAL, this::reloadIfChanged);
+    }
+
+    public static TlsContexts open(Credentials credentials, String processId) {
+        try {
+            return new TlsContexts(credentials, processId);
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            throw OperationException.ofFailure(
+                    "cannot load the certificate %s, which 'quorate init' issues"
+                            .formatted(credentials.getIdentityFile(processId)),
+                    e);
+        }
+    }
+
+    /** Returns the context of SQL and HTTP listeners, whose clients authenticate with a password or token. */
+    public SslContext getServerContext() {
+        return contexts.server();
+    }
+
+    /** Returns the context of peer listeners, which requires a client certificate of this cluster. */
+    public SslContext getPeerServerContext() {
+        return contexts.peerServer();
+    }
+
+    /**
+     * Returns the context of connections to other processes. It presents this process's certificate and accepts any
+     * certificate of this cluster; compare {@link #getPeerId} with the expected id.
+     */
+    public SslContext getPeerClientContext() {
+        return contexts.peerClient();
+    }
+
+    public Instant getCertificateExpiry() {
+        return contexts.expiry();
+    }
+
+    /** Returns the process id in the certificate that the other side of {@code session} presented. */
+    public static String getPeerId(SSLSession session) throws SSLPeerUnverifiedException {
+        String subject = session.getPeerPrincipal().getName();
+        try {
+            return new LdapName(subject)
+                    .getRdns().stream()
+                            .filter(attribute -> attribute.getType().equals("CN"))
+                            .map(attribute -> attribute.getValue().toString())
+                            .findFirst()
+                            .orElseThrow(InvalidNameException::new);
+        } catch (InvalidNameException e) {
+            throw new SSLPeerUnverifiedException("certificate subject '" + subject + "' has no common name");
+        }
+    }
+
+    @Override
+    public void close() {
+        reloadTask.close();
+    }
+
+    synchronized void reloadIfChanged() {
+        try {
+            TlsMaterial material = TlsMaterial.read(credentials, processId);
+            if (!material.equals(lastReadMaterial)) {
+                lastReadMaterial = material;
+                material.verifyCertificate();
+                contexts = buildContexts(material);
+                LOG.info("reloaded certificates: process={}, expiry={}", processId, contexts.expiry());
+            }
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            LOG.warn(
+                    "cannot reload certificates from {}, keeping the previous ones: {}",
+                    credentials.directory(),
+                    e.toString());
+        }
+    }
+
+    private static Contexts buildContexts(TlsMaterial material) throws IOException, GeneralSecurityException {
+        List<X509Certificate> authorities = material.parseAuthorities();
+        SslContextBuilder serverBuilder = SslContextBuilder.forServer(material.openIdentity(), material.openIdentity())
+                .trustManager(authorities);
+        SslContext server = serverBuilder.protocols("TLSv1.3", "TLSv1.2").build();
+        SslContext peerServer = serverBuilder
+                .protocols("TLSv1.3")
+                .clientAuth(ClientAuth.REQUIRE)
+                .build();
+        SslContext peerClient = SslContextBuilder.forClient()
+                .keyManager(material.openIdentity(), material.openIdentity())
+                .trustManager(authorities)
+                .endpointIdentificationAlgorithm(null)
+                .protocols("TLSv1.3")
+                .build();
+        return new Contexts(
+                server,
+                peerServer,
+                peerClient,
+                material.parseCertificate().getNotAfter().toInstant());
+    }
+}
