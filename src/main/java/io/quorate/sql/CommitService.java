@@ -1,0 +1,44 @@
+package io.quorate.sql;
+
+import io.quorate.schema.SqlException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated log as the SQL engine uses it. All methods are thread-safe and never block. Callbacks may run on any
+ * thread, including the caller's, and never block.
+ *
+ * <p>The implementation calls {@code SqlEngine.handleStepDown} after {@link #getWritableEpoch} stops returning an
+ * epoch.
+ */
+public interface CommitService {
+    /** The value of {@link #getWritableEpoch} on a node that accepts no writes. */
+    long NO_EPOCH = 0;
+
+    /** Receives the outcome of a request, exactly once. */
+    @FunctionalInterface
+    interface Callback {
+        /** {@code error} is null on success; 1290 means certainly not committed, and 1180 an unknown outcome. */
+        void complete(@Nullable SqlException error);
+    }
+
+    /** Returns the epoch in which this node is primary and has applied all earlier epochs, or {@link #NO_EPOCH}. */
+    long getWritableEpoch();
+
+    /** Returns the highest epoch that this node knows. */
+    long getCurrentEpoch();
+
+    /** Returns error 1290 with the reason why this node accepts no writes, and the primary if it is known. */
+    SqlException createWriteRefusal();
+
+    /** Throws {@code SqlException} if this node, while not writable, may not serve reads as a replica. */
+    void checkReadable();
+
+    /**
+     * Appends an entry if {@code epoch} is still writable. Call order is log order, and once an entry of an epoch
+     * fails, every later one of that epoch fails. Success means committed and visible to a new read view.
+     */
+    void submit(long epoch, byte[] payload, Callback callback);
+
+    /** Succeeds once a majority has confirmed, after this call, that this node is the primary of {@code epoch}. */
+    void confirmRead(long epoch, Callback callback);
+}

@@ -1,0 +1,27 @@
+package io.quorate.sql;
+
+import io.quorate.schema.SqlException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives the result of one statement.
+ *
+ * <p>Exactly one terminal call ({@link #endResultSet}, {@link #completeUpdate} or {@link #failStatement}) is made, on
+ * the session's event loop, possibly before the {@code execute} call returns. The session accepts its next statement
+ * from within that call. The other calls come either from the event loop, for a small result, or from a worker
+ * thread, which the sink may block for back-pressure.
+ */
+public interface ResultSink {
+    void beginResultSet(List<ResultColumn> columns);
+
+    /** Consumes one row, or throws {@code SqlException} to abort the statement. The sink may retain the array. */
+    void writeRow(@Nullable Object[] values);
+
+    void endResultSet();
+
+    void completeUpdate(UpdateResult result);
+
+    /** Reports an error, which may follow some rows. */
+    void failStatement(SqlException error);
+}

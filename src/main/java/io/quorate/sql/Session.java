@@ -1,0 +1,81 @@
+package io.quorate.sql;
+
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.Collation;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SQL state of one connection. All methods are called on {@link SessionOptions#eventLoop} and never block. Only
+ * {@link #close} and the getters may be called while a statement is running. Methods without a sink throw
+ * {@code SqlException}.
+ */
+public interface Session extends AutoCloseable {
+    /** Runs one statement. {@code text} is UTF-8 apart from binary literals, and is not used after the call returns. */
+    void execute(byte[] text, int offset, int length, ResultSink sink);
+
+    /** Runs {@code statement}. Parameters have the Java classes of {@code TypeKind.Family}; the array is retained. */
+    void execute(PreparedStatement statement, @Nullable Object[] parameters, ResultSink sink);
+
+    PreparedStatement prepare(byte[] text, int offset, int length);
+
+    void useDatabase(String database);
+
+    @Nullable
+    String getDatabase();
+
+    /** Has the effect of SET NAMES, for the collation in the client's handshake. */
+    void setConnectionCollation(Collation collation);
+
+    CharacterSet getClientCharset();
+
+    /** Returns {@code character_set_results}; null means that each column keeps its own character set. */
+    @Nullable
+    CharacterSet getResultsCharset();
+
+    /** Returns the time zone in which TIMESTAMP values are shown. */
+    ZoneId getTimeZone();
+
+    /** Returns the session value of a system variable, as {@code Long} or {@code Text}. */
+    @Nullable
+    Object getSystemVariable(String name);
+
+    boolean isInTransaction();
+
+    boolean isAutocommit();
+
+    boolean isNoBackslashEscapes();
+
+    int getWarningCount();
+
+    /** Makes the log entry of the next statement's autocommit write or COMMIT carry {@code tag} and the result. */
+    void setCommitTag(CommitTag tag);
+
+    /** Refuses, with error 1290, every later write and DDL statement in an epoch other than {@code epoch}. */
+    void requireEpoch(long epoch);
+
+    /** Serializes the database, system variables, user variables and named locks. */
+    byte[] exportState();
+
+    /** Replaces the state with one from {@link #exportState}; fails if another session holds one of its locks. */
+    void importState(byte[] state);
+
+    /** Returns a number that changes whenever the result of {@link #exportState} does. */
+    int getStateVersion();
+
+    long getLastInsertId();
+
+    void setLastInsertId(long lastInsertId);
+
+    boolean holdsNamedLocks();
+
+    /** Returns an upper bound of the log indexes whose effects the session has seen. */
+    long getObservedIndex();
+
+    /** Rolls back, releases named locks and restores all variables; keeps the database. */
+    void reset();
+
+    /** Cancels a running statement, whose sink still gets its terminal call, and then releases everything. */
+    @Override
+    void close();
+}

@@ -1,0 +1,54 @@
+package io.quorate.sql;
+
+import io.quorate.schema.SqlException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What DDL and metadata statements use of their session. They run on a worker thread, and may block. */
+public interface StatementContext {
+    /** A session of this node, for SHOW PROCESSLIST; {@code statement} has its literals removed and is null when idle. */
+    record SessionSummary(
+            long connectionId,
+            String user,
+            String host,
+            @Nullable String database,
+            long elapsedSeconds,
+            @Nullable String statement) {}
+
+    SessionOptions getOptions();
+
+    @Nullable
+    String getDatabase();
+
+    ZoneId getTimeZone();
+
+    Instant getStartTime();
+
+    @Nullable
+    CommitTag getCommitTag();
+
+    /** Returns the epoch in which the statement may write, or throws error 1290. */
+    long requireWritableEpoch();
+
+    /** Adds a condition of level Note, as for IF EXISTS. */
+    void addNote(SqlException condition);
+
+    void addWarning(SqlException condition);
+
+    /** Waits for {@code future} and rethrows its {@code SqlException}; throws error 1317 on KILL or disconnection. */
+    <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future);
+
+    /** Returns the system variables as SHOW VARIABLES prints them. */
+    SortedMap<String, String> listSystemVariables(boolean global);
+
+    /** Returns the user variables that are not NULL. */
+    Map<String, Object> listUserVariables();
+
+    /** Returns the sessions that this session's role may see. */
+    List<SessionSummary> listSessions();
+}
