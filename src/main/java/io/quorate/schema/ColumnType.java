@@ -2,6 +2,8 @@ package io.quorate.schema;
 
 import static java.util.stream.Collectors.joining;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
 
 /**
@@ -90,9 +92,25 @@ public record ColumnType(
         if (kind == TypeKind.DECIMAL) {
             return length > 18 ? Long.MAX_VALUE : Math.powExact(10L, length) - 1;
         }
-        return kind == TypeKind.BIGINT
-                ? Long.MAX_VALUE
-                : (1L << (Byte.SIZE * kind.getByteWidth() - (unsigned ? 0 : 1))) - 1;
+        return kind == TypeKind.BIGINT ? Long.MAX_VALUE : (1L << countMagnitudeBits()) - 1;
+    }
+
+    /** Returns the smallest value of an integer or DECIMAL type. */
+    public BigDecimal getMinValue() {
+        return unsigned || kind.isInteger()
+                ? BigDecimal.valueOf(getMinUnscaledValue(), scale)
+                : getMaxValue().negate();
+    }
+
+    /** Returns the largest value of an integer or DECIMAL type. */
+    public BigDecimal getMaxValue() {
+        BigInteger limit =
+                kind.isInteger() ? BigInteger.ONE.shiftLeft(countMagnitudeBits()) : BigInteger.TEN.pow(length);
+        return new BigDecimal(limit.subtract(BigInteger.ONE), scale);
+    }
+
+    private int countMagnitudeBits() {
+        return Byte.SIZE * kind.getByteWidth() - (unsigned ? 0 : 1);
     }
 
     /** Returns the number of decimal digits of a numeric type. */

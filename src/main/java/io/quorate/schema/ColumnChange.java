@@ -1,0 +1,98 @@
+package io.quorate.schema;
+
+import io.quorate.schema.collation.CollationKeys;
+import java.util.Collections;
+
+/** Classifies the change of one column. Every answer is conservative: it holds for all values of the source type. */
+public record ColumnChange(Column source, Column target) {
+    /** Returns whether every stored field of the source column is, unchanged, a valid field of the target column. */
+    public boolean keepsFields() {
+        return (target.nullable() || !source.nullable()) && hasSameEncoding() && fitsEveryValue();
+    }
+
+    /** Returns whether converting any value that fits, and converting it back, gives the original value. */
+    boolean isReversible() {
+        ColumnType from = source.type();
+        ColumnType to = target.type();
+        if (hasSameEncoding() || isOrderPreservingWidening()) {
+            return true;
+        }
+        boolean keepsEveryCharacter =
+                to.kind().isString() && to.kind() != TypeKind.CHAR && to.kind() != TypeKind.BINARY;
+        return switch (from.kind().getFamily()) {
+            case INTEGER, DECIMAL, DATE, TIME, DATETIME, DOUBLE, JSON ->
+                keepsEveryCharacter || to.kind() == TypeKind.CHAR;
+            case TEXT, BINARY -> keepsEveryCharacter;
+            case ENUM -> keepsEveryCharacter || to.kind() == TypeKind.CHAR || to.kind() == TypeKind.ENUM;
+            case FLOAT, TIMESTAMP -> false;
+        };
+    }
+
+    KeyEffect getKeyEffect() {
+        ColumnType from = source.type();
+        ColumnType to = target.type();
+        if (hasSameEncoding()) {
+            boolean hasSameKeys = !from.kind().isText() || CollationKeys.haveSameKeys(from.collation(), to.collation());
+            return hasSameKeys ? KeyEffect.SAME_BYTES : KeyEffect.MAY_COLLIDE;
+        }
+        if (isOrderPreservingWidening()) {
+            return KeyEffect.ORDER_PRESERVED;
+        }
+        return from.kind().isExactNumeric() && to.kind().isString() ? KeyEffect.DISTINCT : KeyEffect.MAY_COLLIDE;
+    }
+
+    private boolean isOrderPreservingWidening() {
+        ColumnType from = source.type();
+        ColumnType to = target.type();
+        return (from.kind().isExactNumeric() && to.kind().isExactNumeric() && to.scale() >= from.scale())
+                || (from.kind() == TypeKind.DATE && to.kind() == TypeKind.DATETIME);
+    }
+
+    /** Returns whether each value that fits the target type keeps its field bytes. */
+    private boolean hasSameEncoding() {
+        ColumnType from = source.type();
+        ColumnType to = target.type();
+        return switch (from.kind().getFamily()) {
+            case INTEGER, DECIMAL -> to.kind().isExactNumeric() && to.scale() == from.scale();
+            case FLOAT -> to.kind().isFloatingPoint();
+            case DOUBLE, JSON, DATE, TIME, DATETIME, TIMESTAMP ->
+                to.kind() == from.kind() && to.scale() >= from.scale();
+            // CHAR removes trailing spaces, and so does any text type where they exceed its length.
+            case TEXT ->
+                to.kind().isText()
+                        && (from.kind() == TypeKind.CHAR || (to.kind() != TypeKind.CHAR && fitsEveryLength()));
+            case BINARY -> to.kind().isBinary() && (to.kind() != TypeKind.BINARY || to.equals(from));
+            case ENUM -> Collections.indexOfSubList(to.enumValues(), from.enumValues()) == 0;
+        };
+    }
+
+    /** Returns whether each source value fits the target type, given {@link #hasSameEncoding()}. */
+    private boolean fitsEveryValue() {
+        ColumnType from = source.type();
+        ColumnType to = target.type();
+        return switch (from.kind().getFamily()) {
+            case INTEGER, DECIMAL ->
+                to.getMinValue().compareTo(from.getMinValue()) <= 0
+                        && to.getMaxValue().compareTo(from.getMaxValue()) >= 0;
+            case FLOAT, DOUBLE -> from.unsigned() || !to.unsigned();
+            case TEXT ->
+                to.collation().getCharacterSet().containsAll(from.collation().getCharacterSet()) && fitsEveryLength();
+            case BINARY -> fitsEveryLength();
+            case DATE, TIME, DATETIME, TIMESTAMP, ENUM, JSON -> true;
+        };
+    }
+
+    private boolean fitsEveryLength() {
+        ColumnType from = source.type();
+        ColumnType to = target.type();
+        long maxCharacterCount = from.kind().isLargeObject() ? from.getMaxByteLength() : from.length();
+        if (!to.kind().isLargeObject()) {
+            return to.length() >= maxCharacterCount;
+        }
+        CharacterSet characterSet = to.collation().getCharacterSet();
+        long maxByteLength = from.collation().getCharacterSet() == CharacterSet.LATIN1
+                ? maxCharacterCount * characterSet.getMaxBytesPerCharacter()
+                : from.getMaxByteLength();
+        return to.getMaxByteLength() >= maxByteLength;
+    }
+}

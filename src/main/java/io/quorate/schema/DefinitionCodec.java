@@ -1,0 +1,132 @@
+package io.quorate.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.schema.codec.ValueCodec;
+
+/** The versioned binary format of table and database definitions. The version also covers the row and key formats. */
+public final class DefinitionCodec {
+    private static final int FORMAT_VERSION = 1;
+
+    private static final int NO_DEFAULT = 0;
+    private static final int CONSTANT_DEFAULT = 1;
+    private static final int CURRENT_TIMESTAMP_DEFAULT = 2;
+    private static final int AUTO_INCREMENT_DEFAULT = 3;
+
+    private DefinitionCodec() {}
+
+    public static void writeDatabase(DatabaseDefinition database, ByteWriter output) {
+        output.writeByte(FORMAT_VERSION);
+        output.writeString(database.name());
+        output.writeVarInt(database.collation().getId());
+    }
+
+    public static DatabaseDefinition readDatabase(ByteReader input) {
+        input.checkFormatVersion("database definition", FORMAT_VERSION);
+        return new DatabaseDefinition(input.readString(), readCollation(input));
+    }
+
+    public static void writeTable(TableDefinition table, ByteWriter output) {
+        output.writeByte(FORMAT_VERSION);
+        output.writeVarLong(table.id());
+        output.writeString(table.database());
+        output.writeString(table.name());
+        output.writeList(table.columns(), column -> writeColumn(column, output));
+        output.writeList(table.indexes(), index -> writeIndex(index, output));
+        output.writeVarInt(table.nextColumnId());
+        output.writeVarInt(table.collation().getId());
+        output.writeString(table.comment());
+    }
+
+    public static TableDefinition readTable(ByteReader input) {
+        input.checkFormatVersion("table definition", FORMAT_VERSION);
+        return new TableDefinition(
+                input.readVarLong(),
+                input.readString(),
+                input.readString(),
+                input.readList(() -> readColumn(input)),
+                input.readList(() -> readIndex(input)),
+                input.readVarInt(),
+                readCollation(input),
+                input.readString());
+    }
+
+    private static void writeIndex(IndexDefinition index, ByteWriter output) {
+        output.writeVarLong(index.keyspaceId());
+        output.writeString(index.name());
+        output.writeBoolean(index.unique());
+        output.writeList(index.columnIds(), output::writeVarInt);
+    }
+
+    private static IndexDefinition readIndex(ByteReader input) {
+        return new IndexDefinition(
+                input.readVarLong(), input.readString(), input.readBoolean(), input.readList(input::readVarInt));
+    }
+
+    private static void writeColumn(Column column, ByteWriter output) {
+        writeType(column.type(), output);
+        output.writeVarInt(column.id());
+        output.writeString(column.name());
+        output.writeBoolean(column.nullable());
+        switch (column.defaultValue()) {
+            case ColumnDefault.None() -> output.writeByte(NO_DEFAULT);
+            case ColumnDefault.CurrentTimestamp() -> output.writeByte(CURRENT_TIMESTAMP_DEFAULT);
+            case ColumnDefault.AutoIncrement() -> output.writeByte(AUTO_INCREMENT_DEFAULT);
+            case ColumnDefault.Constant(Object value) -> {
+                output.writeByte(CONSTANT_DEFAULT);
+                ValueCodec.writeValue(column.type(), value, output);
+            }
+        }
+        output.writeBoolean(column.onUpdateCurrentTimestamp());
+        output.writeString(column.comment());
+        ValueCodec.writeValue(column.type(), column.initialValue(), output);
+    }
+
+    private static Column readColumn(ByteReader input) {
+        ColumnType type = readType(input);
+        return new Column(
+                input.readVarInt(),
+                input.readString(),
+                type,
+                input.readBoolean(),
+                readDefault(type, input),
+                input.readBoolean(),
+                input.readString(),
+                ValueCodec.readValue(type, input));
+    }
+
+    private static ColumnDefault readDefault(ColumnType type, ByteReader input) {
+        int tag = input.readByte();
+        return switch (tag) {
+            case NO_DEFAULT -> new ColumnDefault.None();
+            case CURRENT_TIMESTAMP_DEFAULT -> new ColumnDefault.CurrentTimestamp();
+            case AUTO_INCREMENT_DEFAULT -> new ColumnDefault.AutoIncrement();
+            case CONSTANT_DEFAULT -> new ColumnDefault.Constant(requireNonNull(ValueCodec.readValue(type, input)));
+            default -> throw new IllegalArgumentException("unknown column default: tag=" + tag);
+        };
+    }
+
+    private static void writeType(ColumnType type, ByteWriter output) {
+        output.writeString(type.kind().name());
+        output.writeVarInt(type.length());
+        output.writeVarInt(type.scale());
+        output.writeBoolean(type.unsigned());
+        output.writeVarInt(type.collation().getId());
+        output.writeList(type.enumValues(), output::writeString);
+    }
+
+    private static ColumnType readType(ByteReader input) {
+        return new ColumnType(
+                TypeKind.valueOf(input.readString()),
+                input.readVarInt(),
+                input.readVarInt(),
+                input.readBoolean(),
+                readCollation(input),
+                input.readList(input::readString));
+    }
+
+    private static Collation readCollation(ByteReader input) {
+        int id = input.readVarInt();
+        return Collation.findById(id).orElseThrow(() -> new IllegalArgumentException("unknown collation: id=" + id));
+    }
+}

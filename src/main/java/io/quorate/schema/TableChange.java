@@ -1,0 +1,109 @@
+package io.quorate.schema;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Classifies the change between two layouts of one table, whose columns are matched by id. */
+public record TableChange(TableDefinition source, TableDefinition target) {
+    /** Returns whether stored rows or their primary keys are not valid in the target layout as they are. */
+    public boolean requiresRewrite() {
+        return getPrimaryKeyEffect() != KeyEffect.SAME_BYTES
+                || !listColumnChanges().allMatch(ColumnChange::keepsFields);
+    }
+
+    /** Returns the effect on the primary key, which may have different columns in the two layouts. */
+    public KeyEffect getPrimaryKeyEffect() {
+        List<Integer> sourceIds = source.primaryKey().columnIds();
+        List<Integer> targetIds = target.primaryKey().columnIds();
+        if (!targetIds.containsAll(sourceIds)) {
+            return KeyEffect.MAY_COLLIDE;
+        }
+        KeyEffect effect = getKeyEffect(source.primaryKey());
+        if (targetIds.equals(sourceIds)) {
+            return effect;
+        }
+        boolean isExtended = Collections.indexOfSubList(targetIds, sourceIds) == 0;
+        return Collections.max(List.of(effect, isExtended ? KeyEffect.ORDER_PRESERVED : KeyEffect.DISTINCT));
+    }
+
+    /** Returns the effect on the columns of {@code index}, without the primary key that follows them. */
+    public KeyEffect getKeyEffect(IndexDefinition index) {
+        return index.columnIds().stream()
+                .map(id -> findColumnChange(id).map(ColumnChange::getKeyEffect).orElse(KeyEffect.MAY_COLLIDE))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    /**
+     * Returns the target with the keyspace id of each source index whose entries stay valid, and
+     * {@link IndexDefinition#UNASSIGNED} for each index to build. An unassigned primary key means a rewrite, which
+     * builds every index.
+     */
+    public TableDefinition planTarget(boolean forceRewrite) {
+        List<IndexDefinition> reusable =
+                new ArrayList<>(forceRewrite || requiresRewrite() ? List.of() : source.indexes());
+        List<IndexDefinition> planned = new ArrayList<>();
+        for (IndexDefinition index : target.indexes()) {
+            Optional<IndexDefinition> match = reusable.stream()
+                    .filter(candidate -> canReuseEntries(candidate, index))
+                    .max(Comparator.comparing(candidate -> candidate.keyspaceId() == index.keyspaceId()));
+            match.ifPresent(reusable::remove);
+            planned.add(
+                    index.withKeyspaceId(match.map(IndexDefinition::keyspaceId).orElse(IndexDefinition.UNASSIGNED)));
+        }
+        return target.withIndexes(planned);
+    }
+
+    private boolean canReuseEntries(IndexDefinition existing, IndexDefinition index) {
+        return existing.isPrimary() == index.isPrimary()
+                && (existing.unique() || !index.unique())
+                && existing.columnIds().equals(index.columnIds())
+                && getKeyEffect(index) == KeyEffect.SAME_BYTES;
+    }
+
+    /** Returns a description of the data that this change can discard, if any. */
+    public Optional<String> findDataLoss() {
+        Stream<String> droppedColumns = source.columns().stream()
+                .filter(column -> target.findColumnById(column.id()).isEmpty())
+                .map(column -> "column '%s' was dropped".formatted(column.name()));
+        Stream<String> lossyConversions = listColumnChanges()
+                .filter(change -> !change.isReversible())
+                .map(change -> "the conversion of column '%s' from %s to %s may have changed its values"
+                        .formatted(
+                                change.source().name(),
+                                change.source().type().toSql(),
+                                change.target().type().toSql()));
+        return Stream.concat(droppedColumns, lossyConversions).findFirst();
+    }
+
+    /**
+     * Returns the {@linkplain #planTarget planned target} of the change that undoes this completed one. It is valid only
+     * if {@link #findDataLoss()} is empty.
+     */
+    public TableDefinition planInverse() {
+        // Stored rows can still hold fields of the columns that this change added, so their ids stay retired.
+        TableDefinition restored = new TableDefinition(
+                target.id(),
+                target.database(),
+                target.name(),
+                source.columns(),
+                source.indexes(),
+                target.nextColumnId(),
+                source.collation(),
+                source.comment());
+        return new TableChange(target, restored).planTarget(false);
+    }
+
+    private Stream<ColumnChange> listColumnChanges() {
+        return source.columns().stream().flatMap(column -> findColumnChange(column.id()).stream());
+    }
+
+    private Optional<ColumnChange> findColumnChange(int columnId) {
+        return source.findColumnById(columnId)
+                .flatMap(from -> target.findColumnById(columnId).map(to -> new ColumnChange(from, to)));
+    }
+}

@@ -1,0 +1,68 @@
+package io.quorate.schema.codec;
+
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes values as keys of one index. Thread-safe.
+ *
+ * <p>The unsigned byte order of keys is the SQL order of their values, NULL first. Each column's part is
+ * self-delimiting. The key of a secondary index is its columns followed by the primary key. Every value must already
+ * have the representation of its column's type, but need not be within its range or length.
+ */
+public final class KeyCodec {
+    private static final int INITIAL_CAPACITY = 48;
+
+    private final KeyPart[] parts;
+    private final int[] positions;
+
+    public KeyCodec(TableDefinition table, IndexDefinition index) {
+        List<Integer> columnIds = new ArrayList<>(index.columnIds());
+        if (!index.isPrimary()) {
+            columnIds.addAll(table.primaryKey().columnIds());
+        }
+        positions = columnIds.stream().mapToInt(table::findColumnPositionById).toArray();
+        parts = Arrays.stream(positions)
+                .mapToObj(position -> new KeyPart(table.columns().get(position).type()))
+                .toArray(KeyPart[]::new);
+    }
+
+    /** Appends the key part of one value. */
+    public static void appendValue(ColumnType type, @Nullable Object value, ByteWriter output) {
+        new KeyPart(type).appendValue(value, output);
+    }
+
+    /**
+     * Returns an exclusive upper bound of the keys that start with {@code prefix}, which consists of whole parts. No
+     * part starts with 0xFF.
+     */
+    public static byte[] getPrefixEnd(byte[] prefix) {
+        byte[] end = Arrays.copyOf(prefix, prefix.length + 1);
+        end[prefix.length] = (byte) 0xFF;
+        return end;
+    }
+
+    /** Returns the stored key of {@code row}, whose values are indexed by column position. */
+    public byte[] encodeKey(@Nullable Object[] row) {
+        ByteWriter output = new ByteWriter(INITIAL_CAPACITY);
+        for (int i = 0; i < parts.length; i++) {
+            parts[i].appendValue(row[positions[i]], output);
+        }
+        return output.toByteArray();
+    }
+
+    /** Returns the common prefix of the keys whose first columns equal {@code leadingValues}. */
+    public byte[] encodePrefix(@Nullable Object... leadingValues) {
+        ByteWriter output = new ByteWriter(INITIAL_CAPACITY);
+        for (int i = 0; i < leadingValues.length; i++) {
+            parts[i].appendValue(leadingValues[i], output);
+        }
+        return output.toByteArray();
+    }
+}

@@ -1,0 +1,150 @@
+package io.quorate.schema.collation;
+
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.value.Utf8;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Keys made of collation weights in an order-preserving prefix code: one byte for a weight that an ASCII character
+ * has, three bytes for any other.
+ *
+ * <p>Under PAD SPACE a string continues with spaces for ever. Its terminator therefore sorts as a space does, between
+ * two codes for inner spaces: the low one if the next other weight is below that of a space, the high one otherwise.
+ */
+final class WeightedKeys extends CollationKeys {
+    private static final int ASCII_LIMIT = 0x80;
+    private static final int WEIGHTS_PER_LEAD_BYTE = 1 << Short.SIZE;
+    private static final int NO_PAD_TERMINATOR = 1;
+    private static final int NO_WEIGHT = -1;
+
+    private final WeightTable table;
+    private final int padWeight;
+    private final int terminator;
+
+    /** The sorted first weights of the ranges that share a lead byte, and that byte. */
+    private final int[] rangeStarts;
+
+    private final int[] rangeLeadBytes;
+
+    private final boolean[] isLongCode = new boolean[256];
+
+    /** The code of each UTF-8 byte that is a whole character with one context-free code, otherwise 0. */
+    private final byte[] asciiCodes = new byte[256];
+
+    WeightedKeys(WeightTable table, boolean padSpace) {
+        this.table = table;
+        int[] asciiWeights = IntStream.range(0, ASCII_LIMIT)
+                .map(codePoint -> getSingleWeight(table, codePoint))
+                .toArray();
+        padWeight = padSpace ? asciiWeights[' '] : NO_WEIGHT;
+        IntStream shortRangeBounds = Arrays.stream(asciiWeights)
+                .filter(weight -> weight != NO_WEIGHT)
+                .flatMap(weight -> IntStream.of(weight, weight + 1));
+        IntStream longRangeBounds = IntStream.iterate(
+                0, weight -> weight <= Character.MAX_CODE_POINT, weight -> weight + WEIGHTS_PER_LEAD_BYTE);
+        rangeStarts = IntStream.concat(shortRangeBounds, longRangeBounds)
+                .distinct()
+                .sorted()
+                .toArray();
+        rangeLeadBytes = new int[rangeStarts.length];
+        assignLeadBytes();
+        terminator = padSpace ? rangeLeadBytes[findRange(padWeight)] : NO_PAD_TERMINATOR;
+        for (int codePoint = 0; codePoint < ASCII_LIMIT; codePoint++) {
+            int weight = asciiWeights[codePoint];
+            asciiCodes[codePoint] =
+                    (byte) (weight == NO_WEIGHT || weight == padWeight ? 0 : rangeLeadBytes[findRange(weight)]);
+        }
+    }
+
+    private static int getSingleWeight(WeightTable table, int codePoint) {
+        int run = table.findRun(codePoint);
+        return table.getWeightCount(run) == 1 ? table.getWeight(run, codePoint, 0) : NO_WEIGHT;
+    }
+
+    private void assignLeadBytes() {
+        int nextLeadByte = NO_PAD_TERMINATOR + 1;
+        for (int range = 0; range < rangeStarts.length; range++) {
+            int reservedOnEachSide = rangeStarts[range] == padWeight ? 1 : 0;
+            int leadByte = nextLeadByte + reservedOnEachSide;
+            rangeLeadBytes[range] = leadByte;
+            isLongCode[leadByte] = range == rangeStarts.length - 1 || rangeStarts[range + 1] > rangeStarts[range] + 1;
+            nextLeadByte = leadByte + reservedOnEachSide + 1;
+        }
+    }
+
+    private int findRange(int weight) {
+        int index = Arrays.binarySearch(rangeStarts, weight);
+        return index >= 0 ? index : -index - 2;
+    }
+
+    @Override
+    public void appendKey(byte[] string, int offset, int length, ByteWriter output) {
+        int keyOffset = output.reserve(length);
+        byte[] key = output.array();
+        int count = 0;
+        while (count < length) {
+            byte code = asciiCodes[string[offset + count] & 0xFF];
+            if (code == 0) {
+                break;
+            }
+            key[keyOffset + count++] = code;
+        }
+        if (count < length) {
+            output.truncate(keyOffset + count);
+            appendWeights(string, offset + count, offset + length, output);
+        }
+        output.writeByte(terminator);
+    }
+
+    private void appendWeights(byte[] string, int start, int end, ByteWriter output) {
+        int pendingSpaceCount = 0;
+        int position = start;
+        while (position < end) {
+            byte code = asciiCodes[string[position] & 0xFF];
+            if (code != 0 && pendingSpaceCount == 0) {
+                output.writeByte(code);
+                position++;
+                continue;
+            }
+            int decoded = Utf8.decodeCodePoint(string, position, end);
+            int codePoint = decoded == Utf8.MALFORMED ? '?' : decoded;
+            position += Utf8.getEncodedLength(codePoint);
+            int run = table.findRun(codePoint);
+            for (int i = 0; i < table.getWeightCount(run); i++) {
+                int weight = table.getWeight(run, codePoint, i);
+                if (weight == padWeight) {
+                    pendingSpaceCount++;
+                } else {
+                    appendWeight(pendingSpaceCount, weight, output);
+                    pendingSpaceCount = 0;
+                }
+            }
+        }
+    }
+
+    private void appendWeight(int precedingSpaceCount, int weight, ByteWriter output) {
+        for (int i = 0; i < precedingSpaceCount; i++) {
+            output.writeByte(weight < padWeight ? terminator - 1 : terminator + 1);
+        }
+        int range = findRange(weight);
+        output.writeByte(rangeLeadBytes[range]);
+        if (isLongCode[rangeLeadBytes[range]]) {
+            output.writeShort(weight - rangeStarts[range]);
+        }
+    }
+
+    @Override
+    public int skipKey(byte[] key, int offset) {
+        int position = offset;
+        while (true) {
+            int leadByte = key[position++] & 0xFF;
+            if (leadByte == terminator) {
+                return position;
+            }
+            if (isLongCode[leadByte]) {
+                position += Short.BYTES;
+            }
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package io.quorate.schema.value;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
+/** Conversions between the Java classes of numeric values. */
+public final class Numbers {
+    private Numbers() {}
+
+    /** Returns {@code number} as a decimal; for a floating-point number, the shortest that identifies its double. */
+    public static BigDecimal toDecimal(Number number) {
+        return switch (number) {
+            case BigDecimal decimal -> decimal;
+            case Long integer -> BigDecimal.valueOf(integer);
+            case BigInteger integer -> new BigDecimal(integer);
+            default -> BigDecimal.valueOf(number.doubleValue());
+        };
+    }
+
+    /** Returns {@code value} as a {@code Long} if it is in that range. */
+    public static Number narrowInteger(BigInteger value) {
+        return value.bitLength() < Long.SIZE ? Long.valueOf(value.longValue()) : value;
+    }
+}

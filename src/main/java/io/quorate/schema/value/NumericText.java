@@ -1,0 +1,44 @@
+package io.quorate.schema.value;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The number that a string starts with, as MySQL reads it. */
+public record NumericText(BigDecimal value, Status status) {
+    /** How much of the string is a number. */
+    public enum Status {
+        /** All of it, apart from surrounding white space. */
+        COMPLETE,
+        /** Other characters follow the number. */
+        TRUNCATED,
+        /** It does not start with a number, and the value is 0. */
+        INVALID
+    }
+
+    private static final Pattern NUMBER =
+            Pattern.compile("\\s*+([-+]?)(?=\\.?\\d)0*+(\\d*+)(?:\\.(\\d*+))?(?:[eE]([-+]?\\d++))?\\s*+");
+
+    // Both limits are far beyond the range and precision of every type. They bound the cost of arithmetic on the value.
+    private static final int MAX_DIGITS = 800;
+    private static final int MAX_SCALE = 1_200;
+
+    public static NumericText parse(String text) {
+        Matcher matcher = NUMBER.matcher(text);
+        if (!matcher.lookingAt()) {
+            return new NumericText(BigDecimal.ZERO, Status.INVALID);
+        }
+        String digits = matcher.group(2) + requireNonNullElse(matcher.group(3), "");
+        int digitCount = Math.min(digits.length(), MAX_DIGITS);
+        double exponent = Double.parseDouble(requireNonNullElse(matcher.group(4), "0"));
+        int scale = (int) Math.clamp(digitCount - matcher.group(2).length() - exponent, -MAX_SCALE, MAX_SCALE);
+        BigDecimal value =
+                new BigDecimal(new BigInteger(matcher.group(1) + "0" + digits.substring(0, digitCount)), scale);
+        return new NumericText(
+                value.setScale(Math.max(scale, 0)),
+                matcher.end() == text.length() ? Status.COMPLETE : Status.TRUNCATED);
+    }
+}

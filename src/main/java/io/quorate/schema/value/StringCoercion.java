@@ -1,0 +1,139 @@
+package io.quorate.schema.value;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.collation.CollationKeys;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+
+/** Coercion to the text, binary and ENUM types. */
+final class StringCoercion {
+    private static final Pattern ENUM_INDEX = Pattern.compile("\\s*+\\+?\\d{1,5}");
+    private static final int MAX_ENUM_INDEX_LENGTH = 5;
+    private static final int MAX_REPORTED_BYTES = 6;
+
+    private StringCoercion() {}
+
+    static Text coerceText(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
+        Text text = toText(value, type, zone);
+        long maxLength = type.kind().isLargeObject() ? type.getMaxByteLength() : type.length();
+        Text fitted = text.bytes().length <= maxLength && text.isAscii()
+                ? text
+                : fitText(text.bytes(), type, maxLength, errors);
+        return type.kind() == TypeKind.CHAR ? stripTrailingSpaces(fitted) : fitted;
+    }
+
+    private static Text toText(Object value, ColumnType type, ZoneId zone) {
+        return switch (value) {
+            case Text text -> text;
+            case Binary binary -> type.collation().getCharacterSet().decodeText(binary.bytes());
+            default -> new Text(formatValue(value, type, zone));
+        };
+    }
+
+    private static byte[] formatValue(Object value, ColumnType type, ZoneId zone) {
+        byte[] bytes = ValueFormat.toBytes(value, ValueFormat.UNKNOWN_SCALE, zone);
+        if ((value instanceof Double || value instanceof Float)
+                && !type.kind().isLargeObject()
+                && bytes.length > type.length()) {
+            throw SqlException.unsupported("rounding a floating-point number to fit " + type.toSql());
+        }
+        return bytes;
+    }
+
+    /** Checks the repertoire, and the length in characters or, for a TEXT type, in bytes of the character set. */
+    private static Text fitText(byte[] bytes, ColumnType type, long maxLength, CoercionErrors errors) {
+        CharacterSet characterSet = type.collation().getCharacterSet();
+        boolean countsUtf8Bytes = type.kind().isLargeObject() && characterSet.getMaxBytesPerCharacter() > 1;
+        ByteWriter output = new ByteWriter(bytes.length);
+        int firstInvalidOffset = -1;
+        int position = 0;
+        long length = 0;
+        while (position < bytes.length && length < maxLength) {
+            int codePoint = Utf8.decodeCodePoint(bytes, position, bytes.length);
+            int size = Utf8.getEncodedLength(codePoint);
+            boolean isValid = codePoint != Utf8.MALFORMED && characterSet.containsCodePoint(codePoint);
+            if (!isValid && firstInvalidOffset < 0) {
+                firstInvalidOffset = position;
+            }
+            length += countsUtf8Bytes && isValid ? size : 1;
+            if (codePoint == Utf8.MALFORMED || length > maxLength) {
+                break;
+            }
+            if (isValid) {
+                output.writeBytes(bytes, position, size);
+            } else {
+                output.writeByte('?');
+            }
+            position += size;
+        }
+        if (firstInvalidOffset >= 0) {
+            errors.reportIncorrectValue(
+                    "string", Text.of(ValueFormat.escapeBytes(bytes, firstInvalidOffset, MAX_REPORTED_BYTES)));
+        } else if (getLengthWithoutTrailingSpaces(bytes) > position) {
+            errors.reportTooLong();
+        }
+        return new Text(output.toByteArray());
+    }
+
+    static Binary coerceBinary(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
+        byte[] bytes = formatValue(value, type, zone);
+        boolean isTooLong = bytes.length > type.getMaxByteLength();
+        if (isTooLong) {
+            errors.reportTooLong();
+        }
+        return new Binary(
+                isTooLong || type.kind() == TypeKind.BINARY
+                        ? Arrays.copyOf(bytes, (int) type.getMaxByteLength())
+                        : bytes);
+    }
+
+    static EnumValue coerceEnum(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
+        int index = value instanceof Number number
+                ? (int) number.doubleValue()
+                : findEnumIndex(stripTrailingSpaces(toText(value, type, zone)), type);
+        if (index >= 1 && index <= type.enumValues().size()) {
+            return EnumValue.of(type, index);
+        }
+        errors.reportTruncation();
+        return EnumValue.of(type, 0);
+    }
+
+    /** Returns the index of the label that equals {@code text}, else the number that it spells, else 0. */
+    private static int findEnumIndex(Text text, ColumnType type) {
+        String label = text.toString();
+        int position = type.enumValues().indexOf(label);
+        CollationKeys collation = CollationKeys.of(type.collation());
+        for (int i = 0; position < 0 && i < type.enumValues().size(); i++) {
+            if (collation.compare(type.enumValues().get(i).getBytes(UTF_8), text.bytes()) == 0) {
+                position = i;
+            }
+        }
+        if (position >= 0) {
+            return position + 1;
+        }
+        return label.length() <= MAX_ENUM_INDEX_LENGTH
+                        && ENUM_INDEX.matcher(label).matches()
+                ? Integer.parseInt(label.strip())
+                : 0;
+    }
+
+    private static Text stripTrailingSpaces(Text text) {
+        int length = getLengthWithoutTrailingSpaces(text.bytes());
+        return length == text.bytes().length ? text : new Text(Arrays.copyOf(text.bytes(), length));
+    }
+
+    private static int getLengthWithoutTrailingSpaces(byte[] bytes) {
+        int length = bytes.length;
+        while (length > 0 && bytes[length - 1] == ' ') {
+            length--;
+        }
+        return length;
+    }
+}

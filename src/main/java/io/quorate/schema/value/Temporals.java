@@ -1,0 +1,202 @@
+package io.quorate.schema.value;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.quorate.schema.ColumnType;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.temporal.Temporal;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** MySQL's conversions to and from dates and times. A zero date, or one with a zero month or day, is invalid. */
+public final class Temporals {
+    public static final Duration MAX_TIME = Duration.ofHours(839).minusSeconds(1);
+    public static final int MAX_YEAR = 9999;
+
+    private static final Pattern DELIMITED_DATE_TIME = Pattern.compile(
+            "(\\d{1,4})\\p{Punct}++(\\d{1,4})\\p{Punct}++(\\d{1,4}+)"
+                    + "(?:(?:T|[\\s\\p{Punct}]++)(\\d{1,4}+)(?:\\p{Punct}++(\\d{1,4}+)(?:\\p{Punct}++(\\d{1,4}+)(?:\\.(\\d*+))?)?)?)?");
+    private static final String COMPACT_FIELDS =
+            "(\\d\\d)(\\d\\d?+)T?(\\d\\d?+)?(\\d\\d?+)?(?:(\\d\\d?+)(?:\\.(\\d*+))?)?";
+    private static final Pattern COMPACT_DATE_TIME = Pattern.compile("(\\d{4})" + COMPACT_FIELDS);
+    private static final Pattern COMPACT_DATE_TIME_WITHOUT_CENTURY = Pattern.compile("(\\d\\d)" + COMPACT_FIELDS);
+    private static final Pattern DELIMITED_TIME =
+            Pattern.compile("(-)?(?:(\\d{1,9})\\s++)?(\\d{1,9})(?::(\\d{1,9})(?::(\\d{1,9}))?)?(?:\\.(\\d*+))?");
+    private static final Pattern COMPACT_TIME = Pattern.compile("-?(?:\\d{1,9}(?:\\.\\d*+)?|\\.\\d++)");
+
+    /** A string of this length or more is first read as a date and time where a time is expected. */
+    private static final int MIN_DATE_TIME_LENGTH = 12;
+
+    private static final BigDecimal MIN_DATE_TIME_NUMBER = BigDecimal.valueOf(10_000_000_000L);
+    private static final BigDecimal MAX_DATE_TIME_NUMBER = BigDecimal.valueOf(99_999_999_999_999L);
+    private static final int NANO_DIGITS = 9;
+
+    private Temporals() {}
+
+    /** Converts any value to a date and time, or returns null if it is invalid. A TIME is taken on the current date. */
+    public static @Nullable LocalDateTime toDateTime(Object value, ZoneId zone) {
+        return switch (value) {
+            case LocalDateTime dateTime -> dateTime;
+            case LocalDate date -> date.atStartOfDay();
+            case Instant instant -> LocalDateTime.ofInstant(instant, zone);
+            case Duration time -> LocalDate.now(zone).atStartOfDay().plus(time);
+            case Number number -> convertNumberToDateTime(Numbers.toDecimal(number));
+            default -> parseDateTime(ValueFormat.format(value, 0, zone));
+        };
+    }
+
+    /** Converts any value to a time, which can exceed {@link #MAX_TIME}, or returns null if it is invalid. */
+    public static @Nullable Duration toTime(Object value, ZoneId zone) {
+        if (value instanceof Duration time) {
+            return time;
+        }
+        if (value instanceof Number number) {
+            return convertNumberToTime(Numbers.toDecimal(number));
+        }
+        return value instanceof Temporal
+                ? getTimeOfDay(toDateTime(value, zone))
+                : parseTime(ValueFormat.format(value, 0, zone));
+    }
+
+    /** Returns a temporal value as the number YYYYMMDD, hhmmss or YYYYMMDDhhmmss with {@code scale} fractional digits. */
+    public static BigDecimal toNumber(Object value, int scale, ZoneId zone) {
+        String text = ValueFormat.format(value, scale, zone);
+        return new BigDecimal(text.charAt(0)
+                + text.substring(1).replace("-", "").replace(":", "").replace(" ", ""));
+    }
+
+    /** Parses a date with an optional time, or returns null if {@code text} is not one. */
+    public static @Nullable LocalDateTime parseDateTime(String text) {
+        Matcher fields = matchDateTime(text.strip());
+        return fields == null ? null : buildDateTime(fields);
+    }
+
+    private static @Nullable Matcher matchDateTime(String text) {
+        Matcher delimited = DELIMITED_DATE_TIME.matcher(text);
+        if (delimited.matches()) {
+            return delimited;
+        }
+        int length = text.contains(".") ? text.indexOf('.') : text.length();
+        Matcher compact =
+                (length == 8 || length >= 14 ? COMPACT_DATE_TIME : COMPACT_DATE_TIME_WITHOUT_CENTURY).matcher(text);
+        return compact.matches() ? compact : null;
+    }
+
+    private static @Nullable LocalDateTime buildDateTime(Matcher fields) {
+        int year = parseField(fields, 1);
+        if (fields.group(1).length() == 2) {
+            year += year < 70 ? 2000 : 1900;
+        }
+        try {
+            return LocalDateTime.of(
+                    year,
+                    parseField(fields, 2),
+                    parseField(fields, 3),
+                    parseField(fields, 4),
+                    parseField(fields, 5),
+                    parseField(fields, 6),
+                    parseNanos(fields.group(7)));
+        } catch (DateTimeException e) {
+            return null;
+        }
+    }
+
+    /** Parses a time, which can exceed {@link #MAX_TIME}, or returns null if {@code text} is not one. */
+    public static @Nullable Duration parseTime(String text) {
+        String stripped = text.strip();
+        Matcher dateTime = stripped.length() < MIN_DATE_TIME_LENGTH ? null : matchDateTime(stripped);
+        if (dateTime != null && (stripped.contains(" ") || !dateTime.pattern().equals(DELIMITED_DATE_TIME))) {
+            return getTimeOfDay(buildDateTime(dateTime));
+        }
+        if (COMPACT_TIME.matcher(stripped).matches()) {
+            return convertNumberToTime(NumericText.parse(stripped).value());
+        }
+        Matcher fields = DELIMITED_TIME.matcher(stripped);
+        if (!fields.matches()) {
+            return null;
+        }
+        long hours = parseField(fields, 2) * 24L + parseField(fields, 3);
+        return buildTime(
+                fields.group(1) != null,
+                hours,
+                parseField(fields, 4),
+                parseField(fields, 5),
+                parseNanos(fields.group(6)));
+    }
+
+    /** Rounds to {@code scale} fractional digits, half up. */
+    public static LocalDateTime roundDateTime(LocalDateTime dateTime, int scale) {
+        long nanos = dateTime.toLocalTime().toNanoOfDay();
+        return dateTime.plusNanos(roundNanos(nanos, scale) - nanos);
+    }
+
+    /** Rounds to {@code scale} fractional digits, half away from zero. */
+    public static Duration roundTime(Duration time, int scale) {
+        if (time.isNegative()) {
+            return roundTime(time.negated(), scale).negated();
+        }
+        return Duration.ofSeconds(time.toSeconds(), roundNanos(time.toNanosPart(), scale));
+    }
+
+    /** Rounds to microseconds and then to {@code scale}, as MySQL does. */
+    private static long roundNanos(long nanos, int scale) {
+        long unit = Math.powExact(10L, ColumnType.MAX_TEMPORAL_SCALE - scale);
+        return ((nanos + 500) / 1_000 + unit / 2) / unit * unit * 1_000;
+    }
+
+    private static @Nullable LocalDateTime convertNumberToDateTime(BigDecimal number) {
+        if (number.signum() <= 0 || number.compareTo(MAX_DATE_TIME_NUMBER) > 0) {
+            return null;
+        }
+        String digits = Long.toString(number.longValue());
+        int length = IntStream.of(6, 8, 12, 14)
+                .filter(candidate -> candidate >= digits.length())
+                .findFirst()
+                .orElseThrow();
+        LocalDateTime dateTime = parseDateTime("0".repeat(length - digits.length()) + digits);
+        return dateTime == null || length < MIN_DATE_TIME_LENGTH
+                ? dateTime
+                : dateTime.plusNanos(getFractionNanos(number));
+    }
+
+    private static @Nullable Duration convertNumberToTime(BigDecimal number) {
+        if (number.abs().compareTo(MIN_DATE_TIME_NUMBER) >= 0) {
+            return getTimeOfDay(convertNumberToDateTime(number));
+        }
+        long digits = number.abs().longValue();
+        return buildTime(
+                number.signum() < 0, digits / 10_000, digits / 100 % 100, digits % 100, getFractionNanos(number.abs()));
+    }
+
+    private static @Nullable Duration buildTime(boolean negative, long hours, long minutes, long seconds, long nanos) {
+        if (minutes > 59 || seconds > 59) {
+            return null;
+        }
+        Duration time = Duration.ofSeconds(hours * 3600 + minutes * 60 + seconds, nanos);
+        return negative ? time.negated() : time;
+    }
+
+    private static @Nullable Duration getTimeOfDay(@Nullable LocalDateTime dateTime) {
+        return dateTime == null ? null : Duration.ofNanos(dateTime.toLocalTime().toNanoOfDay());
+    }
+
+    private static long getFractionNanos(BigDecimal number) {
+        return number.remainder(BigDecimal.ONE).movePointRight(NANO_DIGITS).longValue();
+    }
+
+    private static int parseField(Matcher fields, int group) {
+        return Integer.parseInt(requireNonNullElse(fields.group(group), "0"));
+    }
+
+    private static int parseNanos(@Nullable String fraction) {
+        return fraction == null ? 0 : Integer.parseInt(fraction + "0".repeat(NANO_DIGITS), 0, NANO_DIGITS, 10);
+    }
+}

@@ -1,0 +1,38 @@
+package io.quorate.schema.value;
+
+/** Allocation-free decoding of UTF-8. */
+public final class Utf8 {
+    public static final int MALFORMED = -1;
+
+    private Utf8() {}
+
+    /** Returns the code point that starts at {@code offset} and ends by {@code end}, or {@link #MALFORMED}. */
+    public static int decodeCodePoint(byte[] bytes, int offset, int end) {
+        int leadByte = bytes[offset];
+        if (leadByte >= 0) {
+            return leadByte;
+        }
+        int length = Integer.numberOfLeadingZeros(~leadByte << 24);
+        if (length < 2 || length > 4 || length > end - offset) {
+            return MALFORMED;
+        }
+        int codePoint = leadByte & (0x7F >> length);
+        for (int i = offset + 1; i < offset + length; i++) {
+            if ((bytes[i] & 0xC0) != 0x80) {
+                return MALFORMED;
+            }
+            codePoint = (codePoint << 6) | (bytes[i] & 0x3F);
+        }
+        boolean isSurrogate = codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
+        return isSurrogate || codePoint > Character.MAX_CODE_POINT || getEncodedLength(codePoint) != length
+                ? MALFORMED
+                : codePoint;
+    }
+
+    public static int getEncodedLength(int codePoint) {
+        if (codePoint < 0x800) {
+            return codePoint < 0x80 ? 1 : 2;
+        }
+        return codePoint < 0x10000 ? 3 : 4;
+    }
+}

@@ -1,0 +1,129 @@
+package io.quorate.schema.value;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.schema.ColumnType;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+
+/** Formats values as MySQL does in the text protocol and in conversions to strings. */
+public final class ValueFormat {
+    /** As a {@code scale}: six fractional digits if the value has a fraction of a second, otherwise none. */
+    public static final int UNKNOWN_SCALE = -1;
+
+    private static final MathContext FLOAT_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+    private static final int MAX_PLAIN_EXPONENT = 15;
+    private static final int MAX_DESCRIPTION_LENGTH = 128;
+
+    private ValueFormat() {}
+
+    /** Returns the bytes of a string value, or the formatted form of any other. The result must not be modified. */
+    public static byte[] toBytes(Object value, int scale, ZoneId zone) {
+        return switch (value) {
+            case Text text -> text.bytes();
+            case Binary binary -> binary.bytes();
+            case EnumValue enumValue -> enumValue.label().bytes();
+            default -> format(value, scale, zone).getBytes(ISO_8859_1);
+        };
+    }
+
+    /**
+     * Returns {@code value} as a string.
+     *
+     * @param scale the fractional digits of a temporal value; a decimal has its own
+     * @param zone the time zone in which a TIMESTAMP is shown
+     */
+    public static String format(Object value, int scale, ZoneId zone) {
+        return switch (value) {
+            case Long number -> number.toString();
+            case BigDecimal number -> number.toPlainString();
+            case LocalDateTime dateTime -> formatDateTime(dateTime, scale);
+            case Instant instant -> formatDateTime(LocalDateTime.ofInstant(instant, zone), scale);
+            case Duration time -> formatTime(time, scale);
+            case Double number -> formatDouble(number);
+            case Float number ->
+                number == 0 ? formatDouble(number) : formatDigits(new BigDecimal(number).round(FLOAT_DIGITS));
+            case Binary binary -> new String(binary.bytes(), UTF_8);
+            case EnumValue enumValue -> enumValue.label().toString();
+            default -> value.toString();
+        };
+    }
+
+    /** Returns a bounded, printable form of {@code value} for an error message. */
+    public static String describeValue(@Nullable Object value, int scale) {
+        String description = switch (value) {
+            case null -> "NULL";
+            case Binary binary -> escapeBytes(binary.bytes(), 0, MAX_DESCRIPTION_LENGTH);
+            default -> format(value, scale, ZoneOffset.UTC);
+        };
+        return description.length() > MAX_DESCRIPTION_LENGTH
+                ? description.substring(0, MAX_DESCRIPTION_LENGTH) + "..."
+                : description;
+    }
+
+    static String escapeBytes(byte[] bytes, int offset, int maxCount) {
+        StringBuilder output = new StringBuilder();
+        for (int i = offset; i < Math.min(bytes.length, offset + maxCount); i++) {
+            output.append(
+                    bytes[i] >= ' ' && bytes[i] <= '~' ? Character.toString(bytes[i]) : "\\x%02X".formatted(bytes[i]));
+        }
+        return bytes.length > offset + maxCount ? output + "..." : output.toString();
+    }
+
+    public static String formatDouble(double value) {
+        if (value == 0) {
+            return Double.compare(value, 0) < 0 ? "-0" : "0";
+        }
+        return formatDigits(BigDecimal.valueOf(value));
+    }
+
+    private static String formatDigits(BigDecimal value) {
+        BigDecimal stripped = value.stripTrailingZeros();
+        int exponent = stripped.precision() - stripped.scale() - 1;
+        if (exponent >= -MAX_PLAIN_EXPONENT && (exponent < MAX_PLAIN_EXPONENT || stripped.scale() > 0)) {
+            return stripped.toPlainString();
+        }
+        return stripped.scaleByPowerOfTen(-exponent).toPlainString() + "e" + exponent;
+    }
+
+    private static String formatDateTime(LocalDateTime dateTime, int scale) {
+        StringBuilder output =
+                new StringBuilder(26).append(dateTime.toLocalDate()).append(' ');
+        return appendClockTime(output, dateTime.toLocalTime().toNanoOfDay(), scale)
+                .toString();
+    }
+
+    private static String formatTime(Duration time, int scale) {
+        return appendClockTime(
+                        new StringBuilder(time.isNegative() ? "-" : ""),
+                        time.abs().toNanos(),
+                        scale)
+                .toString();
+    }
+
+    private static StringBuilder appendClockTime(StringBuilder output, long nanos, int scale) {
+        long seconds = nanos / 1_000_000_000;
+        long micros = nanos / 1_000 % 1_000_000;
+        appendTwoDigits(output, seconds / 3600).append(':');
+        appendTwoDigits(output, seconds / 60 % 60).append(':');
+        appendTwoDigits(output, seconds % 60);
+        int digitCount = scale == UNKNOWN_SCALE && micros != 0
+                ? ColumnType.MAX_TEMPORAL_SCALE
+                : Math.min(scale, ColumnType.MAX_TEMPORAL_SCALE);
+        return digitCount > 0
+                ? output.append('.').append(Long.toString(1_000_000 + micros), 1, 1 + digitCount)
+                : output;
+    }
+
+    private static StringBuilder appendTwoDigits(StringBuilder output, long value) {
+        return output.append(value < 10 ? "0" : "").append(value);
+    }
+}
