@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class Coercion {
     private static final Instant MIN_TIMESTAMP = Instant.ofEpochSecond(1);
     private static final Instant END_TIMESTAMP = Instant.ofEpochSecond(1L << 31);
-    
 
     private Coercion() {}
 
@@ -33,7 +32,9 @@ public final class Coercion {
      * @throws SqlException if it does not fit; the message names {@code rowNumber} unless that is 0
      */
     public static @Nullable Object coerce(@Nullable Object value, Column column, ZoneId zone, long rowNumber) {
-        return coerceIgnoringErrors(value, column, zone, rowNumber, error -> { throw error; });
+        return coerceIgnoringErrors(value, column, zone, rowNumber, error -> {
+            throw error;
+        });
     }
 
     /**
