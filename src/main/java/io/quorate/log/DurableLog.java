@@ -1,0 +1,136 @@
+package io.quorate.log;
+
+import io.quorate.replication.DurableState;
+import io.quorate.replication.LogEntry;
+import io.quorate.replication.LogStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+
+/**
+ * The protocol's storage on real files. Its methods are confined to the replication thread and never wait for the disk:
+ * changes go to the {@link LogWriter}, and reads of old entries to the {@link EntryLoader}.
+ */
+public final class DurableLog implements LogStorage, AutoCloseable {
+    private final LogFiles files;
+    private final SegmentChain chain;
+    private final Executor replicationExecutor;
+    private final LogListener listener;
+    private final TailCache cache;
+    private final EntryLoader loader;
+    private final LogWriter writer;
+    private List<LogWriter.Change> pendingChanges = new ArrayList<>();
+    private List<LogEntry> pendingEntries = new ArrayList<>();
+    /** Counts truncations and resets, after which an earlier fsync says nothing about the entry at an index. */
+    private long generation;
+
+    /** Uses {@code files} until closed, and passes the nanoseconds of each fsync to {@code latencyRecorder}. */
+    public DurableLog(
+            LogFiles files, Executor replicationExecutor, LogListener listener, LongConsumer latencyRecorder) {
+        this.files = files;
+        this.replicationExecutor = replicationExecutor;
+        this.listener = listener;
+        chain = files.getChain();
+        cache = new TailCache(files.getSettings().cacheBytes(), chain.getLastIndex());
+        loader = new EntryLoader(files.getSegmentOpener(), chain::getSegments, replicationExecutor, listener);
+        writer = new LogWriter(
+                files, cause -> replicationExecutor.execute(() -> listener.onWriteFailed(cause)), latencyRecorder);
+    }
+
+    @Override
+    public void appendEntry(LogEntry entry) {
+        cache.appendEntry(entry);
+        pendingEntries.add(entry);
+    }
+
+    @Override
+    public List<LogEntry> readEntries(long fromIndex, int maxBytes) {
+        return fromIndex >= cache.getFirstIndex()
+                ? cache.readEntries(fromIndex, maxBytes)
+                : loader.readEntries(fromIndex, cache.getFirstIndex() - 1, maxBytes);
+    }
+
+    @Override
+    public void truncateAfter(long index) {
+        if (index < cache.getLastIndex()) {
+            generation++;
+            cache.truncateAfter(index);
+            removeEntries(() -> chain.truncateAfter(index));
+        }
+    }
+
+    @Override
+    public void trimThrough(long index) {
+        removeEntries(() -> files.trimThrough(index));
+    }
+
+    @Override
+    public void resetLog(long baseIndex) {
+        generation++;
+        cache.resetCache(baseIndex);
+        removeEntries(() -> chain.resetLog(baseIndex));
+    }
+
+    @Override
+    public void saveState(DurableState state) {
+        queuePendingEntries();
+        pendingChanges.add(() -> files.saveState(state));
+    }
+
+    @Override
+    public void requestSync(long sequence) {
+        queuePendingEntries();
+        long lastIndex = cache.getLastIndex();
+        long requestGeneration = generation;
+        Runnable completion = () -> {
+            if (requestGeneration == generation) {
+                cache.evictThrough(lastIndex);
+            }
+            listener.onSynced(sequence);
+        };
+        writer.submitRequest(new LogWriter.Request(pendingChanges, () -> replicationExecutor.execute(completion)));
+        pendingChanges = new ArrayList<>();
+    }
+
+    /** Returns whether the log waits for free disk space. Thread-safe. */
+    public boolean isDiskFull() {
+        return files.getSpaceWaiter().isWaiting();
+    }
+
+    /** Returns the index through which to trim so that at most {@code retainedBytes} stay, or 0. Thread-safe. */
+    public long findTrimIndex(long retainedBytes) {
+        List<Segment> segments = chain.getSegments();
+        long byteCount = 0;
+        for (int position = segments.size() - 1; position > 0; position--) {
+            byteCount += Math.max(
+                    files.getSettings().segmentBytes(),
+                    segments.get(position).getPath().toFile().length());
+            if (byteCount >= retainedBytes) {
+                return segments.get(position).getFirstIndex() - 1;
+            }
+        }
+        return 0;
+    }
+
+    private void removeEntries(LogWriter.Change removal) {
+        loader.discardChunks();
+        queuePendingEntries();
+        pendingChanges.add(removal);
+    }
+
+    private void queuePendingEntries() {
+        if (!pendingEntries.isEmpty()) {
+            List<LogEntry> entries = pendingEntries;
+            pendingChanges.add(() -> chain.appendEntries(entries));
+            pendingEntries = new ArrayList<>();
+        }
+    }
+
+    /** Stops the background threads. Changes whose sync has not completed may be lost. */
+    @Override
+    public void close() {
+        loader.close();
+        writer.close();
+    }
+}

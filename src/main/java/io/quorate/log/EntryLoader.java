@@ -1,0 +1,150 @@
+package io.quorate.log;
+
+import io.quorate.replication.LogEntry;
+import io.quorate.replication.MalformedDataException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+
+/**
+ * Reads entries that have left the {@link TailCache} on a background thread, one chunk ahead of each consumer. Its
+ * methods are confined to the replication thread.
+ */
+final class EntryLoader implements AutoCloseable {
+    private static final int CHUNK_BYTES = 512 << 10;
+    /** Two chunks for apply and for each of five lagging peers. */
+    private static final int MAX_CHUNK_COUNT = 12;
+
+    private final FileOpener opener;
+    private final Supplier<List<Segment>> segments;
+    private final Executor replicationExecutor;
+    private final LogListener listener;
+    private final ExecutorService readExecutor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-reader").daemon().factory());
+    private final List<List<LogEntry>> chunks = new ArrayList<>();
+    private final Set<Long> loadingIndexes = new HashSet<>();
+    private long generation;
+
+    EntryLoader(
+            FileOpener opener, Supplier<List<Segment>> segments, Executor replicationExecutor, LogListener listener) {
+        this.opener = opener;
+        this.segments = segments;
+        this.replicationExecutor = replicationExecutor;
+        this.listener = listener;
+    }
+
+    /** Returns loaded entries, or an empty list after starting to load them. Entries up to {@code durableIndex} are on disk. */
+    List<LogEntry> readEntries(long fromIndex, long durableIndex, int maxBytes) {
+        int position = findChunk(fromIndex);
+        if (position < 0) {
+            startLoading(fromIndex, durableIndex);
+            return List.of();
+        }
+        List<LogEntry> chunk = chunks.remove(position);
+        List<LogEntry> entries =
+                EntryLists.slice(chunk, (int) (fromIndex - chunk.getFirst().index()), maxBytes);
+        long nextChunkIndex = chunk.getLast().index() + 1;
+        if (fromIndex + entries.size() < nextChunkIndex) {
+            chunks.add(chunk);
+        }
+        if (nextChunkIndex <= durableIndex && findChunk(nextChunkIndex) < 0) {
+            startLoading(nextChunkIndex, durableIndex);
+        }
+        return entries;
+    }
+
+    /** Discards loaded chunks and the results of running reads, after entries were removed from the log. */
+    void discardChunks() {
+        generation++;
+        chunks.clear();
+    }
+
+    private int findChunk(long index) {
+        for (int position = 0; position < chunks.size(); position++) {
+            List<LogEntry> chunk = chunks.get(position);
+            if (chunk.getFirst().index() <= index && index <= chunk.getLast().index()) {
+                return position;
+            }
+        }
+        return -1;
+    }
+
+    private void startLoading(long fromIndex, long durableIndex) {
+        if (!loadingIndexes.add(fromIndex)) {
+            return;
+        }
+        long toIndex = durableIndex;
+        for (Segment segment : segments.get().reversed()) {
+            if (segment.getFirstIndex() <= fromIndex) {
+                Read read = new Read(segment, fromIndex, toIndex, generation);
+                readExecutor.execute(() -> executeRead(read));
+                return;
+            }
+            toIndex = Math.min(toIndex, segment.getFirstIndex() - 1);
+        }
+        throw new IllegalStateException("cannot read the log: index=" + fromIndex + " has been trimmed");
+    }
+
+    private record Read(Segment segment, long fromIndex, long toIndex, long generation) {}
+
+    private void executeRead(Read read) {
+        try {
+            List<LogEntry> chunk = readChunk(read);
+            completeRead(read, () -> {
+                if (chunks.size() == MAX_CHUNK_COUNT) {
+                    chunks.removeFirst();
+                }
+                chunks.add(chunk);
+            });
+        } catch (IOException | MalformedDataException e) {
+            completeRead(read, () -> listener.onEntriesUnreadable(read.toIndex(), e));
+        }
+    }
+
+    private void completeRead(Read read, Runnable result) {
+        replicationExecutor.execute(() -> {
+            loadingIndexes.remove(read.fromIndex());
+            if (read.generation() == generation) {
+                result.run();
+            }
+            listener.onEntriesLoaded();
+        });
+    }
+
+    private List<LogEntry> readChunk(Read read) throws IOException {
+        Segment segment = read.segment();
+        List<LogEntry> chunk = new ArrayList<>();
+        long byteCount = 0;
+        long offset = segment.findOffset(read.fromIndex());
+        try (SegmentReader reader = new SegmentReader(opener, segment.getPath())) {
+            while (read.fromIndex() + chunk.size() <= read.toIndex() && byteCount < CHUNK_BYTES) {
+                SegmentReader.StoredFrame stored = reader.readFrame(offset, segment.getSalt());
+                if (stored == null) {
+                    throw new IOException("invalid log frame: path=%s, offset=%d".formatted(segment.getPath(), offset));
+                }
+                if (stored.frame() instanceof Frame.Entries(List<LogEntry> entries) && !entries.isEmpty()) {
+                    segment.recordFrame(entries.getFirst().index(), offset);
+                    for (LogEntry entry : entries) {
+                        if (entry.index() == read.fromIndex() + chunk.size() && entry.index() <= read.toIndex()) {
+                            chunk.add(entry);
+                            byteCount += EntryLists.measureBytes(entry);
+                        }
+                    }
+                }
+                offset = stored.endOffset();
+            }
+        }
+        return chunk;
+    }
+
+    @Override
+    public void close() {
+        readExecutor.close();
+    }
+}

@@ -1,0 +1,145 @@
+package io.quorate.log;
+
+import io.quorate.replication.DiskCondition;
+import io.quorate.replication.DurableState;
+import io.quorate.replication.RecoveredState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The segments, the state file and the disk witness of one node, with blocking operations. Changes become durable in
+ * call order. Used by one thread at a time.
+ */
+public final class LogFiles implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
+
+    /** Where and how a log is stored. */
+    public record Location(Path directory, Path witnessPath, LogSettings settings, FileOpener opener) {}
+
+    private final LogSettings settings;
+    private final FileOpener segmentOpener;
+    private final SpaceWaiter spaceWaiter;
+    private final StateFile stateFile;
+    private final SegmentChain chain;
+    private final DiskWitness witness;
+    private final DiskCondition condition;
+    private final RecoveredState recoveredState;
+    private StateFile.SavedState saved;
+
+    /** Returns whether the log directory holds a readable replication state. */
+    public static boolean hasState(Location location) throws IOException {
+        if (!Files.exists(location.directory().resolve(StateFile.FILE_NAME))) {
+            return false;
+        }
+        try (StateFile file = new StateFile(location.opener(), location.directory())) {
+            return file.loadState() != null;
+        }
+    }
+
+    /**
+     * Classifies the disk, makes the resulting trust durable, and only then repairs the log and renews the witness.
+     *
+     * @param appliedIndex the durable applied index of the tables, or empty if they are lost or damaged
+     */
+    public LogFiles(Location location, OptionalLong appliedIndex) throws IOException {
+        Path directory = Files.createDirectories(location.directory());
+        location.opener().syncDirectory(directory.resolve(".."));
+        settings = location.settings();
+        segmentOpener = DirectIo.wrapOpener(location.opener(), directory);
+        spaceWaiter = new SpaceWaiter(directory);
+        stateFile = new StateFile(location.opener(), directory);
+        saved = Objects.requireNonNullElse(stateFile.loadState(), new StateFile.SavedState(0, 0, DurableState.EMPTY));
+        LogScan scan = new LogScan(segmentOpener, directory, getBaseIndex(), appliedIndex.orElse(0));
+        condition = classifyDisk(saved, scan, appliedIndex.isPresent(), location.witnessPath());
+
+        // A new id keeps any other copy of this disk from matching the witness, whose counters may now be lower.
+        long witnessId = condition == DiskCondition.MATCHES_WITNESS ? saved.witnessId() : new SecureRandom().nextLong();
+        DurableState state = saved.state().withTrust(saved.state().trust().lowerFor(condition));
+        saved = new StateFile.SavedState(saved.changeCounter() + 1, witnessId, state);
+        stateFile.saveState(saved);
+        chain = new SegmentChain(segmentOpener, directory, settings.segmentBytes(), scan, spaceWaiter);
+        witness = DiskWitness.create(location.witnessPath(), saved, chain.getChangeCounter());
+        recoveredState =
+                new RecoveredState(state, scan.getLastIndex(), scan.getControlEntries(), appliedIndex.orElse(0));
+    }
+
+    private static DiskCondition classifyDisk(
+            StateFile.SavedState saved, LogScan scan, boolean hasTables, Path witnessPath) throws IOException {
+        if (saved.state().groupId() == DurableState.NO_GROUP) {
+            return DiskCondition.EMPTY;
+        }
+        if (scan.getDamage() != null) {
+            LOGGER.error("the log is damaged and will be repaired from peers: {}", scan.getDamage());
+        }
+        if (scan.getDamage() != null || !hasTables) {
+            return DiskCondition.DAMAGED;
+        }
+        DiskWitness existing = DiskWitness.openExisting(witnessPath);
+        if (existing == null) {
+            return DiskCondition.NO_WITNESS;
+        }
+        return existing.matchesDisk(saved, scan.getChangeCounter())
+                ? DiskCondition.MATCHES_WITNESS
+                : DiskCondition.BEHIND_WITNESS;
+    }
+
+    public DiskCondition getCondition() {
+        return condition;
+    }
+
+    public RecoveredState getRecoveredState() {
+        return recoveredState;
+    }
+
+    /** Replaces the state, after making every earlier change durable. */
+    public void saveState(DurableState state) throws IOException {
+        chain.syncEntries();
+        saved = new StateFile.SavedState(saved.changeCounter() + 1, saved.witnessId(), state);
+        stateFile.saveState(saved);
+    }
+
+    /** Makes every change durable, then counts it in the witness. */
+    void syncChanges() throws IOException {
+        chain.syncEntries();
+        witness.recordChanges(saved.changeCounter(), chain.getChangeCounter());
+    }
+
+    /** Entries above the saved base stay, because a restart expects them. */
+    void trimThrough(long index) {
+        chain.trimThrough(Math.min(index, getBaseIndex()));
+    }
+
+    private long getBaseIndex() {
+        return saved.state().base().position().index();
+    }
+
+    LogSettings getSettings() {
+        return settings;
+    }
+
+    FileOpener getSegmentOpener() {
+        return segmentOpener;
+    }
+
+    SpaceWaiter getSpaceWaiter() {
+        return spaceWaiter;
+    }
+
+    SegmentChain getChain() {
+        return chain;
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (stateFile) {
+            chain.close();
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package io.quorate.log;
+
+import io.quorate.replication.EntryKind;
+import io.quorate.replication.LogEntry;
+import io.quorate.replication.MalformedDataException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the retained segments and the end of the log in a directory, without changing it. */
+final class LogScan {
+    private record FoundSegment(Segment segment, Frame.Header header, long firstFrameOffset) {}
+
+    private final FileOpener opener;
+    private final List<Path> unusedFiles;
+    private final List<Segment> segments = new ArrayList<>();
+    private final List<LogEntry> controlEntries = new ArrayList<>();
+    private long highestSequence;
+    private long lastIndex;
+    private long endOffset;
+    private boolean appendable;
+    private @Nullable String damage;
+
+    /**
+     * Reads every header, and the segments that hold entries above {@code appliedIndex}. Older segments are validated
+     * when a peer needs them.
+     */
+    LogScan(FileOpener opener, Path directory, long baseIndex, long appliedIndex) throws IOException {
+        this.opener = opener;
+        unusedFiles = new ArrayList<>(SegmentPool.listFiles(directory));
+        lastIndex = baseIndex;
+        List<FoundSegment> chain = findChain(baseIndex);
+        for (int position = 0; position < chain.size() && damage == null; position++) {
+            FoundSegment found = chain.get(position);
+            segments.add(found.segment());
+            unusedFiles.remove(found.segment().getPath());
+            long nextFirstIndex = position + 1 < chain.size()
+                    ? chain.get(position + 1).header().firstIndex()
+                    : Long.MAX_VALUE;
+            if (nextFirstIndex > appliedIndex + 1) {
+                scanSegment(found, nextFirstIndex);
+            }
+        }
+        controlEntries.removeIf(entry -> entry.index() <= baseIndex);
+    }
+
+    /** Returns the segments that hold the entries above {@code baseIndex}, oldest first. */
+    private List<FoundSegment> findChain(long baseIndex) throws IOException {
+        Map<Long, FoundSegment> segmentsBySequence = new HashMap<>();
+        for (Path path : unusedFiles) {
+            try (SegmentReader reader = new SegmentReader(opener, path)) {
+                SegmentReader.StoredFrame stored = reader.readFirstFrame();
+                if (stored != null && stored.frame() instanceof Frame.Header header) {
+                    Segment segment = new Segment(path, stored.salt(), header);
+                    segmentsBySequence.put(header.sequence(), new FoundSegment(segment, header, stored.endOffset()));
+                    highestSequence = Math.max(highestSequence, header.sequence());
+                }
+            }
+        }
+        List<FoundSegment> chain = new ArrayList<>();
+        for (long sequence = highestSequence; ; ) {
+            FoundSegment found = segmentsBySequence.remove(sequence);
+            if (found == null) {
+                damage = "segment sequence=%d is missing or has an invalid header".formatted(sequence);
+                return List.of();
+            }
+            chain.addFirst(found);
+            if (found.header().firstIndex() <= baseIndex + 1) {
+                return chain;
+            }
+            sequence = found.header().previousSequence();
+        }
+    }
+
+    private void scanSegment(FoundSegment found, long nextFirstIndex) throws IOException {
+        Segment segment = found.segment();
+        controlEntries.clear();
+        controlEntries.addAll(found.header().controlEntries());
+        lastIndex = segment.getFirstIndex() - 1;
+        endOffset = found.firstFrameOffset();
+        try (SegmentReader reader = new SegmentReader(opener, segment.getPath())) {
+            while (lastIndex + 1 < nextFirstIndex) {
+                SegmentReader.StoredFrame stored = reader.readFrame(endOffset, segment.getSalt());
+                if (stored == null && nextFirstIndex == Long.MAX_VALUE) {
+                    classifyTail(segment, reader.findHighestSyncedOffset(endOffset, segment.getSalt()));
+                    return;
+                }
+                if (stored == null || !(stored.frame() instanceof Frame.Entries(List<LogEntry> entries))) {
+                    damage = "entries after index=%d are missing: path=%s, offset=%d"
+                            .formatted(lastIndex, segment.getPath(), endOffset);
+                    return;
+                }
+                segment.recordFrame(lastIndex + 1, endOffset);
+                acceptEntries(entries, nextFirstIndex);
+                endOffset = stored.endOffset();
+            }
+        }
+    }
+
+    private void acceptEntries(List<LogEntry> entries, long nextFirstIndex) {
+        for (LogEntry entry : entries) {
+            if (lastIndex + 1 == nextFirstIndex) {
+                return;
+            }
+            if (entry.index() != ++lastIndex) {
+                throw new MalformedDataException("cannot decode log segment: entry index=%d, expected index=%d"
+                        .formatted(entry.index(), lastIndex));
+            }
+            if (entry.kind() != EntryKind.DATA) {
+                controlEntries.add(entry);
+            }
+        }
+    }
+
+    /** An invalid frame is damage if a later frame states that it was fsynced, and a torn tail otherwise. */
+    private void classifyTail(Segment segment, long highestSyncedOffset) {
+        if (highestSyncedOffset > endOffset) {
+            damage = "invalid frame at offset=%d, below fsynced offset=%d: path=%s"
+                    .formatted(endOffset, highestSyncedOffset, segment.getPath());
+        }
+        // Appending before a valid frame of a torn tail could make that frame part of the log again.
+        appendable = highestSyncedOffset < 0 && segment.getPath().toFile().length() >= endOffset;
+    }
+
+    List<Segment> getSegments() {
+        return segments;
+    }
+
+    List<Path> getUnusedFiles() {
+        return unusedFiles;
+    }
+
+    List<LogEntry> getControlEntries() {
+        return controlEntries;
+    }
+
+    long getHighestSequence() {
+        return highestSequence;
+    }
+
+    long getLastIndex() {
+        return lastIndex;
+    }
+
+    /** Returns the offset after the last valid frame of the last segment. */
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    /** Returns whether the last segment can be continued at {@link #getEndOffset}. */
+    boolean isAppendable() {
+        return appendable;
+    }
+
+    long getChangeCounter() {
+        return segments.isEmpty() ? 0 : segments.getLast().getChangeCounter(endOffset);
+    }
+
+    /** Describes the loss of fsynced data, if any was found. The log then ends before the loss. */
+    @Nullable
+    String getDamage() {
+        return damage;
+    }
+}

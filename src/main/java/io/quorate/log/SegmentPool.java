@@ -1,0 +1,122 @@
+package io.quorate.log;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps fully written segment files ready, so that appending changes no file metadata and fdatasync needs no commit of
+ * the file system's journal. Files of trimmed segments are reused. Thread-safe.
+ */
+final class SegmentPool implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
+    private static final String FILE_SUFFIX = ".segment";
+    private static final int MAX_FREE_FILE_COUNT = 4;
+    private static final int PREWRITE_BYTES = 256 << 10;
+
+    private final FileOpener opener;
+    private final Path directory;
+    private final int segmentBytes;
+    private final BlockingQueue<Path> freeFiles = new ArrayBlockingQueue<>(MAX_FREE_FILE_COUNT);
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-prewriter").daemon().factory());
+
+    SegmentPool(FileOpener opener, Path directory, int segmentBytes) {
+        this.opener = opener;
+        this.directory = directory;
+        this.segmentBytes = segmentBytes;
+    }
+
+    static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.filter(path -> path.toString().endsWith(FILE_SUFFIX))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Returns a prewritten file, or an empty one if none is ready. */
+    Path takeFile(SpaceWaiter spaceWaiter) throws IOException {
+        Path freeFile = freeFiles.poll();
+        prepareFile();
+        if (freeFile != null) {
+            return freeFile;
+        }
+        Path emptyFile = generatePath();
+        spaceWaiter.runWhenSpaceAllows(() -> openNewFile(emptyFile).close());
+        opener.syncDirectory(directory);
+        return emptyFile;
+    }
+
+    /** Accepts a file that holds no retained entry. */
+    void releaseFile(Path path) {
+        if (path.toFile().length() != segmentBytes || !freeFiles.offer(path)) {
+            executor.execute(() -> deleteFile(path));
+        }
+    }
+
+    /** Prewrites a file in the background unless one is ready. */
+    void prepareFile() {
+        executor.execute(this::prewriteFile);
+    }
+
+    /** Prewrites a file on this thread unless one is ready. */
+    void prewriteFile() {
+        if (!freeFiles.isEmpty()) {
+            return;
+        }
+        Path path = generatePath();
+        try (FileChannel channel = openNewFile(path);
+                Arena arena = Arena.ofConfined()) {
+            ByteBuffer zeros =
+                    arena.allocate(PREWRITE_BYTES, DirectIo.BLOCK_BYTES).asByteBuffer();
+            for (int offset = 0; offset < segmentBytes; offset += PREWRITE_BYTES) {
+                DirectIo.writeFully(channel, zeros.slice(0, Math.min(PREWRITE_BYTES, segmentBytes - offset)), offset);
+            }
+            channel.force(true);
+            opener.syncDirectory(directory);
+            if (freeFiles.offer(path)) {
+                return;
+            }
+        } catch (IOException e) {
+            LOGGER.warn("cannot prewrite a log segment: path={}, error={}", path, e.getMessage());
+        }
+        deleteFile(path);
+    }
+
+    private Path generatePath() {
+        return directory.resolve(
+                HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()) + FILE_SUFFIX);
+    }
+
+    private FileChannel openNewFile(Path path) throws IOException {
+        return opener.openFile(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
+
+    private static void deleteFile(Path path) {
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            LOGGER.warn("cannot delete an unused log segment: path={}, error={}", path, e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+    }
+}

@@ -1,0 +1,64 @@
+package io.quorate.log;
+
+import io.quorate.replication.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The most recent entries, and every entry that is not yet durable. Confined to the replication thread. */
+final class TailCache {
+    private final int capacityBytes;
+    private final List<LogEntry> entries = new ArrayList<>();
+    private long firstIndex;
+    private long byteCount;
+
+    TailCache(int capacityBytes, long lastIndex) {
+        this.capacityBytes = capacityBytes;
+        firstIndex = lastIndex + 1;
+    }
+
+    long getFirstIndex() {
+        return firstIndex;
+    }
+
+    long getLastIndex() {
+        return firstIndex + entries.size() - 1;
+    }
+
+    void appendEntry(LogEntry entry) {
+        if (entry.index() != getLastIndex() + 1) {
+            throw new IllegalStateException(
+                    "cannot append to the log: entry index=%d, last index=%d".formatted(entry.index(), getLastIndex()));
+        }
+        entries.add(entry);
+        byteCount += EntryLists.measureBytes(entry);
+    }
+
+    List<LogEntry> readEntries(long fromIndex, int maxBytes) {
+        return new ArrayList<>(EntryLists.slice(entries, Math.toIntExact(fromIndex - firstIndex), maxBytes));
+    }
+
+    void truncateAfter(long index) {
+        removeEntries(entries.subList((int) Math.max(0, index + 1 - firstIndex), entries.size()));
+        firstIndex = Math.min(firstIndex, index + 1);
+    }
+
+    void resetCache(long baseIndex) {
+        removeEntries(entries);
+        firstIndex = baseIndex + 1;
+    }
+
+    /** Evicts a quarter of the capacity at a time, because each eviction moves the remaining references. */
+    void evictThrough(long durableIndex) {
+        while (byteCount > capacityBytes && firstIndex <= durableIndex) {
+            int count = (int)
+                    Math.min(EntryLists.slice(entries, 0, capacityBytes / 4).size(), durableIndex + 1 - firstIndex);
+            removeEntries(entries.subList(0, count));
+            firstIndex += count;
+        }
+    }
+
+    private void removeEntries(List<LogEntry> range) {
+        byteCount -= EntryLists.measureBytes(range);
+        range.clear();
+    }
+}

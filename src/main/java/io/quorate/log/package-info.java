@@ -1,0 +1,5 @@
+/** The durable log, the replication state file and the disk witness. See docs/formats.md. */
+@NullMarked
+package io.quorate.log;
+
+import org.jspecify.annotations.NullMarked;
