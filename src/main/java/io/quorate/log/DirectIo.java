@@ -1,6 +1,5 @@
 package io.quorate.log;
 
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -18,13 +17,18 @@ final class DirectIo {
 
     private static final OpenOption DIRECT_OPTION = findDirectOption();
 
-private DirectIo() {}
+    private DirectIo() {}
 
-/** The JDK exports this option, but a reference to it in source causes a warning that cannot be suppressed. */
-private static OpenOption findDirectOption() {
-try { return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-} catch (ReflectiveOperationException e) { throw new LinkageError("the log needs the JDK module jdk.unsupported", e); }
-}
+    /** The JDK exports this option, but a reference to it in source causes a warning that cannot be suppressed. */
+    private static OpenOption findDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("the log needs the JDK module jdk.unsupported", e);
+        }
+    }
 
     /** Returns an opener that uses direct I/O where the file system of {@code directory} supports it. */
     static FileOpener wrapOpener(FileOpener opener, Path directory) throws IOException {
