@@ -1,0 +1,26 @@
+package io.quorate.sql;
+
+import io.quorate.schema.TableDefinition;
+import io.quorate.store.CatalogChange;
+import io.quorate.store.SessionResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs DDL through the replicated log. No method blocks, and futures fail with {@code SqlException}. */
+public interface DdlService {
+    /** Holds writes to the affected tables and commits {@code changes} as one entry. */
+    CompletableFuture<@Nullable Void> changeCatalog(
+            long epoch, List<CatalogChange> changes, @Nullable SessionResult sessionResult);
+
+    /**
+     * Runs an ALTER TABLE, CREATE INDEX or DROP INDEX statement on {@code table} as a migration, or attaches to an
+     * unfinished migration with the same statement. Completes at the end of the migration. The statement is planned
+     * once the earlier migrations of the table have finished.
+     */
+    CompletableFuture<@Nullable Void> alterTable(
+            long epoch, TableDefinition table, String statement, StatementContext context);
+
+    /** Returns the result of SHOW MIGRATIONS. */
+    RowSet listMigrations();
+}

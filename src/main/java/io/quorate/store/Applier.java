@@ -1,0 +1,190 @@
+package io.quorate.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write side of a store. One thread, the apply thread, passes committed entries to {@link #apply} in log order,
+ * and then makes them visible with one {@link #writeBatch}.
+ */
+public final class Applier {
+    private final Store store;
+    private final Batch batch = new Batch();
+    private final Map<PayloadKind, EntryHandler> handlers = new EnumMap<>(PayloadKind.class);
+    private LongConsumer tableGuard = _ -> {};
+    // Includes the entries in the unwritten batch.
+    private long appliedIndex;
+
+    Applier(Store store, long appliedIndex) {
+        this.store = store;
+        this.appliedIndex = appliedIndex;
+    }
+
+    /** Sets the handler of a kind that the store does not apply itself, and loads its state. */
+    public void registerHandler(PayloadKind kind, EntryHandler handler) {
+        handlers.put(kind, handler);
+        handler.loadState();
+    }
+
+    /** Sets a deterministic check that throws {@code SqlException} for the id of a table that DDL must not change. */
+    public void setTableGuard(LongConsumer guard) {
+        tableGuard = guard;
+    }
+
+    /** Sets or, with null, removes the hook of a table. Installing a snapshot removes all hooks. */
+    public void setCaptureHook(long tableId, @Nullable CaptureHook hook) {
+        getTables().setCaptureHook(tableId, hook);
+    }
+
+    /** Returns the unwritten batch. */
+    public Batch getBatch() {
+        return batch;
+    }
+
+    /** Returns the catalog including the changes in the unwritten batch. */
+    public Catalog getCatalog() {
+        return getTables().getCatalog();
+    }
+
+    /** Adds the entry at {@code index} to the batch. */
+    public ApplyResult apply(long index, byte[] payload) {
+        checkIndex(index);
+        ByteReader body = new ByteReader(payload);
+        PayloadKind kind = PayloadKind.readHeader(body);
+        ApplyResult result;
+        try {
+            result = switch (kind) {
+                case WRITE -> applyWrite(index, body);
+                case CATALOG -> applyCatalogEntry(index, CatalogEntry.decode(body));
+                case MIGRATION, ACCOUNT ->
+                    requireNonNull(handlers.get(kind), () -> "no handler for payload kind " + kind)
+                            .applyEntry(index, body, batch);
+            };
+        } catch (SqlException e) {
+            result = new ApplyResult.Rejected(e);
+        }
+        if (!(result instanceof ApplyResult.Blocked)) {
+            appliedIndex = index;
+        }
+        return result;
+    }
+
+    /** Advances the applied index over an entry that has no payload for the store. */
+    public void skipEntry(long index) {
+        checkIndex(index);
+        appliedIndex = index;
+    }
+
+    private void checkIndex(long index) {
+        if (index != appliedIndex + 1) {
+            throw new IllegalArgumentException("cannot apply log index " + index + ": expected " + (appliedIndex + 1));
+        }
+    }
+
+    private ApplyResult applyWrite(long index, ByteReader body) {
+        SessionResult sessionResult = SessionResult.readOptional(body);
+        getTables().writeRows(body, batch);
+        return recordSuccess(index, sessionResult);
+    }
+
+    private ApplyResult applyCatalogEntry(long index, CatalogEntry entry) {
+        CatalogEditor editor = getTables().editCatalog();
+        for (CatalogChange change : entry.changes()) {
+            List<Long> tableIds = change.listAffectedTableIds(getCatalog());
+            tableIds.forEach(tableGuard::accept);
+            if (!entry.heldTableIds().containsAll(tableIds)) {
+                throw new SqlException(
+                        ErrorCode.DEADLOCK,
+                        "A concurrent statement added a table to the database; retry the statement");
+            }
+            editor.applyChange(change);
+        }
+        getTables().commitCatalog(editor, batch);
+        return recordSuccess(index, entry.sessionResult());
+    }
+
+    private ApplyResult recordSuccess(long index, @Nullable SessionResult sessionResult) {
+        if (sessionResult != null) {
+            store.getGeneration().sessions().recordResult(index, sessionResult, batch);
+        }
+        return ApplyResult.APPLIED;
+    }
+
+    /** For entry handlers: returns a keyspace id that has never been used. */
+    public long allocateKeyspaceId() {
+        return getTables().allocateId(batch);
+    }
+
+    /**
+     * For entry handlers: replaces the table that has the id of {@code target}, and drops the keyspaces that only the
+     * old definition uses. Throws {@code SqlException}, having changed nothing, if the catalog cannot hold it.
+     */
+    public void replaceTable(TableDefinition target, long autoIncrement) {
+        CatalogEditor editor = getTables().editCatalog();
+        editor.replaceTable(target, autoIncrement);
+        getTables().commitCatalog(editor, batch);
+    }
+
+    /** Drops the keyspaces outside the catalog that {@code isClaimed} rejects. Call it directly after loading state. */
+    public void dropUnclaimedKeyspaces(Predicate<KeyspaceName> isClaimed) {
+        Generation generation = store.getGeneration();
+        generation
+                .database()
+                .dropKeyspaces(generation.listUnreferencedKeyspaces().stream()
+                        .filter(keyspace -> !isClaimed.test(keyspace.getName()))
+                        .toList());
+    }
+
+    /** Writes the batch together with the applied index, and shows the result to new read views. */
+    public void writeBatch() {
+        getTables().getCounters().writeChanges(batch);
+        if (appliedIndex != store.getAppliedIndex()) {
+            batch.putMetadata(Database.APPLIED_INDEX_KEY, appliedIndex);
+        }
+        if (batch.getSizeBytes() > 0) {
+            store.getGeneration().database().write(batch);
+        }
+        store.publishVersion(getTables().createVersion(appliedIndex));
+        store.scheduleDrop(batch.drainDroppedKeyspaces());
+        batch.drainAfterWriteActions().forEach(Runnable::run);
+    }
+
+    /** Writes the batch, runs {@code task} with an empty one, and writes that too. */
+    public <T extends @Nullable Object> T runTask(Function<Batch, T> task) {
+        writeBatch();
+        T result = task.apply(batch);
+        writeBatch();
+        return result;
+    }
+
+    /**
+     * Atomically and durably replaces all state with {@code snapshot}, whose directory is moved. Open read views keep
+     * the previous state. Returns false, and changes nothing, unless the snapshot raises the applied index.
+     */
+    public boolean installSnapshot(PreparedSnapshot snapshot) {
+        if (snapshot.getAppliedIndex() <= appliedIndex) {
+            return false;
+        }
+        handlers.values().forEach(EntryHandler::unloadState);
+        writeBatch();
+        store.replaceGeneration(snapshot);
+        appliedIndex = snapshot.getAppliedIndex();
+        handlers.values().forEach(EntryHandler::loadState);
+        return true;
+    }
+
+    private Tables getTables() {
+        return store.getGeneration().tables();
+    }
+}

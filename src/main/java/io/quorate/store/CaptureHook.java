@@ -1,0 +1,22 @@
+package io.quorate.store;
+
+import io.quorate.schema.TableDefinition;
+import org.jspecify.annotations.Nullable;
+
+/** Observes the row changes of one table on the apply thread. */
+@FunctionalInterface
+public interface CaptureHook {
+    /**
+     * Adds the hook's own changes to the batch that holds the row change. An update of the primary key arrives as a
+     * deletion and an insertion. The arrays are never modified afterwards.
+     */
+    void captureChange(Batch batch, byte[] primaryKey, byte @Nullable [] before, byte @Nullable [] after);
+
+    /**
+     * Returns the definition of a shadow table that holds exactly the rows captured so far, with no conflict, or null.
+     * Called after every batch; read views of that batch can then read the table in that layout too.
+     */
+    default @Nullable TableDefinition getCompleteTarget() {
+        return null;
+    }
+}

@@ -1,0 +1,37 @@
+package io.quorate.store;
+
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.TableDefinition;
+import java.util.List;
+
+/** One change of the catalog. An {@code autoIncrement} of 0 leaves the table's counter unchanged. */
+public sealed interface CatalogChange {
+    record CreateDatabase(DatabaseDefinition database) implements CatalogChange {}
+
+    record AlterDatabase(DatabaseDefinition database) implements CatalogChange {}
+
+    /** Also drops the tables of the database. */
+    record DropDatabase(String name) implements CatalogChange {}
+
+    /** Apply assigns the table id and all keyspace ids. */
+    record CreateTable(TableDefinition table, long autoIncrement) implements CatalogChange {}
+
+    record DropTable(long tableId) implements CatalogChange {}
+
+    /** Replaces the table with an empty one that has a new table id. */
+    record TruncateTable(long tableId) implements CatalogChange {}
+
+    record RenameTable(long tableId, String database, String name) implements CatalogChange {}
+
+    /** Returns the ids of the tables in {@code catalog} that this change modifies or drops. */
+    default List<Long> listAffectedTableIds(Catalog catalog) {
+        return switch (this) {
+            case CreateDatabase _, AlterDatabase _, CreateTable _ -> List.of();
+            case DropDatabase(String name) ->
+                catalog.listTables(name).stream().map(TableDefinition::id).toList();
+            case DropTable(long tableId) -> List.of(tableId);
+            case TruncateTable(long tableId) -> List.of(tableId);
+            case RenameTable rename -> List.of(rename.tableId());
+        };
+    }
+}

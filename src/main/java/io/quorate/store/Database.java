@@ -1,0 +1,247 @@
+package io.quorate.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.schema.ByteReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+
+/**
+ * One open RocksDB directory. Its default column family holds the metadata records. Thread-safe for callers that hold
+ * a reference.
+ */
+final class Database extends ReferenceCounted {
+    /** Starts the key of every metadata record that is not replicated. */
+    static final String LOCAL_PREFIX = "local/";
+
+    static final String APPLIED_INDEX_KEY = "applied-index";
+
+    private final Path directory;
+    private final RocksOptions options;
+    private final RocksDB rocksDb;
+    // Read without a lock. Changed under the monitor, which is held during manifest writes.
+    private final Map<KeyspaceName, Keyspace> keyspaces = new ConcurrentHashMap<>();
+    private boolean closed;
+    private volatile boolean obsolete;
+
+    private Database(Path directory, RocksOptions options, RocksDB rocksDb) {
+        this.directory = directory;
+        this.options = options;
+        this.rocksDb = rocksDb;
+    }
+
+    static Database open(Path directory, StoreOptions storeOptions, Cache cache) {
+        RocksOptions options = new RocksOptions(storeOptions, cache);
+        try {
+            List<KeyspaceName> names = listKeyspaceNames(directory, options);
+            List<ColumnFamilyDescriptor> descriptors = Stream.concat(
+                            Stream.of(RocksDB.DEFAULT_COLUMN_FAMILY),
+                            names.stream().map(Database::encodeName))
+                    .map(name -> new ColumnFamilyDescriptor(name, options.getKeyspaceOptions()))
+                    .toList();
+            List<ColumnFamilyHandle> handles = new ArrayList<>();
+            RocksDB rocksDb = RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, handles);
+            Database database = new Database(directory, options, rocksDb);
+            database.registerKeyspaces(names, handles.subList(1, handles.size()));
+            return database;
+        } catch (RocksDBException e) {
+            options.close();
+            throw new StoreException("cannot open the store in " + directory, e);
+        }
+    }
+
+    private static List<KeyspaceName> listKeyspaceNames(Path directory, RocksOptions options) throws RocksDBException {
+        if (!Files.exists(directory.resolve("CURRENT"))) {
+            return List.of();
+        }
+        return RocksDB.listColumnFamilies(options.getSstOptions(), directory.toString()).stream()
+                .filter(name -> !Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY))
+                .map(name -> KeyspaceName.parse(new String(name, UTF_8)))
+                .toList();
+    }
+
+    private static byte[] encodeName(KeyspaceName name) {
+        return name.toString().getBytes(UTF_8);
+    }
+
+    private void registerKeyspaces(List<? extends KeyspaceName> names, List<ColumnFamilyHandle> handles) {
+        for (int i = 0; i < names.size(); i++) {
+            keyspaces.put(names.get(i), new Keyspace(this, names.get(i), handles.get(i)));
+        }
+    }
+
+    RocksDB getRocksDb() {
+        return rocksDb;
+    }
+
+    RocksOptions getOptions() {
+        return options;
+    }
+
+    List<Keyspace> listKeyspaces() {
+        return List.copyOf(keyspaces.values());
+    }
+
+    /** Returns the keyspaces in the order of {@code names}. Blocks only if it must create some of them. */
+    List<Keyspace> openKeyspaces(List<? extends KeyspaceName> names) {
+        if (!keyspaces.keySet().containsAll(names)) {
+            createMissingKeyspaces(names);
+        }
+        return names.stream().map(name -> requireNonNull(keyspaces.get(name))).toList();
+    }
+
+    private synchronized void createMissingKeyspaces(List<? extends KeyspaceName> names) {
+        if (closed) {
+            throw new StoreException("cannot create keyspaces " + names + ": " + this + " is closed");
+        }
+        List<? extends KeyspaceName> missing =
+                names.stream().filter(name -> !keyspaces.containsKey(name)).toList();
+        try {
+            List<byte[]> encodedNames =
+                    missing.stream().map(Database::encodeName).toList();
+            registerKeyspaces(missing, rocksDb.createColumnFamilies(options.getKeyspaceOptions(), encodedNames));
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot create keyspaces " + missing, e);
+        }
+    }
+
+    /** Drops those of {@code candidates} that still exist. They stay readable while they have references. */
+    synchronized void dropKeyspaces(List<Keyspace> candidates) {
+        List<Keyspace> dropped = candidates.stream()
+                .distinct()
+                .filter(keyspace -> keyspace.equals(keyspaces.get(keyspace.getName())))
+                .toList();
+        try {
+            rocksDb.dropColumnFamilies(dropped.stream().map(Keyspace::getHandle).toList());
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot drop " + dropped, e);
+        }
+        for (Keyspace keyspace : dropped) {
+            keyspaces.remove(keyspace.getName());
+            keyspace.release();
+        }
+    }
+
+    void write(Batch batch) {
+        try (WriteBatch writeBatch = new WriteBatch(batch.serialize())) {
+            rocksDb.write(options.getWriteOptions(), writeBatch);
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot write to " + this, e);
+        }
+    }
+
+    /**
+     * Makes every batch that was written before this call durable. {@code RocksDB.flush} is atomic only for the column
+     * families passed to it, and would miss one that is created and written concurrently; {@code getLiveFiles} selects
+     * all of them while writes are excluded.
+     */
+    void flush() {
+        try {
+            rocksDb.getLiveFiles(true);
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot flush " + this, e);
+        }
+    }
+
+    byte @Nullable [] readMetadata(String key) {
+        try {
+            return rocksDb.get(key.getBytes(UTF_8));
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot read metadata record " + key, e);
+        }
+    }
+
+    /** Returns the value that {@link Batch#putMetadata(String, long)} wrote, or 0 if there is none. */
+    long readNumber(String key) {
+        return decodeNumber(readMetadata(key));
+    }
+
+    static long decodeNumber(byte @Nullable [] value) {
+        return value == null ? 0 : new ByteReader(value).readLong();
+    }
+
+    /** Returns the applied index that a restart would recover. */
+    long readFlushedIndex() {
+        try (ReadOptions readOptions = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER)) {
+            return decodeNumber(rocksDb.get(readOptions, APPLIED_INDEX_KEY.getBytes(UTF_8)));
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot read the flushed index of " + this, e);
+        }
+    }
+
+    /** Returns the metadata records whose keys start with {@code prefix}, by the rest of the key. */
+    SortedMap<String, byte[]> listMetadata(String prefix) {
+        SortedMap<String, byte[]> records = new TreeMap<>();
+        try (RocksIterator iterator = rocksDb.newIterator()) {
+            for (iterator.seek(prefix.getBytes(UTF_8)); iterator.isValid(); iterator.next()) {
+                String key = new String(iterator.key(), UTF_8);
+                if (!key.startsWith(prefix)) {
+                    break;
+                }
+                records.put(key.substring(prefix.length()), iterator.value());
+            }
+            iterator.status();
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot list metadata records with prefix " + prefix, e);
+        }
+        return records;
+    }
+
+    /** Releases the creator's references. RocksDB closes once every other reference is released too. */
+    synchronized void close() {
+        if (!closed) {
+            closed = true;
+            keyspaces.values().forEach(Keyspace::release);
+            keyspaces.clear();
+            release();
+        }
+    }
+
+    /** Like {@link #close}, and then deletes the directory. */
+    void closeAndDelete() {
+        obsolete = true;
+        close();
+    }
+
+    @Override
+    void dispose() {
+        if (obsolete) {
+            // The last reference can belong to a reader on an event loop.
+            Thread.ofPlatform().name("store-delete").daemon().start(() -> {
+                closeRocksDb();
+                StoreDirectory.deleteRecursively(directory);
+            });
+        } else {
+            closeRocksDb();
+        }
+    }
+
+    private void closeRocksDb() {
+        rocksDb.close();
+        options.close();
+    }
+
+    @Override
+    public String toString() {
+        return "the store in " + directory;
+    }
+}

@@ -1,0 +1,70 @@
+package io.quorate.store;
+
+import io.quorate.schema.ByteReader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.rocksdb.Cache;
+
+/** One open database with the state that is derived from it. Installing a snapshot replaces all of it. */
+record Generation(Database database, Tables tables, SessionResults sessions) {
+    private static final String FORMAT_KEY = "format-version";
+    private static final byte FORMAT_VERSION = 1;
+
+    static Generation open(Path directory, StoreOptions options, Cache cache) {
+        Database database = Database.open(directory, options, cache);
+        try {
+            checkFormatVersion(database);
+            SessionResults sessions = new SessionResults(database);
+            return new Generation(database, new Tables(database), sessions);
+        } catch (RuntimeException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    private static void checkFormatVersion(Database database) {
+        byte[] version = database.readMetadata(FORMAT_KEY);
+        if (version == null) {
+            Batch batch = new Batch();
+            batch.putMetadata(FORMAT_KEY, new byte[] {FORMAT_VERSION});
+            database.write(batch);
+        } else {
+            new ByteReader(version).checkFormatVersion("store", FORMAT_VERSION);
+        }
+    }
+
+    /** Returns the keyspaces that are neither in the catalog nor empty and ready for an id that is yet to be assigned. */
+    List<Keyspace> listUnreferencedKeyspaces() {
+        Set<KeyspaceName> referenced =
+                Set.copyOf(KeyspaceSet.listNames(tables.getCatalog().listTables()));
+        return database.listKeyspaces().stream()
+                .filter(keyspace -> !referenced.contains(keyspace.getName()) && !isSpare(keyspace))
+                .toList();
+    }
+
+    private boolean isSpare(Keyspace keyspace) {
+        return keyspace.getName() instanceof KeyspaceName.Index(long keyspaceId)
+                && keyspaceId > tables.getLastId()
+                && keyspace.getFileBytes() == 0;
+    }
+
+    /** Durably removes everything that belongs to the node on which this database was created as a checkpoint. */
+    void removeLocalState() {
+        database.dropKeyspaces(listUnreferencedKeyspaces());
+        Batch batch = new Batch();
+        database.listMetadata(Database.LOCAL_PREFIX).keySet().forEach(batch::deleteLocalMetadata);
+        database.write(batch);
+        database.flush();
+    }
+
+    void close() {
+        tables.close();
+        database.close();
+    }
+
+    void closeAndDelete() {
+        tables.close();
+        database.closeAndDelete();
+    }
+}

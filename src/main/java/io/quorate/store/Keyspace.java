@@ -1,0 +1,85 @@
+package io.quorate.store;
+
+import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * One column family. The store holds a reference until the keyspace is dropped, a snapshot is installed or the store
+ * closes. A thread that can outlive those events holds its own reference, which keeps the handle and its database
+ * open. Thread-safe.
+ */
+public final class Keyspace extends ReferenceCounted {
+    private final Database database;
+    private final KeyspaceName name;
+    private final ColumnFamilyHandle handle;
+    private final int columnFamilyId;
+
+    Keyspace(Database database, KeyspaceName name, ColumnFamilyHandle handle) {
+        database.retain();
+        this.database = database;
+        this.name = name;
+        this.handle = handle;
+        this.columnFamilyId = handle.getID();
+    }
+
+    public KeyspaceName getName() {
+        return name;
+    }
+
+    public RocksDB getRocksDb() {
+        return database.getRocksDb();
+    }
+
+    public ColumnFamilyHandle getHandle() {
+        return handle;
+    }
+
+    /** Returns the options for writing files to ingest into this keyspace. The caller must not close them. */
+    public Options getSstOptions() {
+        return database.getOptions().getSstOptions();
+    }
+
+    public long estimateKeyCount() {
+        return readProperty("rocksdb.estimate-num-keys");
+    }
+
+    /** Returns the size of the files and memtables. */
+    public long estimateBytes() {
+        return getFileBytes() + readProperty("rocksdb.cur-size-all-mem-tables");
+    }
+
+    long getFileBytes() {
+        return readProperty("rocksdb.live-sst-files-size");
+    }
+
+    int getColumnFamilyId() {
+        return columnFamilyId;
+    }
+
+    /** Deletes the keyspace durably, without a flush. Blocks; no unwritten batch may refer to the keyspace. */
+    public void drop() {
+        database.dropKeyspaces(List.of(this));
+    }
+
+    private long readProperty(String property) {
+        try {
+            return getRocksDb().getLongProperty(handle, property);
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot read " + property + " of " + this, e);
+        }
+    }
+
+    @Override
+    void dispose() {
+        handle.close();
+        database.release();
+    }
+
+    @Override
+    public String toString() {
+        return "keyspace " + name;
+    }
+}

@@ -1,0 +1,69 @@
+package io.quorate.store;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates and drops keyspaces on a background thread, so that apply does not wait for those file operations. */
+final class KeyspaceMaintenance implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyspaceMaintenance.class);
+    private static final int SPARE_KEYSPACE_COUNT = 8;
+    // Keeps the file operations away from the writes that were held during the DDL entry.
+    private static final Duration DELAY = Duration.ofMillis(250);
+
+    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name("store-maintenance").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+
+    KeyspaceMaintenance() {
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    }
+
+    /** Keyspace ids are sequential, so the keyspaces of the next tables and indexes can be created in advance. */
+    void scheduleSpareCreation(Generation generation) {
+        scheduleTask(generation.database(), () -> {
+            long lastId = generation.tables().getLastId();
+            generation
+                    .database()
+                    .openKeyspaces(LongStream.rangeClosed(lastId + 1, lastId + SPARE_KEYSPACE_COUNT)
+                            .mapToObj(KeyspaceName.Index::new)
+                            .toList());
+        });
+    }
+
+    /** A drop is durable at once, so it follows a flush of the batch that made {@code keyspaces} unused. */
+    void scheduleDrop(Database database, List<Keyspace> keyspaces) {
+        scheduleTask(database, () -> {
+            database.flush();
+            database.dropKeyspaces(keyspaces);
+        });
+    }
+
+    private void scheduleTask(Database database, Runnable task) {
+        var _ = executor.schedule(() -> runTask(database, task), DELAY.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static void runTask(Database database, Runnable task) {
+        if (!database.tryRetain()) {
+            return;
+        }
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            LOG.warn("keyspace maintenance failed; the next start removes unused keyspaces", e);
+        } finally {
+            database.release();
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+    }
+}

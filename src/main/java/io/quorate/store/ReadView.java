@@ -1,0 +1,82 @@
+package io.quorate.store;
+
+import io.quorate.schema.TableDefinition;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/**
+ * One catalog with the data at the same applied index. Later DDL, cut-overs and snapshot installations do not affect
+ * it. Opening a view costs one atomic increment. One thread at a time may use it.
+ */
+public final class ReadView implements AutoCloseable {
+    private final StoreVersion version;
+    private boolean closed;
+
+    /** Takes over one reference to {@code version}. */
+    ReadView(StoreVersion version) {
+        this.version = version;
+    }
+
+    public Catalog getCatalog() {
+        return version.catalog;
+    }
+
+    public long getAppliedIndex() {
+        return version.appliedIndex;
+    }
+
+    /** Returns whether this view holds the data of {@code table}, a definition that may come from a later catalog. */
+    public boolean canRead(TableDefinition table) {
+        return table.indexes().stream().allMatch(index -> version.keyspaces.contains(index.keyspaceId()));
+    }
+
+    /** Returns a keyspace that is valid until this view is closed. */
+    public Keyspace getKeyspace(long keyspaceId) {
+        checkOpen();
+        return version.keyspaces.getKeyspace(keyspaceId);
+    }
+
+    public byte @Nullable [] get(long keyspaceId, byte[] key) {
+        return get(getKeyspace(keyspaceId), key);
+    }
+
+    public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
+        checkOpen();
+        try {
+            return keyspace.getRocksDb().get(keyspace.getHandle(), version.readOptions, key);
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot read from " + keyspace, e);
+        }
+    }
+
+    /** Opens a cursor over the keys from {@code start}, inclusive, to {@code end}, exclusive. Null is unbounded. */
+    public Cursor openCursor(long keyspaceId, byte @Nullable [] start, byte @Nullable [] end, boolean descending) {
+        return openCursor(getKeyspace(keyspaceId), start, end, descending);
+    }
+
+    public Cursor openCursor(Keyspace keyspace, byte @Nullable [] start, byte @Nullable [] end, boolean descending) {
+        checkOpen();
+        return new Cursor(version, keyspace, start, end, descending);
+    }
+
+    /** Returns the RocksDB snapshot, which is valid until this view is closed. */
+    public Snapshot getSnapshot() {
+        checkOpen();
+        return version.snapshot;
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw new IllegalStateException("the read view at applied index " + version.appliedIndex + " is closed");
+        }
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            version.release();
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package io.quorate.store;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB configuration of one database. journal/store.md has the measurements behind the values. */
+final class RocksOptions implements AutoCloseable {
+    private static final long MIB = 1L << 20;
+
+    private final BloomFilter bloomFilter = new BloomFilter(10);
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final WriteBufferManager writeBufferManager;
+    private final DBOptions databaseOptions;
+    private final ColumnFamilyOptions keyspaceOptions;
+    private final Options sstOptions;
+
+    RocksOptions(StoreOptions options, Cache cache) {
+        writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
+        databaseOptions = createDatabaseOptions(options).setWriteBufferManager(writeBufferManager);
+        keyspaceOptions = createKeyspaceOptions(options)
+                .setTableFormatConfig(createTableConfig(cache).setFilterPolicy(bloomFilter));
+        // Ingested files go to the last level, which has no filters.
+        sstOptions = new Options(databaseOptions, keyspaceOptions).setTableFormatConfig(createTableConfig(cache));
+    }
+
+    /** Returns a cache for both blocks and memtables, so that blocks can use what the memtables leave free. */
+    static Cache createCache(StoreOptions options) {
+        RocksDB.loadLibrary();
+        return new LRUCache(options.blockCacheBytes() + options.writeBufferBytes(), -1, false, 0.5);
+    }
+
+    private static DBOptions createDatabaseOptions(StoreOptions options) {
+        return new DBOptions()
+                .setCreateIfMissing(true)
+                // Without a write-ahead log, only an atomic flush keeps the applied index consistent with the data.
+                .setAtomicFlush(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setAllowConcurrentMemtableWrite(false)
+                // Otherwise the reader that releases an obsolete file last also deletes it.
+                .setAvoidUnnecessaryBlockingIO(true)
+                // Incremental writeback bounds the dirty data that an fsync of the log can queue behind.
+                .setBytesPerSync(MIB / 2)
+                .setMaxBackgroundJobs(options.backgroundThreadCount())
+                .setMaxFileOpeningThreads(options.backgroundThreadCount())
+                .setAllowFAllocate(false)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(4 * MIB)
+                .setKeepLogFileNum(2)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+    }
+
+    private static ColumnFamilyOptions createKeyspaceOptions(StoreOptions options) {
+        long memtableBytes = options.writeBufferBytes() / 4;
+        return new ColumnFamilyOptions()
+                .setWriteBufferSize(memtableBytes)
+                .setArenaBlockSize(memtableBytes / 64)
+                .setMaxWriteBufferNumber(8)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setOptimizeFiltersForHits(true)
+                .setLevel0SlowdownWritesTrigger(40)
+                .setLevel0StopWritesTrigger(60);
+    }
+
+    private static BlockBasedTableConfig createTableConfig(Cache cache) {
+        return new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                // Partitions in the cache keep the memory for indexes and filters independent of the data size.
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true);
+    }
+
+    DBOptions getDatabaseOptions() {
+        return databaseOptions;
+    }
+
+    ColumnFamilyOptions getKeyspaceOptions() {
+        return keyspaceOptions;
+    }
+
+    Options getSstOptions() {
+        return sstOptions;
+    }
+
+    WriteOptions getWriteOptions() {
+        return writeOptions;
+    }
+
+    @Override
+    public void close() {
+        sstOptions.close();
+        keyspaceOptions.close();
+        databaseOptions.close();
+        writeBufferManager.close();
+        writeOptions.close();
+        bloomFilter.close();
+    }
+}

@@ -1,0 +1,53 @@
+package io.quorate.store;
+
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the last result of the most recently committing sessions. Only the apply thread uses an instance. */
+final class SessionResults {
+    static final int MAX_SESSION_COUNT = 50_000;
+
+    private static final String KEY_PREFIX = "session/";
+    private static final String EXPIRED_INDEX_KEY = "expired-session-index";
+
+    // Ordered by log index, so that every node evicts the same session.
+    private final SequencedMap<Long, Long> logIndexBySession = new LinkedHashMap<>();
+
+    SessionResults(Database database) {
+        database.listMetadata(KEY_PREFIX).entrySet().stream()
+                .map(entry -> Map.entry(Long.parseLong(entry.getKey()), new ByteReader(entry.getValue()).readVarLong()))
+                .sorted(Map.Entry.comparingByValue())
+                .forEachOrdered(entry -> logIndexBySession.put(entry.getKey(), entry.getValue()));
+    }
+
+    static @Nullable SessionResult findResult(Database database, long sessionId) {
+        byte[] value = database.readMetadata(KEY_PREFIX + sessionId);
+        if (value == null) {
+            return null;
+        }
+        ByteReader reader = new ByteReader(value);
+        reader.readVarLong();
+        return SessionResult.readOptional(reader);
+    }
+
+    static long readExpiredIndex(Database database) {
+        return database.readNumber(EXPIRED_INDEX_KEY);
+    }
+
+    void recordResult(long index, SessionResult result, Batch batch) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeVarLong(index);
+        SessionResult.writeOptional(result, writer);
+        batch.putMetadata(KEY_PREFIX + result.sessionId(), writer.toByteArray());
+        logIndexBySession.putLast(result.sessionId(), index);
+        if (logIndexBySession.size() > MAX_SESSION_COUNT) {
+            Map.Entry<Long, Long> oldest = logIndexBySession.pollFirstEntry();
+            batch.deleteMetadata(KEY_PREFIX + oldest.getKey());
+            batch.putMetadata(EXPIRED_INDEX_KEY, oldest.getValue());
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package io.quorate.store;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Cache;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The applied state of one node. All methods are thread-safe; changes go through the {@link Applier}.
+ *
+ * <p>The replicated log is the only write-ahead log. After a restart the store holds the state at some earlier
+ * applied index, exactly, and the node applies the log from there.
+ */
+public final class Store implements AutoCloseable {
+    private final StoreDirectory directory;
+    private final StoreOptions options;
+    private final Cache cache;
+    private final KeyspaceMaintenance maintenance = new KeyspaceMaintenance();
+    private final Applier applier;
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private volatile Generation generation;
+    private volatile StoreVersion version;
+
+    private Store(StoreDirectory directory, StoreOptions options, Cache cache) {
+        this.directory = directory;
+        this.options = options;
+        this.cache = cache;
+        generation = Generation.open(directory.getCurrentPath(), options, cache);
+        version = generation.tables().createVersion(generation.database().readNumber(Database.APPLIED_INDEX_KEY));
+        applier = new Applier(this, version.appliedIndex);
+        maintenance.scheduleSpareCreation(generation);
+    }
+
+    /** Opens the store in {@code directory}, or creates an empty one. */
+    public static Store open(Path directory, StoreOptions options) {
+        return new Store(new StoreDirectory(directory), options, RocksOptions.createCache(options));
+    }
+
+    public Applier getApplier() {
+        return applier;
+    }
+
+    /** Returns a view of the last written batch, which the caller must close. */
+    public ReadView openReadView() {
+        return new ReadView(retainVersion());
+    }
+
+    public Catalog getCatalog() {
+        return version.catalog;
+    }
+
+    public long getAppliedIndex() {
+        return version.appliedIndex;
+    }
+
+    /** Returns the table's AUTO_INCREMENT counter, an unsigned number that starts at 1 and never decreases. */
+    public long getNextAutoIncrement(long tableId) {
+        return generation.tables().getCounters().getNextValue(tableId);
+    }
+
+    /** Returns the last applied result of a router session, or null if it has none or it has expired. */
+    public @Nullable SessionResult findSessionResult(long sessionId) {
+        return callDatabase(database -> Optional.ofNullable(SessionResults.findResult(database, sessionId)))
+                .orElse(null);
+    }
+
+    /** Returns the highest log index of an expired session result, or 0 if none has expired. */
+    public long getExpiredSessionIndex() {
+        return callDatabase(SessionResults::readExpiredIndex);
+    }
+
+    public byte @Nullable [] readMetadata(String key) {
+        return callDatabase(database -> Optional.ofNullable(database.readMetadata(key)))
+                .orElse(null);
+    }
+
+    /** Returns the replicated records whose keys start with {@code prefix}, by the rest of the key. */
+    public SortedMap<String, byte[]> listMetadata(String prefix) {
+        return callDatabase(database -> database.listMetadata(prefix));
+    }
+
+    public byte @Nullable [] readLocalMetadata(String key) {
+        return readMetadata(Database.LOCAL_PREFIX + key);
+    }
+
+    /** Returns the node-local records whose keys start with {@code prefix}, by the rest of the key. */
+    public SortedMap<String, byte[]> listLocalMetadata(String prefix) {
+        return listMetadata(Database.LOCAL_PREFIX + prefix);
+    }
+
+    /** Returns the keyspaces in the order of {@code names}. Creating the missing ones blocks for some fsyncs. */
+    public List<Keyspace> openKeyspaces(List<? extends KeyspaceName> names) {
+        return callDatabase(database -> database.openKeyspaces(names));
+    }
+
+    /** Makes every written batch durable, and returns the flushed index. Blocks the caller, but not apply. */
+    public long flush() {
+        return callDatabase(database -> {
+            database.flush();
+            return database.readFlushedIndex();
+        });
+    }
+
+    /** Returns the applied index that a restart would recover. The log up to it is no longer needed. */
+    public long getFlushedIndex() {
+        return callDatabase(Database::readFlushedIndex);
+    }
+
+    /** Flushes, and hard-links the files into {@code target}, which must not exist. Blocks the caller, but not apply. */
+    public StoreCheckpoint createCheckpoint(Path target) {
+        return callDatabase(database -> {
+            try (Checkpoint checkpoint = Checkpoint.create(database.getRocksDb())) {
+                checkpoint.createCheckpoint(target.toString());
+                return new StoreCheckpoint(target);
+            } catch (RocksDBException e) {
+                throw new StoreException("cannot create a checkpoint in " + target, e);
+            }
+        });
+    }
+
+    /** Checks and prepares {@code source}, a durable copy of a checkpoint on the store's file system. Blocks. */
+    public PreparedSnapshot prepareSnapshot(Path source) {
+        long appliedIndex = new StoreCheckpoint(source).readAppliedIndex();
+        Generation snapshot = Generation.open(source, options, cache);
+        try {
+            snapshot.removeLocalState();
+        } finally {
+            snapshot.close();
+        }
+        return new PreparedSnapshot(source, appliedIndex);
+    }
+
+    Generation getGeneration() {
+        return generation;
+    }
+
+    void publishVersion(StoreVersion next) {
+        StoreVersion previous = version;
+        version = next;
+        previous.release();
+        if (next.catalog.getSchemaVersion() != previous.catalog.getSchemaVersion()) {
+            maintenance.scheduleSpareCreation(generation);
+        }
+    }
+
+    void scheduleDrop(List<Keyspace> keyspaces) {
+        if (!keyspaces.isEmpty()) {
+            maintenance.scheduleDrop(generation.database(), keyspaces);
+        }
+    }
+
+    void replaceGeneration(PreparedSnapshot snapshot) {
+        Generation previous = generation;
+        directory.installGeneration(snapshot.getDirectory());
+        generation = Generation.open(directory.getCurrentPath(), options, cache);
+        publishVersion(generation.tables().createVersion(snapshot.getAppliedIndex()));
+        previous.closeAndDelete();
+    }
+
+    private StoreVersion retainVersion() {
+        while (!closed.get()) {
+            StoreVersion current = version;
+            if (current.tryRetain()) {
+                return current;
+            }
+        }
+        throw new StoreException("the store is closed");
+    }
+
+    /** Keeps the database open during {@code operation}, without pinning a RocksDB snapshot. */
+    private <T> T callDatabase(Function<Database, T> operation) {
+        StoreVersion current = retainVersion();
+        current.database.retain();
+        current.release();
+        try {
+            return operation.apply(current.database);
+        } finally {
+            current.database.release();
+        }
+    }
+
+    /**
+     * Closes the store once the apply thread has stopped. It does not flush, so unflushed batches are lost as in a
+     * crash. Open read views stay valid, and RocksDB closes with the last of them.
+     */
+    @Override
+    public void close() {
+        if (closed.compareAndSet(false, true)) {
+            maintenance.close();
+            version.release();
+            generation.close();
+            cache.close();
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.quorate.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.store.WriteEntryBuilder.TableHeader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of one database as the apply thread sees them, which includes the unwritten batch. */
+final class Tables {
+    private static final String LAST_ID_KEY = "last-id";
+
+    private final Database database;
+    private final AutoIncrementCounters counters;
+    private final Map<Long, TableWriter> writers = new HashMap<>();
+    private final Map<Long, CaptureHook> hooks = new TreeMap<>();
+    private Catalog catalog;
+    // The highest table or keyspace id assigned so far.
+    private volatile long lastId;
+    // Invariant: readableKeyspaces holds the keyspaces of the catalog and of completeTargets.
+    private KeyspaceSet readableKeyspaces;
+    private List<TableDefinition> completeTargets = List.of();
+
+    Tables(Database database) {
+        this.database = database;
+        counters = new AutoIncrementCounters(database);
+        catalog = CatalogRecords.readCatalog(database);
+        lastId = database.readNumber(LAST_ID_KEY);
+        readableKeyspaces = new KeyspaceSet(database, catalog.listTables());
+    }
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    AutoIncrementCounters getCounters() {
+        return counters;
+    }
+
+    /** Thread-safe. */
+    long getLastId() {
+        return lastId;
+    }
+
+    void setCaptureHook(long tableId, @Nullable CaptureHook hook) {
+        if (hook == null) {
+            hooks.remove(tableId);
+        } else {
+            hooks.put(tableId, hook);
+        }
+    }
+
+    /** Applies all row changes of a write entry, or throws {@code SqlException} and applies none. */
+    void writeRows(ByteReader body, Batch batch) {
+        List<TableHeader> headers = body.readList(() -> TableHeader.read(body));
+        headers.forEach(this::checkLayoutVersion);
+        headers.forEach(header -> counters.raiseCounter(header.tableId(), header.nextAutoIncrement()));
+        while (body.hasRemaining()) {
+            long tableId = headers.get(body.readVarInt()).tableId();
+            writers.computeIfAbsent(tableId, this::createWriter)
+                    .writeChange(RowChange.read(body), hooks.get(tableId), batch);
+        }
+    }
+
+    private void checkLayoutVersion(TableHeader header) {
+        long layoutVersion = catalog.getLayoutVersion(header.tableId());
+        if (layoutVersion == 0 || layoutVersion != header.layoutVersion()) {
+            throw new SqlException(
+                    ErrorCode.DEADLOCK,
+                    "Table definition changed before the commit (table id %d, layout version %d, expected %d); try restarting transaction"
+                            .formatted(header.tableId(), layoutVersion, header.layoutVersion()));
+        }
+    }
+
+    private TableWriter createWriter(long tableId) {
+        TableDefinition table = requireNonNull(catalog.findTable(tableId));
+        return new TableWriter(table, database.openKeyspaces(KeyspaceSet.listNames(List.of(table))));
+    }
+
+    long allocateId(Batch batch) {
+        setLastId(lastId + 1, batch);
+        return lastId;
+    }
+
+    private void setLastId(long id, Batch batch) {
+        lastId = id;
+        batch.putMetadata(LAST_ID_KEY, id);
+    }
+
+    CatalogEditor editCatalog() {
+        return new CatalogEditor(catalog, lastId);
+    }
+
+    /** Adopts the catalog of {@code editor}, and drops the keyspaces and counters that it no longer has. */
+    void commitCatalog(CatalogEditor editor, Batch batch) {
+        List<TableDefinition> previousTables = catalog.listTables();
+        catalog = editor.buildCatalog();
+        CatalogRecords.writeChanges(catalog, batch);
+        setLastId(editor.getLastId(), batch);
+        editor.getAutoIncrements().forEach(counters::raiseCounter);
+        for (TableDefinition table : previousTables) {
+            if (catalog.findTable(table.id()) == null) {
+                CatalogRecords.deleteTable(table.id(), batch);
+                counters.removeCounter(table.id(), batch);
+            }
+        }
+        Set<KeyspaceName> unusedNames = new HashSet<>(KeyspaceSet.listNames(previousTables));
+        KeyspaceSet.listNames(catalog.listTables()).forEach(unusedNames::remove);
+        database.openKeyspaces(List.copyOf(unusedNames)).forEach(batch::dropKeyspace);
+        writers.clear();
+        refreshReadableKeyspaces(List.of());
+    }
+
+    /** Returns the state after the batch that was just written. */
+    StoreVersion createVersion(long appliedIndex) {
+        List<TableDefinition> targets = new ArrayList<>();
+        for (CaptureHook hook : hooks.values()) {
+            TableDefinition target = hook.getCompleteTarget();
+            if (target != null) {
+                targets.add(target);
+            }
+        }
+        if (!targets.equals(completeTargets)) {
+            refreshReadableKeyspaces(targets);
+        }
+        return new StoreVersion(database, readableKeyspaces, catalog, appliedIndex);
+    }
+
+    private void refreshReadableKeyspaces(List<TableDefinition> targets) {
+        KeyspaceSet previous = readableKeyspaces;
+        completeTargets = targets;
+        readableKeyspaces = new KeyspaceSet(
+                database,
+                Stream.concat(catalog.listTables().stream(), targets.stream()).toList());
+        previous.release();
+    }
+
+    void close() {
+        readableKeyspaces.release();
+    }
+}

@@ -1,0 +1,59 @@
+package io.quorate.store;
+
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the payload of one transaction: its session result, the tables with their layout versions, and the row
+ * changes in the order in which they are applied. Not thread-safe.
+ */
+public final class WriteEntryBuilder {
+    private static final int EXPECTED_HEADER_BYTES = 64;
+
+    /** {@code nextAutoIncrement} is 0 if the transaction does not raise the table's counter. */
+    record TableHeader(long tableId, long layoutVersion, long nextAutoIncrement) {
+        void write(ByteWriter writer) {
+            writer.writeVarLong(tableId);
+            writer.writeVarLong(layoutVersion);
+            writer.writeVarLong(nextAutoIncrement);
+        }
+
+        static TableHeader read(ByteReader reader) {
+            return new TableHeader(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+        }
+    }
+
+    private final List<TableHeader> tables = new ArrayList<>(1);
+    private final ByteWriter rows = new ByteWriter(320);
+
+    /**
+     * Selects the table of the following row changes.
+     *
+     * @param layoutVersion the value of {@link Catalog#getLayoutVersion} for which the images are encoded
+     * @param nextAutoIncrement the unsigned value to which the table's counter rises, or 0
+     */
+    public void startTable(long tableId, long layoutVersion, long nextAutoIncrement) {
+        tables.add(new TableHeader(tableId, layoutVersion, nextAutoIncrement));
+    }
+
+    /** Adds an insertion, update or deletion. {@code before} must be the stored row at that point of the log. */
+    public void addRowChange(byte @Nullable [] before, byte @Nullable [] after) {
+        rows.writeVarInt(tables.size() - 1);
+        new RowChange(before, after).write(rows);
+    }
+
+    public int getSizeBytes() {
+        return rows.length();
+    }
+
+    public byte[] build(@Nullable SessionResult sessionResult) {
+        ByteWriter writer = PayloadKind.WRITE.startPayload(EXPECTED_HEADER_BYTES + rows.length());
+        SessionResult.writeOptional(sessionResult, writer);
+        writer.writeList(tables, table -> table.write(writer));
+        writer.writeBytes(rows.array(), 0, rows.length());
+        return writer.toByteArray();
+    }
+}
