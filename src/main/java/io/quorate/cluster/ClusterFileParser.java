@@ -71,6 +71,9 @@ final class ClusterFileParser {
 
     private GroupConfig parseGroup(YamlMapping group) {
         String name = group.getValue("name", Names::validateName);
+        if (name.equals("all")) {
+            throw group.createError("name", "group name 'all' is reserved for selecting every group");
+        }
         requireUnique(group, "name", "group name '" + name + "'");
         List<NodeConfig> nodes = group.getItems("nodes", NODE_KEYS).stream()
                 .map(node -> parseNode(name, node))

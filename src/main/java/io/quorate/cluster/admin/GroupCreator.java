@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.Collectors;
 
 /** The one-time creation of a group from nodes that all run and are empty. */
@@ -39,13 +38,12 @@ public final class GroupCreator {
                     "cannot create group %s: %s, expected every node to be running with state=empty"
                             .formatted(group.name(), view.describeNodes()));
         }
-        NodeApi.CreateGroupRequest request = new NodeApi.CreateGroupRequest(UUID.randomUUID(), members);
+        adminClient.call(
+                members.getFirst().httpAddress(),
+                NodeApi.CREATE_GROUP,
+                new NodeApi.CreateGroupRequest(members),
+                deadline.getRemaining());
         try {
-            Parallel.runAll(
-                    members,
-                    members.size(),
-                    member -> adminClient.call(
-                            member.httpAddress(), NodeApi.CREATE_GROUP, request, deadline.getRemaining()));
             return client.waitForPrimary(group, deadline);
         } catch (OperationException e) {
             throw new OperationException(

@@ -7,18 +7,30 @@ import io.quorate.cluster.NodeConfig;
  * One node in the replicated membership of a group.
  *
  * @param voter false while the node catches up before a membership change
- * @param drained whether an operator is about to stop the node, so that reads and the primary role avoid it
  */
 public record GroupMember(
-        String id,
-        String zone,
-        Address peerAddress,
-        Address sqlAddress,
-        Address httpAddress,
-        boolean voter,
-        boolean drained) {
+        String id, String zone, Address peerAddress, Address sqlAddress, Address httpAddress, boolean voter) {
+    private static final String DESCRIPTOR_VERSION = "1";
+
     public static GroupMember fromConfig(NodeConfig node) {
+        return new GroupMember(node.id(), node.zone(), node.peerAddress(), node.sqlAddress(), node.httpAddress(), true);
+    }
+
+    /** The inverse of {@link #encodeDescriptor}. */
+    public static GroupMember decodeDescriptor(String id, String descriptor, boolean voter) {
+        String[] fields = descriptor.split(" ", -1);
+        if (!fields[0].equals(DESCRIPTOR_VERSION) || fields.length != 5) {
+            throw new IllegalArgumentException(
+                    "cannot decode descriptor '%s' of node %s, expected version=%s with a zone and three addresses"
+                            .formatted(descriptor, id, DESCRIPTOR_VERSION));
+        }
         return new GroupMember(
-                node.id(), node.zone(), node.peerAddress(), node.sqlAddress(), node.httpAddress(), true, false);
+                id, fields[1], Address.parse(fields[2]), Address.parse(fields[3]), Address.parse(fields[4]), voter);
+    }
+
+    /** Returns the zone and addresses as the opaque text that the replication protocol stores for each member. */
+    public String encodeDescriptor() {
+        return String.join(
+                " ", DESCRIPTOR_VERSION, zone, peerAddress.toString(), sqlAddress.toString(), httpAddress.toString());
     }
 }

@@ -18,6 +18,10 @@ public record GroupView(String name, List<NodeView> nodes) {
             return member.id();
         }
 
+        public String describeState() {
+            return status == null ? "unreachable" : Names.formatConstant(status.state());
+        }
+
         public boolean hasState(NodeStatus.State state) {
             return status != null && status.state() == state;
         }
@@ -68,13 +72,35 @@ public record GroupView(String name, List<NodeView> nodes) {
         return countReachableVoters() >= getMajoritySize();
     }
 
+    public List<NodeStatus> listVoterStatuses(NodeStatus.Trust trust) {
+        return listVoters().stream()
+                .map(NodeView::status)
+                .filter(Objects::nonNull)
+                .filter(status -> status.trust() == trust)
+                .toList();
+    }
+
+    /** Returns how many more voters can fail with a verified majority still connected to the primary. */
+    public int countFailuresTolerated() {
+        long connectedCount = listVoterStatuses(NodeStatus.Trust.VERIFIED).stream()
+                .filter(status -> status.primary() != null)
+                .count();
+        return Math.max(0, (int) connectedCount - getMajoritySize());
+    }
+
+    /** Returns whether there is a primary, and every member is verified and serves. */
+    public boolean isHealthy() {
+        return findPrimary().isPresent()
+                && listVoterStatuses(NodeStatus.Trust.VERIFIED).stream()
+                                .filter(NodeStatus::isServing)
+                                .count()
+                        == nodes.size();
+    }
+
     /** Returns the reachable count and the state of each node, for error messages. */
     public String describeNodes() {
         String states = nodes.stream()
-                .map(node -> node.id() + "="
-                        + (node.status() == null
-                                ? "unreachable"
-                                : Names.formatConstant(node.status().state())))
+                .map(node -> node.id() + "=" + node.describeState())
                 .collect(Collectors.joining(", "));
         return "reachable=%d/%d, majority=%d (%s)"
                 .formatted(countReachableVoters(), listVoters().size(), getMajoritySize(), states);

@@ -1,7 +1,6 @@
 package io.quorate.cluster.admin;
 
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The admin API of a node. An operation that needs the primary fails with {@code NOT_PRIMARY} on a replica. */
@@ -11,7 +10,7 @@ public final class NodeApi {
 
     public static final Endpoint<Empty, EventList> EVENTS = Endpoint.ofQuery("events", Empty.class, EventList.class);
 
-    /** Sent to every member of a new group. Repeating it with the same {@code groupId} has no effect. */
+    /** Sent to one member of a new group, which contacts the others. */
     public static final Endpoint<CreateGroupRequest, Empty> CREATE_GROUP =
             Endpoint.ofCommand("group/create", CreateGroupRequest.class, Empty.class);
 
@@ -23,7 +22,7 @@ public final class NodeApi {
     public static final Endpoint<SwitchoverRequest, PromotionResult> SWITCHOVER =
             Endpoint.ofCommand("switchover", SwitchoverRequest.class, PromotionResult.class);
 
-    /** Sent to the primary, which replicates the change. */
+    /** Sets or clears the durable drain marker of the node that receives it. */
     public static final Endpoint<DrainRequest, Empty> DRAIN =
             Endpoint.ofCommand("drain", DrainRequest.class, Empty.class);
 
@@ -32,12 +31,14 @@ public final class NodeApi {
     public static final Endpoint<DelayApplyRequest, Empty> DELAY_APPLY =
             Endpoint.ofCommand("fault/delay-apply", DelayApplyRequest.class, Empty.class);
 
+    public static final Endpoint<BlockPeersRequest, Empty> BLOCK_PEERS =
+            Endpoint.ofCommand("fault/block-peers", BlockPeersRequest.class, Empty.class);
+
     private NodeApi() {}
 
     public record EventList(List<GroupEvent> events) {}
 
-    /** {@code groupId} distinguishes this group from any earlier one with the same name. */
-    public record CreateGroupRequest(UUID groupId, List<GroupMember> members) {}
+    public record CreateGroupRequest(List<GroupMember> members) {}
 
     public record FailoverRequest(long timeoutMillis) {}
 
@@ -47,7 +48,10 @@ public final class NodeApi {
 
     public record PromotionResult(String primary, long epoch) {}
 
-    public record DrainRequest(List<String> nodes, boolean drained) {}
+    public record DrainRequest(boolean drained) {}
+
+    /** An empty {@code peers} clears the fault. */
+    public record BlockPeersRequest(List<String> peers) {}
 
     /** A {@code delayMillis} of 0 clears the delay. */
     public record DelayApplyRequest(long delayMillis) {}

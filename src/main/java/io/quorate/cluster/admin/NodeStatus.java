@@ -2,13 +2,13 @@ package io.quorate.cluster.admin;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one node reports about itself.
  *
  * @param groupId null until the node has created or joined its group
+ * @param drained whether an operator is about to stop the node, so that reads and the primary role avoid it
  * @param primary the primary that this node follows, or the node itself
  * @param applyLagSeconds the age of the oldest committed entry that is not applied
  * @param membershipIndex the log index of {@code members}; the report with the highest one is current
@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 public record NodeStatus(
         String id,
         String group,
-        @Nullable UUID groupId,
+        @Nullable String groupId,
         Role role,
         State state,
         Trust trust,
+        boolean drained,
         long epoch,
         @Nullable String primary,
         long logIndex,
@@ -74,6 +75,11 @@ public record NodeStatus(
             double readsPerSecond,
             @Nullable Double writeP99Millis,
             @Nullable Double readP99Millis) {}
+
+    /** Returns whether the node is the primary, or follows it and serves reads. */
+    public boolean isServing() {
+        return state == State.RUNNING || state == State.STREAMING || state == State.LAGGING;
+    }
 
     public boolean isWritable() {
         return state == State.RUNNING;

@@ -99,9 +99,22 @@ public final class CertificateAuthority {
         processes.parallelStream().forEach(this::issueCertificate);
     }
 
-    /** Removes every other authority from the trusted ones. */
-    public void removeOtherAuthorities() {
-        AtomicFiles.writePublicFile(credentials.getAuthorityFile(), encodePem(certificate));
+    /** Removes every other authority from the trusted ones, unless one of {@code processes} still depends on it. */
+    public void removeOtherAuthorities(List<ProcessConfig> processes) {
+        String authority = encodePem(certificate);
+        for (ProcessConfig process : processes) {
+            try {
+                new TlsMaterial(Files.readString(credentials.getIdentityFile(process.id())), authority)
+                        .verifyCertificate();
+            } catch (IOException | GeneralSecurityException e) {
+                throw new OperationException(
+                        OperationException.Kind.REFUSED,
+                        "%s has no valid certificate of the newest authority; run 'quorate certificate rotate' first"
+                                .formatted(process.id()),
+                        e);
+            }
+        }
+        AtomicFiles.writePublicFile(credentials.getAuthorityFile(), authority);
     }
 
     private void issueCertificate(ProcessConfig process) {

@@ -31,6 +31,11 @@ public record GroupMigration(
         @Nullable Long schemaVersion,
         List<String> conflicts,
         List<NodeProgress> nodes) {
+    /** Returns whether only {@code quorate migration complete} is missing for the cut-over. */
+    public boolean isAwaitingCompletion() {
+        return state == State.READY && postponeCutOver;
+    }
+
     public enum State {
         QUEUED,
         RUNNING,

@@ -1,0 +1,80 @@
+package io.quorate.cli;
+
+import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.ClusterFile;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.security.Credentials;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A command that addresses the cluster in {@code --cluster} or {@code QUORATE_CLUSTER}. */
+public abstract class ClusterCommand extends BaseCommand implements Callable<Integer> {
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            defaultValue = "${env:QUORATE_CLUSTER}",
+            description = "The cluster file (default: QUORATE_CLUSTER).")
+    private @Nullable Path clusterFile;
+
+    private @Nullable ClusterConfig cluster;
+    private @Nullable ClusterClient client;
+    private int exitCode;
+
+    protected abstract void runCommand() throws Exception;
+
+    @Override
+    public final Integer call() throws Exception {
+        try {
+            runCommand();
+            return exitCode;
+        } finally {
+            if (client != null) {
+                client.close();
+            }
+        }
+    }
+
+    /** Sets the exit code of a command that prints its normal result although it did not succeed. */
+    protected final void setFailure(OperationException.Kind kind) {
+        exitCode = kind.getExitCode();
+    }
+
+    protected final boolean hasClusterFile() {
+        return clusterFile != null;
+    }
+
+    protected final synchronized ClusterConfig getCluster() {
+        if (cluster == null) {
+            if (clusterFile == null) {
+                throw OperationException.ofInvalidInput("no cluster file; pass --cluster FILE or set QUORATE_CLUSTER");
+            }
+            cluster = ClusterFile.read(clusterFile);
+        }
+        return cluster;
+    }
+
+    protected final synchronized ClusterClient getClient() {
+        if (client == null) {
+            client = new ClusterClient(Credentials.read(getCluster()));
+        }
+        return client;
+    }
+
+    /** Returns the groups in the comma-separated {@code names}; null and {@code all} select every group. */
+    protected final List<GroupConfig> selectGroups(@Nullable String names) {
+        if (names == null || names.equals("all")) {
+            return getCluster().groups();
+        }
+        return Arrays.stream(names.split(",", -1))
+                .map(String::strip)
+                .distinct()
+                .map(getCluster()::getGroup)
+                .toList();
+    }
+}

@@ -1,0 +1,89 @@
+package io.quorate.cli;
+
+import io.quorate.cli.migration.MigrationCommand;
+import io.quorate.cli.operation.EventsCommand;
+import io.quorate.cli.operation.FailoverCommand;
+import io.quorate.cli.operation.FaultCommand;
+import io.quorate.cli.operation.StatusCommand;
+import io.quorate.cli.operation.SwitchoverCommand;
+import io.quorate.cli.setup.CertificateCommand;
+import io.quorate.cli.setup.GroupCommand;
+import io.quorate.cli.setup.InitCommand;
+import io.quorate.cli.setup.LocalCommand;
+import io.quorate.cli.setup.NodeCommand;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.ErrorResponse;
+import io.quorate.cluster.admin.Json;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of every command and process. */
+@Command(
+        name = "quorate",
+        description = "A replicated table store with online schema changes and majority failover.",
+        footer =
+                "%nExit codes: 0 success, 1 failure, 2 invalid usage, 3 refused with nothing changed, 4 outcome unknown.",
+        versionProvider = Main.class,
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            LocalCommand.class,
+            InitCommand.class,
+            GroupCommand.class,
+            NodeCommand.class,
+            StatusCommand.class,
+            EventsCommand.class,
+            FailoverCommand.class,
+            SwitchoverCommand.class,
+            MigrationCommand.class,
+            CertificateCommand.class,
+            FaultCommand.class
+        })
+public final class Main implements IVersionProvider {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Print this help.")
+    boolean helpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Print the version.")
+    boolean versionRequested;
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .registerConverter(Duration.class, new DurationConverter())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(110)
+                .setUsageHelpLongOptionsMaxWidth(32)
+                .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    @Override
+    public String[] getVersion() {
+        return new String[] {"quorate " + Main.class.getPackage().getImplementationVersion()};
+    }
+
+    private static int reportFailure(Exception exception, CommandLine commandLine, ParseResult parseResult)
+            throws Exception {
+        if (!(exception instanceof OperationException failure)) {
+            throw exception;
+        }
+        if (commandLine.getCommand() instanceof BaseCommand command && command.isJsonFormat()) {
+            commandLine
+                    .getOut()
+                    .println(Json.formatIndented(new ErrorResponse(failure.getKind(), failure.getMessage())));
+        }
+        commandLine.getErr().println("quorate: " + TextFormat.escapeControlCharacters(failure.getMessage()));
+        return failure.getKind().getExitCode();
+    }
+}

@@ -1,0 +1,211 @@
+package io.quorate.cli.migration;
+
+import io.quorate.cluster.Address;
+import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.CoordinatorConfig;
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.OperationException.Kind;
+import io.quorate.cluster.Parallel;
+import io.quorate.cluster.admin.AdminClient;
+import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.Endpoint;
+import io.quorate.cluster.admin.ProcessApi;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationReport;
+import io.quorate.cluster.admin.migration.RolloutApi;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Sends migration requests to a coordinator if they concern a rollout, and to the groups' primaries otherwise. */
+final class MigrationClient {
+    /** The time after which a coordinator that does not answer is skipped. */
+    private static final Duration COORDINATOR_PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final ClusterConfig cluster;
+    private final ClusterClient client;
+    private final Duration timeout;
+    private final Consumer<String> warningPrinter;
+    private final Set<String> printedWarnings = ConcurrentHashMap.newKeySet();
+    /** The groups of an id known to be a rollout do not show its overall state, so only a coordinator may answer for it. */
+    private boolean rollout;
+
+    MigrationClient(ClusterConfig cluster, ClusterClient client, Duration timeout, Consumer<String> warningPrinter) {
+        this.cluster = cluster;
+        this.client = client;
+        this.timeout = timeout;
+        this.warningPrinter = warningPrinter;
+    }
+
+    MigrationReport startMigration(RolloutApi.StartRequest request) {
+        Deadline deadline = Deadline.after(timeout);
+        boolean submitted = false;
+        while (true) {
+            try {
+                return submitStart(request);
+            } catch (OperationException e) {
+                // The id makes the request idempotent, so repeating it resolves an unknown outcome.
+                submitted |= e.getKind() == Kind.OUTCOME_UNKNOWN;
+                if (e.getKind() != Kind.OUTCOME_UNKNOWN || deadline.isExpired()) {
+                    throw submitted
+                            ? new OperationException(
+                                    Kind.OUTCOME_UNKNOWN,
+                                    "migration %s may have started: %s; repeat the command with --id %1$s"
+                                            .formatted(request.migration().id(), e.getMessage()),
+                                    e)
+                            : e;
+                }
+                deadline.sleepAtMost(Duration.ofMillis(100));
+            }
+        }
+    }
+
+    /** Returns migration {@code id} in those of {@code groups} that have it. */
+    MigrationReport showMigration(String id, List<GroupConfig> groups) {
+        Set<String> names = groups.stream().map(GroupConfig::name).collect(Collectors.toSet());
+        Optional<MigrationReport> report = findRollout(id);
+        List<GroupMigration> found = report.isPresent()
+                ? report.get().groups().stream()
+                        .filter(group -> names.contains(group.group()))
+                        .toList()
+                : queryGroups(groups, MigrationApi.SHOW, new MigrationApi.ShowRequest(id));
+        if (found.isEmpty()) {
+            throw new OperationException(
+                    Kind.NOT_FOUND,
+                    "no migration with id '" + id + "' in the selected groups; run 'quorate migration list'");
+        }
+        return report.filter(whole -> whole.groups().size() == found.size())
+                .orElseGet(() -> MigrationReport.fromGroups(found));
+    }
+
+    MigrationReport controlMigration(MigrationApi.ControlRequest control, List<GroupConfig> groups) {
+        List<String> names = showMigration(control.id(), groups).groups().stream()
+                .map(GroupMigration::group)
+                .toList();
+        boolean allGroups = groups.size() == cluster.groups().size();
+        if (rollout) {
+            return callCoordinator(
+                    RolloutApi.CONTROL, new RolloutApi.ControlRequest(control, allGroups ? List.of() : names));
+        }
+        if (names.size() > 1) {
+            throw OperationException.ofRefusal(
+                    "migration %s is in groups %s, and no coordinator answers for it; start a coordinator, or select one group with --groups"
+                            .formatted(control.id(), names));
+        }
+        return MigrationReport.fromGroups(List.of(
+                client.callPrimary(cluster.getGroup(names.getFirst()), MigrationApi.CONTROL, control, timeout)));
+    }
+
+    /** Returns the migrations and rollouts that involve {@code groups}, oldest first. */
+    List<MigrationReport> listMigrations(List<GroupConfig> groups) {
+        Set<String> names = groups.stream().map(GroupConfig::name).collect(Collectors.toSet());
+        List<MigrationReport> rollouts = queryCoordinator(RolloutApi.LIST, Empty.INSTANCE)
+                .map(RolloutApi.RolloutList::rollouts)
+                .orElse(List.of());
+        Set<String> rolloutIds = rollouts.stream().map(MigrationReport::id).collect(Collectors.toSet());
+        Stream<MigrationReport> others = queryGroups(groups, MigrationApi.LIST, Empty.INSTANCE).stream()
+                .flatMap(list -> list.migrations().stream())
+                .filter(migration -> !rolloutIds.contains(migration.id()))
+                .map(migration -> MigrationReport.fromGroups(List.of(migration)));
+        return Stream.concat(rollouts.stream(), others)
+                .filter(report -> report.groups().stream().anyMatch(group -> names.contains(group.group())))
+                .sorted(Comparator.comparing(MigrationReport::startedAt))
+                .toList();
+    }
+
+    private MigrationReport submitStart(RolloutApi.StartRequest request) {
+        rollout = request.groups().size() > 1;
+        return rollout
+                ? callCoordinator(RolloutApi.START, request)
+                : MigrationReport.fromGroups(List.of(client.callPrimary(
+                        cluster.getGroup(request.groups().getFirst()),
+                        MigrationApi.START,
+                        request.migration(),
+                        timeout)));
+    }
+
+    private Optional<MigrationReport> findRollout(String id) {
+        MigrationApi.ShowRequest request = new MigrationApi.ShowRequest(id);
+        Optional<MigrationReport> report = rollout
+                ? Optional.of(callCoordinator(RolloutApi.SHOW, request))
+                : queryCoordinator(RolloutApi.SHOW, request);
+        rollout = report.isPresent();
+        return report;
+    }
+
+    /** Skips the groups that lack the result. A group that fails is a warning, or an error if no group has a result. */
+    private <Q, R> List<R> queryGroups(List<GroupConfig> groups, Endpoint<Q, R> endpoint, Q request) {
+        Queue<OperationException> failures = new ConcurrentLinkedQueue<>();
+        List<R> results = Parallel.mapAll(
+                        groups,
+                        group -> findResult(() -> client.callPrimary(group, endpoint, request, timeout), failures::add))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        if (results.isEmpty() && !failures.isEmpty()) {
+            throw failures.remove();
+        }
+        failures.forEach(failure -> printWarning(failure.getMessage()));
+        return results;
+    }
+
+    private <Q, R> Optional<R> queryCoordinator(Endpoint<Q, R> endpoint, Q request) {
+        if (cluster.groups().size() == 1 || cluster.coordinators().isEmpty()) {
+            return Optional.empty();
+        }
+        return findResult(
+                () -> callCoordinator(endpoint, request),
+                failure -> printWarning(
+                        "rollout state is unavailable, so only the groups are asked: " + failure.getMessage()));
+    }
+
+    private <Q, R> R callCoordinator(Endpoint<Q, R> endpoint, Q request) {
+        AdminClient adminClient = client.getAdminClient();
+        StringJoiner failures = new StringJoiner("; ").setEmptyValue("the cluster file lists none");
+        for (CoordinatorConfig coordinator : cluster.coordinators()) {
+            Address address = coordinator.httpAddress();
+            if (findResult(
+                            () -> adminClient.call(
+                                    address, ProcessApi.IDENTIFY, Empty.INSTANCE, COORDINATOR_PROBE_TIMEOUT),
+                            failure -> failures.add(failure.getMessage()))
+                    .isPresent()) {
+                return adminClient.call(address, endpoint, request, timeout);
+            }
+        }
+        throw new OperationException(
+                Kind.UNREACHABLE,
+                "no coordinator is reachable (" + failures
+                        + "); a migration of several groups needs 'quorate coordinator run'");
+    }
+
+    private static <R> Optional<R> findResult(Supplier<R> call, Consumer<OperationException> failureHandler) {
+        try {
+            return Optional.of(call.get());
+        } catch (OperationException e) {
+            if (e.getKind() != Kind.NOT_FOUND) {
+                failureHandler.accept(e);
+            }
+            return Optional.empty();
+        }
+    }
+
+    void printWarning(String message) {
+        if (printedWarnings.add(message)) {
+            warningPrinter.accept("warning: " + message);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.quorate.cli.migration;
+
+import io.quorate.cli.ClusterCommand;
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.OperationException.Kind;
+import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.MigrationReport;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** A command that prints one migration, optionally after waiting for its end. */
+abstract class ReportingCommand extends ClusterCommand {
+    private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(10);
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
+
+    @Option(
+            names = "--wait",
+            description =
+                    "Show progress until the migration ends, or until a postponed one is ready. Exits with 1 if it rolls back, and 4 after --timeout.")
+    private boolean wait;
+
+    final MigrationClient createMigrationClient() {
+        return new MigrationClient(getCluster(), getClient(), getTimeout(), this::printDiagnostic);
+    }
+
+    final void reportMigration(MigrationClient client, MigrationReport initial) {
+        MigrationReport report = wait ? waitForMigration(client, initial) : initial;
+        printResult(report, MigrationText.formatReport(report));
+        if (wait && report.state() == State.ROLLED_BACK) {
+            printDiagnostic("quorate: migration %s rolled back: %s".formatted(report.id(), report.error()));
+            setFailure(Kind.FAILED);
+        } else if (wait && !isSettled(report)) {
+            printDiagnostic(
+                    "quorate: --timeout expired and migration %s continues; run 'quorate migration show %1$s --wait'"
+                            .formatted(report.id()));
+            setFailure(Kind.OUTCOME_UNKNOWN);
+        }
+    }
+
+    private MigrationReport waitForMigration(MigrationClient client, MigrationReport initial) {
+        List<GroupConfig> groups = initial.groups().stream()
+                .map(group -> getCluster().getGroup(group.group()))
+                .toList();
+        Deadline deadline = startOptionalDeadline();
+        MigrationReport report = initial;
+        long startNanos = System.nanoTime();
+        try (ProgressPrinter progress = new ProgressPrinter(getErr(), isTerminal())) {
+            while (!isSettled(report) && !deadline.isExpired()) {
+                progress.printProgress(MigrationText.formatProgressLine(report));
+                // Polling at 1% of the elapsed time bounds the delay in noticing the end to that fraction.
+                deadline.sleepAtMost(Duration.ofNanos(Math.clamp(
+                        (System.nanoTime() - startNanos) / 100 * groups.size(),
+                        MIN_POLL_INTERVAL.toNanos(),
+                        MAX_POLL_INTERVAL.toNanos())));
+                try {
+                    report = client.showMigration(report.id(), groups);
+                } catch (OperationException e) {
+                    if (e.getKind() == Kind.NOT_FOUND) {
+                        throw e;
+                    }
+                    client.printWarning("cannot read progress, still waiting: " + e.getMessage());
+                }
+            }
+        }
+        return report;
+    }
+
+    private static boolean isSettled(MigrationReport report) {
+        return report.state().isFinished()
+                || report.groups().stream()
+                        .allMatch(group -> group.state().isFinished() || group.isAwaitingCompletion());
+    }
+}

@@ -1,0 +1,104 @@
+package io.quorate.cli.migration;
+
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.Names;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationRequest;
+import io.quorate.cluster.admin.migration.RolloutApi;
+import io.quorate.cluster.security.Credentials;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code quorate migration start}. */
+@Command(name = "start", description = "Start a migration and print its id.")
+final class StartCommand extends ReportingCommand {
+    @Parameters(paramLabel = "STATEMENT", description = "An ALTER TABLE, CREATE INDEX or DROP INDEX statement.")
+    private String statement = "";
+
+    @Option(names = "--database", required = true, paramLabel = "NAME", description = "The database of the table.")
+    private String database = "";
+
+    @Option(
+            names = "--groups",
+            paramLabel = "LIST|all",
+            description = "Comma-separated groups; optional if the cluster has one. Several groups need a coordinator.")
+    private @Nullable String groupNames;
+
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description = "The migration id (default: generated). Repeating the command with the same id is safe.")
+    private String id = "m" + Credentials.generateSecret().substring(0, 10);
+
+    @Option(
+            names = "--dry-run",
+            description =
+                    "Report the method, disk space, time, rows that would not fit and schema drift, and change nothing.")
+    private boolean dryRun;
+
+    @Option(names = "--postpone-cut-over", description = "Stay ready until 'quorate migration complete'.")
+    private boolean postponeCutOver;
+
+    @Option(
+            names = "--max-rows-per-second",
+            paramLabel = "N",
+            description = "Limit the backfill rate on each node (default: 0, no limit).")
+    private long maxRowsPerSecond;
+
+    @Option(
+            names = "--on-conflict",
+            paramLabel = "rollback|wait",
+            description = "What to do when a row does not fit the new layout (default: rollback).")
+    private MigrationRequest.OnConflict onConflict = MigrationRequest.OnConflict.ROLLBACK;
+
+    @Option(
+            names = "--canary",
+            paramLabel = "N",
+            description = "Finish N groups before starting the others (default: 0).")
+    private int canaryCount;
+
+    @Option(
+            names = "--max-concurrent-groups",
+            paramLabel = "N",
+            description = "The number of groups that migrate at once (default: ${DEFAULT-VALUE}).")
+    private int maxConcurrentGroups = 10;
+
+    @Override
+    protected void runCommand() {
+        if (groupNames == null && getCluster().groups().size() > 1) {
+            throw OperationException.ofInvalidInput("the cluster has %d groups; pass --groups LIST or --groups all"
+                    .formatted(getCluster().groups().size()));
+        }
+        List<GroupConfig> groups = selectGroups(groupNames);
+        RolloutApi.StartRequest request = createRequest(groups);
+        if (dryRun) {
+            Duration timeout = getTimeout(Duration.ofDays(1));
+            DryRunSummary summary = DryRunSummary.collectReports(
+                    groups,
+                    group -> getClient().callPrimary(group, MigrationApi.DRY_RUN, request.migration(), timeout));
+            printResult(summary, summary.formatText());
+            if (!summary.errors().isEmpty()) {
+                setFailure(OperationException.Kind.FAILED);
+            }
+        } else {
+            MigrationClient client = createMigrationClient();
+            reportMigration(client, client.startMigration(request));
+        }
+    }
+
+    private RolloutApi.StartRequest createRequest(List<GroupConfig> groups) {
+        try {
+            MigrationRequest migration = new MigrationRequest(
+                    Names.validateName(id), database, statement, postponeCutOver, maxRowsPerSecond, onConflict);
+            return new RolloutApi.StartRequest(
+                    migration, groups.stream().map(GroupConfig::name).toList(), canaryCount, maxConcurrentGroups);
+        } catch (IllegalArgumentException e) {
+            throw OperationException.ofInvalidInput("invalid option: " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** The {@code quorate} command and the options and output that its subcommands share. */
+@NullMarked
+package io.quorate.cli;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,50 @@
+package io.quorate.cluster.local;
+
+import io.quorate.cluster.CoordinatorConfig;
+import io.quorate.cluster.MemoryProfile;
+import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.ProcessConfig;
+import io.quorate.cluster.RouterConfig;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The JVM options of the server processes. {@link LocalCluster} and {@code bin/quorate} both apply them. */
+public final class JvmOptions {
+    /** Holds space-separated options that follow, and so override, the built-in ones. */
+    private static final String OVERRIDE_VARIABLE = "QUORATE_JAVA_OPTIONS";
+
+    private static final List<String> COMMON = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+PerfDisableSharedMem",
+            "-Dio.netty.leakDetection.level=disabled");
+
+    private static final List<String> STANDARD_NODE =
+            List.of("-XX:+UseG1GC", "-Xms512m", "-Xmx1g", "-XX:MaxGCPauseMillis=5");
+
+    private static final List<String> SMALL_NODE =
+            List.of("-XX:+UseSerialGC", "-Xms16m", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
+
+    private static final List<String> ROUTER = List.of("-XX:+UseG1GC", "-Xmx512m", "-XX:MaxGCPauseMillis=5");
+
+    private static final List<String> COORDINATOR =
+            List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx512m", "-XX:TieredStopAtLevel=1");
+
+    private JvmOptions() {}
+
+    public static List<String> listOptions(ProcessConfig process, MemoryProfile profile) {
+        List<String> options = new ArrayList<>(COMMON);
+        options.addAll(
+                switch (process) {
+                    case NodeConfig _ -> profile == MemoryProfile.SMALL ? SMALL_NODE : STANDARD_NODE;
+                    case RouterConfig _ -> ROUTER;
+                    case CoordinatorConfig _ -> COORDINATOR;
+                });
+        Arrays.stream(System.getenv().getOrDefault(OVERRIDE_VARIABLE, "").split("\\s+"))
+                .filter(option -> !option.isEmpty())
+                .forEach(options::add);
+        return options;
+    }
+}

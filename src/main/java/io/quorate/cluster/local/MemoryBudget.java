@@ -1,0 +1,52 @@
+package io.quorate.cluster.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.quorate.cluster.MemoryProfile;
+import io.quorate.cluster.OperationException;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Decides how many nodes fit in {@code availableBytes} of memory, and in which profile. */
+public record MemoryBudget(long availableBytes) {
+    private static final long MEBIBYTE = 1 << 20;
+    private static final long STANDARD_NODE_BYTES = 2048 * MEBIBYTE;
+    /** An idle node with headroom for a light load. */
+    private static final long SMALL_NODE_BYTES = 160 * MEBIBYTE;
+
+    /** Returns the memory that is available now, within the limit of the enclosing container. */
+    public static MemoryBudget measureMachine() {
+        long limitBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        try {
+            Matcher available =
+                    Pattern.compile("MemAvailable:\\s+(\\d+) kB").matcher(Files.readString(Path.of("/proc/meminfo")));
+            return new MemoryBudget(
+                    available.find() ? Math.min(limitBytes, 1024 * Long.parseLong(available.group(1))) : limitBytes);
+        } catch (IOException e) {
+            return new MemoryBudget(limitBytes);
+        }
+    }
+
+    /** One group always has the standard profile, so that it behaves like a production group. */
+    public MemoryProfile selectProfile(int groupCount) {
+        long standardBytes = STANDARD_NODE_BYTES * groupCount * LocalTopology.NODES_PER_GROUP;
+        return groupCount == 1 || standardBytes <= availableBytes / 2 ? MemoryProfile.STANDARD : MemoryProfile.SMALL;
+    }
+
+    /** Refuses {@code nodeCount} more nodes if they would not fit even in the small profile. */
+    public void requireCapacity(long nodeCount) {
+        if (nodeCount * SMALL_NODE_BYTES > availableBytes) {
+            throw OperationException.ofRefusal(
+                    "cannot start %d nodes: required_memory=%d MiB, available_memory=%d MiB; at most %d groups fit on this machine"
+                            .formatted(
+                                    nodeCount,
+                                    nodeCount * SMALL_NODE_BYTES / MEBIBYTE,
+                                    availableBytes / MEBIBYTE,
+                                    availableBytes / SMALL_NODE_BYTES / LocalTopology.NODES_PER_GROUP));
+        }
+    }
+}

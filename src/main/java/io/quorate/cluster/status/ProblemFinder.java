@@ -1,0 +1,170 @@
+package io.quorate.cluster.status;
+
+import io.quorate.cluster.Names;
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.GroupView.NodeView;
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.NodeStatus.State;
+import io.quorate.cluster.admin.NodeStatus.Trust;
+import io.quorate.cluster.status.Problem.Severity;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Diagnoses one group from the reports of its nodes. */
+final class ProblemFinder {
+    private static final double MIN_FREE_DISK_FRACTION = 0.05;
+    private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
+
+    private final GroupView view;
+    private final List<Problem> problems = new ArrayList<>();
+
+    private ProblemFinder(GroupView view) {
+        this.view = view;
+    }
+
+    /** Returns the problems of the group as a whole, followed by those of each node. */
+    static List<Problem> findProblems(GroupView view) {
+        ProblemFinder finder = new ProblemFinder(view);
+        finder.checkGroup();
+        view.nodes().forEach(finder::checkNode);
+        return finder.problems;
+    }
+
+    private void checkGroup() {
+        if (view.findPrimary().isPresent()) {
+            if (view.countFailuresTolerated() == 0 && view.listVoters().size() > view.getMajoritySize()) {
+                addGroupProblem("the next node failure stops writes: failures_tolerated=0", null);
+            }
+        } else if (view.nodes().stream().allMatch(node -> node.hasState(State.EMPTY))) {
+            addGroupProblem(
+                    "the group has not been created: every node is empty", "quorate group create " + view.name());
+        } else if (!view.hasReachableMajority()) {
+            addGroupProblem(
+                    "no majority, writes are refused: reachable=%d, majority=%d; start the unreachable nodes%s"
+                            .formatted(view.countReachableVoters(), view.getMajoritySize(), describeLastResort()),
+                    null);
+        } else {
+            checkTrust();
+        }
+    }
+
+    /** Explains a group that has a reachable majority and no primary. */
+    private void checkTrust() {
+        int verifiedCount = view.listVoterStatuses(Trust.VERIFIED).size();
+        List<NodeStatus> unverified = view.listVoterStatuses(Trust.UNVERIFIED);
+        int intactCount = verifiedCount + unverified.size();
+        int majority = view.getMajoritySize();
+        if (verifiedCount >= majority
+                || intactCount > majority
+                || intactCount == view.listVoters().size()) {
+            addGroupProblem(
+                    "no primary, writes are refused; a promotion should be in progress",
+                    "quorate failover " + view.name());
+        } else if (intactCount == majority) {
+            addGroupProblem(
+                    "writes are refused: %d of the %d nodes with data are unverified after a reboot; start another node, or trust their disks if none was restored from an older copy"
+                            .formatted(unverified.size(), intactCount),
+                    unverified.stream()
+                            .map(status -> "quorate node trust-disk " + status.id())
+                            .collect(Collectors.joining(" && ")));
+        } else {
+            addGroupProblem(
+                    "writes are refused: nodes_with_intact_disks=%d, majority=%d; start the other nodes on their original disks%s"
+                            .formatted(intactCount, majority, describeLastResort()),
+                    null);
+        }
+    }
+
+    /** Mentions recovery in the description only, so that a script that runs every problem's command cannot lose data. */
+    private String describeLastResort() {
+        return view.listStatuses().stream()
+                .filter(status -> status.state() != State.EMPTY)
+                .max(Comparator.comparingLong(NodeStatus::commitIndex).thenComparingLong(NodeStatus::logIndex))
+                .map(status ->
+                        ", or if they are lost permanently run 'quorate group recover %s --from %s --accept-data-loss'"
+                                .formatted(view.name(), status.id()))
+                .orElse("");
+    }
+
+    private void checkNode(NodeView node) {
+        NodeStatus status = node.status();
+        String id = node.id();
+        boolean writable = view.findPrimary().isPresent();
+        if (status == null) {
+            String replacement = writable ? ", or if the host is lost run 'quorate node replace %s'".formatted(id) : "";
+            addNodeProblem(
+                    id,
+                    "unreachable (%s); start it on its host%s".formatted(node.error(), replacement),
+                    "quorate node run " + id);
+            return;
+        }
+        if (writable) {
+            describeReplicationProblem(status).ifPresent(description -> addNodeProblem(id, description, null));
+        }
+        if (!node.member().voter()) {
+            addNodeProblem(id, "has no vote: a node replacement is unfinished", null);
+        }
+        if (status.drained()) {
+            addNodeProblem(
+                    id,
+                    "drained",
+                    "quorate undrain --zone %s --host %s"
+                            .formatted(
+                                    node.member().zone(),
+                                    node.member().peerAddress().host()));
+        }
+        status.alerts().forEach(alert -> addNodeProblem(id, alert, null));
+        checkResources(id, status.resources());
+    }
+
+    private static Optional<String> describeReplicationProblem(NodeStatus status) {
+        return Optional.ofNullable(
+                switch (status.state()) {
+                    case RUNNING, STREAMING, PROMOTING ->
+                        status.trust() == Trust.VERIFIED
+                                ? null
+                                : "waits for readmission: trust=" + Names.formatConstant(status.trust());
+                    case LAGGING ->
+                        String.format(
+                                Locale.ROOT,
+                                "lagging: apply_lag=%.1fs, schema_version=%d",
+                                status.applyLagSeconds(),
+                                status.schemaVersion());
+                    case EMPTY, RECOVERING -> "catching up, serves no reads: applied_index=" + status.appliedIndex();
+                    case INSTALLING_SNAPSHOT -> "installing a snapshot";
+                    case NO_PRIMARY -> "has no contact with the primary; check the network between the peer addresses";
+                    case REMOVED -> "is no longer a member; stop the process";
+                });
+    }
+
+    private void checkResources(String id, NodeStatus.Resources resources) {
+        if (resources.diskFreeBytes() < MIN_FREE_DISK_FRACTION * resources.diskTotalBytes()) {
+            addNodeProblem(
+                    id,
+                    "low disk space: free=%d MiB of %d MiB"
+                            .formatted(resources.diskFreeBytes() >> 20, resources.diskTotalBytes() >> 20),
+                    null);
+        }
+        if (resources.certificateExpiry().isBefore(Instant.now().plus(CERTIFICATE_WARNING_PERIOD))) {
+            addNodeProblem(
+                    id,
+                    "its certificate expires at " + resources.certificateExpiry(),
+                    "quorate certificate rotate " + id);
+        }
+    }
+
+    private void addGroupProblem(String description, @Nullable String command) {
+        problems.add(new Problem(Severity.CRITICAL, view.name(), null, description, command));
+    }
+
+    private void addNodeProblem(String id, String description, @Nullable String command) {
+        problems.add(new Problem(Severity.WARNING, view.name(), id, description, command));
+    }
+}

@@ -1,0 +1,247 @@
+package io.quorate.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.ClusterFile;
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.MemoryProfile;
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.local.LaunchOptions;
+import io.quorate.cluster.local.LocalCluster;
+import io.quorate.cluster.local.LocalProcess;
+import io.quorate.cluster.local.LocalTopology;
+import io.quorate.cluster.local.PortReservation;
+import io.quorate.cluster.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A local cluster of real processes with fault injection enabled, for {@code @RegisterExtension} in integration tests.
+ *
+ * <p>In a static field, the tests of a class share one cluster, whose stopped processes are restarted before each test.
+ * In an instance field, each test has its own. The end of each process's log is printed after a failed test.
+ */
+public final class ClusterFixture
+        implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+    public static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final int groupCount;
+    /** The processes of earlier versions of the cluster file, which may still run. */
+    private final List<LocalProcess> earlierProcesses = new ArrayList<>();
+
+    private int routerCount;
+    private int coordinatorCount;
+    private MemoryProfile memoryProfile = MemoryProfile.SMALL;
+    private boolean sharedByClass;
+    private PortReservation ports;
+    private LocalCluster cluster;
+
+    public ClusterFixture(int groupCount) {
+        this.groupCount = groupCount;
+    }
+
+    public ClusterFixture withRouters(int count) {
+        routerCount = count;
+        return this;
+    }
+
+    public ClusterFixture withCoordinators(int count) {
+        coordinatorCount = count;
+        return this;
+    }
+
+    public ClusterFixture withMemoryProfile(MemoryProfile profile) {
+        memoryProfile = profile;
+        return this;
+    }
+
+    /** Fails the test if {@code condition} does not become true within {@link #TIMEOUT}. */
+    public static void waitUntil(String description, Callable<Boolean> condition) {
+        Deadline deadline = Deadline.after(TIMEOUT);
+        try {
+            while (!condition.call()) {
+                assertThat(deadline.isExpired())
+                        .as("timeout while waiting until %s", description)
+                        .isFalse();
+                deadline.sleepAtMost(Duration.ofMillis(50));
+            }
+        } catch (Exception e) {
+            throw new AssertionError("failure while waiting until " + description, e);
+        }
+    }
+
+    public LocalCluster getCluster() {
+        return cluster;
+    }
+
+    public ClusterConfig getConfig() {
+        return cluster.getConfig();
+    }
+
+    public LocalProcess getProcess(String id) {
+        return cluster.getProcess(id);
+    }
+
+    /** Starts a stopped process and waits until its admin API answers. */
+    public void startProcess(String id) {
+        cluster.startProcess(id, TIMEOUT);
+    }
+
+    public GroupView readGroup(String group) {
+        return cluster.getClient().readGroup(getConfig().getGroup(group));
+    }
+
+    /** Returns the id of the primary of {@code group}. */
+    public String waitForPrimary(String group) {
+        waitUntil(group + " has a primary", () -> readGroup(group).findPrimary().isPresent());
+        return cluster.getClient()
+                .waitForPrimary(getConfig().getGroup(group), Deadline.after(TIMEOUT))
+                .id();
+    }
+
+    /** Returns the ids of the members of {@code group} other than its primary, running or not. */
+    public List<String> listReplicas(String group) {
+        String primary = waitForPrimary(group);
+        return readGroup(group).nodes().stream()
+                .map(GroupView.NodeView::id)
+                .filter(id -> !id.equals(primary))
+                .toList();
+    }
+
+    /** Waits until every member of {@code group} is verified and serves. */
+    public void waitUntilHealthy(String group) {
+        waitUntil(group + " is healthy", () -> readGroup(group).isHealthy());
+    }
+
+    /** Connects as {@code admin} with Connector/J. */
+    public Connection connectToPrimary(String group) throws SQLException {
+        return connectToNode(waitForPrimary(group));
+    }
+
+    public Connection connectToNode(String id) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:mysql://" + getConfig().getNode(id).sqlAddress() + "/",
+                Credentials.ADMIN_USER,
+                cluster.getCredentials().adminPassword());
+    }
+
+    /** Executes {@code statements} in order on one connection to the primary of {@code group}. */
+    public void executeSql(String group, String... statements) throws SQLException {
+        try (Connection connection = connectToPrimary(group);
+                Statement statement = connection.createStatement()) {
+            for (String sql : statements) {
+                statement.execute(sql);
+            }
+        }
+    }
+
+    /** Runs {@code quorate ARGUMENTS --cluster FILE}. */
+    public CommandResult runCommand(String... arguments) {
+        return CommandResult.runCommand(
+                appendArgument(arguments, "--cluster=" + getConfig().file()));
+    }
+
+    /** Runs a command that must succeed, and returns its JSON output. */
+    public JsonNode runJsonCommand(String... arguments) {
+        return runCommand(appendArgument(arguments, "--format=json"))
+                .assertExitCode(0)
+                .parseJson();
+    }
+
+    /** Returns one more group on reserved ports that is not in the cluster file, for tests that add groups or nodes. */
+    public GroupConfig getSpareGroup() {
+        return createTopology(groupCount + 1)
+                .createConfig(cluster.getDirectory())
+                .groups()
+                .getLast();
+    }
+
+    /** Rewrites the cluster file with {@code groups} and issues the new certificates, without starting anything. */
+    public void replaceGroups(List<GroupConfig> groups) {
+        ClusterFile.write(getConfig().withGroups(groups));
+        earlierProcesses.addAll(cluster.listProcesses());
+        cluster.close();
+        cluster = LocalCluster.open(cluster.getDirectory(), LaunchOptions.forTemporaryCluster());
+    }
+
+    @Override
+    public void beforeAll(ExtensionContext context) throws IOException {
+        sharedByClass = true;
+        createCluster();
+    }
+
+    @Override
+    public void beforeEach(ExtensionContext context) throws IOException {
+        if (sharedByClass) {
+            cluster.startAll(TIMEOUT);
+        } else {
+            createCluster();
+        }
+        getConfig().groups().forEach(group -> waitUntilHealthy(group.name()));
+    }
+
+    @Override
+    public void afterEach(ExtensionContext context) {
+        printLogsAfterFailure(context);
+        if (!sharedByClass) {
+            destroyCluster();
+        }
+    }
+
+    @Override
+    public void afterAll(ExtensionContext context) {
+        printLogsAfterFailure(context);
+        destroyCluster();
+    }
+
+    private void createCluster() throws IOException {
+        ports = PortReservation.reservePorts(groupCount + 1);
+        cluster = LocalCluster.create(
+                Files.createTempDirectory("quorate-test-"),
+                createTopology(groupCount),
+                LaunchOptions.forTemporaryCluster());
+        Runtime.getRuntime().addShutdownHook(new Thread(this::destroyCluster));
+        cluster.startAll(TIMEOUT);
+    }
+
+    private LocalTopology createTopology(int totalGroupCount) {
+        return new LocalTopology(totalGroupCount, routerCount, coordinatorCount, memoryProfile, ports.getLayout());
+    }
+
+    private void printLogsAfterFailure(ExtensionContext context) {
+        if (cluster != null && context.getExecutionException().isPresent()) {
+            cluster.listProcesses()
+                    .forEach(process -> System.err.printf("--- %s%n%s%n", process.getLogFile(), process.readLogTail()));
+        }
+    }
+
+    private void destroyCluster() {
+        if (cluster != null) {
+            earlierProcesses.forEach(LocalProcess::kill);
+            cluster.destroy();
+            ports.close();
+        }
+    }
+
+    private static String[] appendArgument(String[] arguments, String argument) {
+        return Stream.concat(Arrays.stream(arguments), Stream.of(argument)).toArray(String[]::new);
+    }
+}
