@@ -1,0 +1,17 @@
+package io.quorate.migration.pacing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** Spaces out work by its cost in time, for any number of threads. Thread-safe. */
+final class RateLimiter {
+    private static final long BURST_NANOS = MILLISECONDS.toNanos(3);
+
+    private long availableNanos = System.nanoTime();
+
+    /** Reserves {@code costNanos} and returns the nanoseconds until the reservation ends. */
+    synchronized long reserve(long costNanos, long nowNanos) {
+        long delayNanos = Math.max(availableNanos - nowNanos, -BURST_NANOS) + costNanos;
+        availableNanos = nowNanos + delayNanos;
+        return Math.max(0, delayNanos);
+    }
+}

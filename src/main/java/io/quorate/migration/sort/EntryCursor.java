@@ -1,0 +1,42 @@
+package io.quorate.migration.sort;
+
+import io.quorate.schema.ByteWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Arrays;
+
+/** Iterates over entries in key order without allocation. A new cursor is positioned before its first entry. */
+public abstract class EntryCursor implements Closeable {
+    /** The key of the current entry, followed by its value. */
+    protected ByteWriter entry = new ByteWriter();
+
+    protected int keyLength;
+
+    /** Moves to the next entry, and returns false if there is none. */
+    public abstract boolean advance() throws IOException;
+
+    /** Returns the key, at offset 0, followed by the value. The array is valid until the next {@link #advance()}. */
+    public final byte[] getArray() {
+        return entry.array();
+    }
+
+    public final int getKeyLength() {
+        return keyLength;
+    }
+
+    public final int getValueLength() {
+        return entry.length() - keyLength;
+    }
+
+    public final byte[] copyKey() {
+        return Arrays.copyOf(entry.array(), keyLength);
+    }
+
+    public final int compareKey(byte[] otherKey, int otherLength) {
+        return Arrays.compareUnsigned(entry.array(), 0, keyLength, otherKey, 0, otherLength);
+    }
+
+    public final void copyTo(EntrySink sink) throws IOException {
+        sink.addEntry(entry.array(), 0, keyLength, getValueLength());
+    }
+}

@@ -1,0 +1,95 @@
+package io.quorate.migration.sort;
+
+import java.io.IOException;
+import java.util.List;
+
+/** Merges cursors with a tournament tree of losers. Entries with equal keys appear in the order of their cursors. */
+public final class MergingCursor extends EntryCursor {
+    private static final int NOT_STARTED = -1;
+
+    private final EntryCursor[] sources;
+    private final boolean[] exhausted;
+    /** The first eight key bytes of each source, with the sign bit inverted for signed comparison. */
+    private final long[] prefixes;
+    /** Node {@code n} has children {@code 2n} and {@code 2n + 1}; source {@code s} is node {@code sources.length + s}. */
+    private final int[] losers;
+
+    private int winner = NOT_STARTED;
+
+    /** Takes ownership of {@code cursors}. */
+    public MergingCursor(List<? extends EntryCursor> cursors) {
+        sources = cursors.toArray(EntryCursor[]::new);
+        exhausted = new boolean[sources.length];
+        prefixes = new long[sources.length];
+        losers = new int[sources.length];
+    }
+
+    public static MergingCursor openRuns(List<SortedRun> runs, KeyRange range) {
+        return new MergingCursor(
+                runs.stream().map(run -> new RunCursor(run, range)).toList());
+    }
+
+    @Override
+    public boolean advance() throws IOException {
+        if (sources.length == 0) {
+            return false;
+        }
+        winner = winner == NOT_STARTED ? buildSubtree(1) : replaceWinner();
+        entry = sources[winner].entry;
+        keyLength = sources[winner].keyLength;
+        return !exhausted[winner];
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (EntryCursor source : sources) {
+            source.close();
+        }
+    }
+
+    private int buildSubtree(int node) throws IOException {
+        if (node >= sources.length) {
+            advanceSource(node - sources.length);
+            return node - sources.length;
+        }
+        int left = buildSubtree(2 * node);
+        int right = buildSubtree(2 * node + 1);
+        boolean leftWins = precedes(left, right);
+        losers[node] = leftWins ? right : left;
+        return leftWins ? left : right;
+    }
+
+    private int replaceWinner() throws IOException {
+        int candidate = winner;
+        advanceSource(candidate);
+        for (int node = (sources.length + candidate) >> 1; node > 0; node >>= 1) {
+            int opponent = losers[node];
+            // The outcome is unpredictable, so swap with a mask instead of a branch.
+            int swap = (opponent ^ candidate) & (precedes(opponent, candidate) ? -1 : 0);
+            losers[node] = opponent ^ swap;
+            candidate ^= swap;
+        }
+        return candidate;
+    }
+
+    private void advanceSource(int sourceIndex) throws IOException {
+        EntryCursor source = sources[sourceIndex];
+        if (source.advance()) {
+            prefixes[sourceIndex] = KeyPrefix.readPrefix(source.getArray(), 0, source.keyLength) ^ Long.MIN_VALUE;
+        } else {
+            prefixes[sourceIndex] = Long.MAX_VALUE;
+            exhausted[sourceIndex] = true;
+        }
+    }
+
+    private boolean precedes(int left, int right) {
+        if (prefixes[left] != prefixes[right]) {
+            return prefixes[left] < prefixes[right];
+        }
+        if (exhausted[left] || exhausted[right]) {
+            return !exhausted[left];
+        }
+        int comparison = sources[left].compareKey(sources[right].getArray(), sources[right].keyLength);
+        return comparison < 0 || (comparison == 0 && left < right);
+    }
+}

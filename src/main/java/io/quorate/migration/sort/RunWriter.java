@@ -1,0 +1,85 @@
+package io.quorate.migration.sort;
+
+import io.quorate.migration.pacing.PacedFile;
+import io.quorate.schema.ByteWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Writes one or more entries, given in key order, as a {@link SortedRun}. */
+public final class RunWriter implements EntrySink, Closeable {
+    private static final int FRAME_BYTES = 16 << 10;
+    private static final int MAX_INDEX_ENTRIES = 2048;
+
+    private final PacedFile file;
+    private final ByteWriter frame = new ByteWriter(2 * FRAME_BYTES);
+    private final ByteWriter lastKey = new ByteWriter();
+    private final List<SortedRun.IndexEntry> indexEntries = new ArrayList<>();
+    private long frameCount;
+    private long framesPerIndexEntry = 1;
+
+    /** Takes ownership of {@code file}. */
+    public RunWriter(PacedFile file) {
+        this.file = file;
+    }
+
+    @Override
+    public void addEntry(byte[] array, int offset, int keyLength, int valueLength) throws IOException {
+        if (frame.length() == 0) {
+            startDataFrame(Arrays.copyOfRange(array, offset, offset + keyLength));
+        }
+        int mismatch = Arrays.mismatch(lastKey.array(), 0, lastKey.length(), array, offset, offset + keyLength);
+        int sharedLength = mismatch < 0 ? keyLength : mismatch;
+        int suffixLength = keyLength - sharedLength;
+        frame.writeVarInt(sharedLength);
+        frame.writeVarInt(suffixLength);
+        frame.writeVarInt(valueLength);
+        frame.writeBytes(array, offset + sharedLength, suffixLength + valueLength);
+        lastKey.truncate(sharedLength);
+        lastKey.writeBytes(array, offset + sharedLength, suffixLength);
+        if (frame.length() >= FRAME_BYTES) {
+            writeFrame();
+        }
+    }
+
+    /** Writes the index and makes the contents of the file durable. */
+    public SortedRun finish() throws IOException {
+        if (frame.length() > 0) {
+            writeFrame();
+        }
+        SortedRun run = new SortedRun(file.getPath(), file.getSize());
+        Frames.startFrame(frame);
+        new SortedRun.Index(lastKey.toByteArray(), indexEntries).writeTo(frame);
+        writeFrame();
+        file.sync();
+        return run;
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    private void startDataFrame(byte[] firstKey) {
+        Frames.startFrame(frame);
+        lastKey.reset();
+        if (frameCount++ % framesPerIndexEntry != 0) {
+            return;
+        }
+        if (indexEntries.size() == MAX_INDEX_ENTRIES) {
+            for (int i = 0; i < MAX_INDEX_ENTRIES / 2; i++) {
+                indexEntries.set(i, indexEntries.get(2 * i));
+            }
+            indexEntries.subList(MAX_INDEX_ENTRIES / 2, MAX_INDEX_ENTRIES).clear();
+            framesPerIndexEntry *= 2;
+        }
+        indexEntries.add(new SortedRun.IndexEntry(firstKey, file.getSize()));
+    }
+
+    private void writeFrame() throws IOException {
+        file.write(Frames.finishFrame(frame));
+        frame.reset();
+    }
+}
