@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Enforces the package table in docs/architecture.md. */
 class ArchitectureTest {
     private static final Map<String, List<String>> ALLOWED_DEPENDENCIES = Map.ofEntries(
+            entry("platform", List.of()),
             entry("replication", List.of()),
             entry("schema", List.of()),
             entry("mysql", List.of("schema")),
@@ -54,7 +55,8 @@ class ArchitectureTest {
     @MethodSource("listRestrictedPackages")
     void dependsOnlyOnAllowedPackages(String packageName) {
         List<String> allowed = ALLOWED_DEPENDENCIES.get(packageName);
-        Stream<String> forbidden = listPackages().filter(name -> !name.equals(packageName) && !allowed.contains(name));
+        Stream<String> forbidden = listPackages()
+                .filter(name -> !name.equals(packageName) && !name.equals("platform") && !allowed.contains(name));
         noClasses()
                 .that()
                 .resideInAnyPackage(toPatterns(Stream.of(packageName)))
@@ -82,7 +84,12 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(
-                        "java.net..", "java.nio.file..", "java.nio.channels..", "java.util.concurrent..", "io.netty..")
+                        "java.net..",
+                        "java.nio.file..",
+                        "java.nio.channels..",
+                        "java.util.concurrent..",
+                        "io.netty..",
+                        "io.quorate.platform..")
                 .orShould()
                 .dependOnClassesThat()
                 .belongToAnyOf(Thread.class)

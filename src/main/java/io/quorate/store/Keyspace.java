@@ -51,6 +51,14 @@ public final class Keyspace extends ReferenceCounted {
         return getFileBytes() + readProperty("rocksdb.cur-size-all-mem-tables");
     }
 
+    /** Returns whether any entry, a deletion included, is stored. */
+    public boolean hasData() {
+        // In the order in which entries move, so that a concurrent flush cannot hide them.
+        return readProperty("rocksdb.num-entries-active-mem-table") > 0
+                || readProperty("rocksdb.num-entries-imm-mem-tables") > 0
+                || getFileBytes() > 0;
+    }
+
     long getFileBytes() {
         return readProperty("rocksdb.live-sst-files-size");
     }

@@ -60,7 +60,8 @@ public final class Pacer {
     }
 
     /** Returns the signal that last reduced the budget, or null if the budget is at its maximum. */
-    @Nullable String getThrottleReason() {
+    @Nullable
+    String getThrottleReason() {
         return throttleReason;
     }
 

@@ -57,6 +57,14 @@ public final class Throttle {
         state.replaced().countDown();
     }
 
+    public boolean isCancelled() {
+        return cancelled;
+    }
+
+    public WorkerPool createWorkerPool() {
+        return new WorkerPool(pacer.getWorkerCount());
+    }
+
     public void checkNotCancelled() {
         if (cancelled) {
             throw new CancellationException("the build was cancelled");
@@ -106,7 +114,8 @@ public final class Throttle {
         checkNotCancelled();
         Controls controls = state.controls();
         boolean isSaturated = (!controls.urgent() && runningTaskCount > pacer.getBudget())
-                || (controls.maxRowsPerSecond() > 0 && runningTaskCount > controls.maxRowsPerSecond() / ROWS_PER_SECOND_PER_TASK);
+                || (controls.maxRowsPerSecond() > 0
+                        && runningTaskCount > controls.maxRowsPerSecond() / ROWS_PER_SECOND_PER_TASK);
         if (controls.paused() || isSaturated) {
             return false;
         }
@@ -146,7 +155,8 @@ public final class Throttle {
 
         /** Returns whether the task has run for {@code limitNanos} or the build is paused, so that it should end. */
         public boolean shouldYield(long limitNanos) {
-            return sliceStartNanos - startNanos >= limitNanos || state.controls().paused();
+            return sliceStartNanos - startNanos >= limitNanos
+                    || state.controls().paused();
         }
 
         @Override

@@ -1,6 +1,9 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.codec.IndexKeyEncoder;
 
 /**
  * A source row that does not fit the target layout.
@@ -8,4 +11,23 @@ import io.quorate.schema.ErrorCode;
  * @param row the values of the row's primary key
  * @param message names the column or index, and the value
  */
-public record Conflict(ErrorCode code, String row, String message) {}
+public record Conflict(ErrorCode code, String row, String message) {
+    static Conflict forUnfitRow(ShadowPlan plan, byte[] sourceRow, SqlException error) {
+        return new Conflict(error.getCode(), describeSourceRow(plan, sourceRow), error.getMessage());
+    }
+
+    static Conflict forDuplicate(ShadowPlan plan, Part part, String row, String keyValues) {
+        String indexName = plan.target().indexes().get(part.indexNumber()).name();
+        return new Conflict(
+                ErrorCode.DUPLICATE_ENTRY,
+                row,
+                "Duplicate entry '%s' for key '%s.%s'"
+                        .formatted(keyValues, plan.target().name(), indexName));
+    }
+
+    static String describeSourceRow(ShadowPlan plan, byte[] sourceRow) {
+        IndexKeyEncoder encoder = new IndexKeyEncoder(plan.source());
+        encoder.setRow(sourceRow, 0, sourceRow.length);
+        return encoder.describeKey(0);
+    }
+}

@@ -1,7 +1,10 @@
 package io.quorate.migration.sort;
 
+import io.quorate.migration.pacing.PacedFile;
+import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.schema.ByteWriter;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 
 /**
@@ -45,8 +48,15 @@ public final class SortBuffer implements EntrySink {
         return entryCount == 0;
     }
 
-    /** Passes the entries to {@code sink} in key order, and empties this buffer. */
-    public void drainTo(EntrySink sink) throws IOException {
+    /** Writes the entries, of which there must be at least one, to a new run, and empties this buffer. */
+    public SortedRun writeRun(Path path, WorkMeter meter) throws IOException {
+        try (RunWriter writer = new RunWriter(new PacedFile(path))) {
+            drainTo(writer, meter);
+            return writer.finish();
+        }
+    }
+
+    private void drainTo(RunWriter sink, WorkMeter meter) throws IOException {
         data.reserve(Long.BYTES);
         pushGroup(0, entryCount, 0);
         while (groupStackSize > 0) {
@@ -57,6 +67,7 @@ public final class SortBuffer implements EntrySink {
             int entry = getEntryNumber(i);
             int offset = offsets[entry];
             sink.addEntry(data.array(), offset, keyLengths[entry], offsets[entry + 1] - offset - keyLengths[entry]);
+            meter.recordEntry(offsets[entry + 1] - offset);
         }
         data.reset();
         entryCount = 0;

@@ -1,0 +1,80 @@
+package io.quorate.migration.pacing;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The threads of one build. After the first failure it starts no more jobs. Jobs must not wait for other jobs. */
+public final class WorkerPool implements AutoCloseable {
+    @FunctionalInterface
+    public interface Job<T> {
+        T run() throws IOException;
+    }
+
+    @FunctionalInterface
+    public interface ElementJob<E, T> {
+        T run(int index, E element) throws IOException;
+    }
+
+    private final ExecutorService executor;
+    private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+
+    public WorkerPool(int threadCount) {
+        executor = Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().name("backfill-", 0).daemon().factory());
+    }
+
+    public <T> CompletableFuture<T> submit(Job<T> job) {
+        return CompletableFuture.supplyAsync(() -> runJob(job), executor);
+    }
+
+    public <E, T> List<CompletableFuture<T>> submitAll(List<E> elements, ElementJob<E, T> job) {
+        return IntStream.range(0, elements.size())
+                .mapToObj(index -> submit(() -> job.run(index, elements.get(index))))
+                .toList();
+    }
+
+    /** Returns the results in order, or throws the pool's first failure. */
+    public <T> List<T> awaitAll(List<CompletableFuture<T>> jobs) {
+        try {
+            return jobs.stream().map(CompletableFuture::join).toList();
+        } catch (CompletionException | CancellationException e) {
+            RuntimeException cause = failure.get();
+            throw cause == null ? e : cause;
+        }
+    }
+
+    public <E, T> List<T> runAll(List<E> elements, ElementJob<E, T> job) {
+        return awaitAll(submitAll(elements, job));
+    }
+
+    /** Skips the queued jobs and waits for the running ones. */
+    @Override
+    public void close() {
+        failure.compareAndSet(null, new CancellationException("the worker pool is closed"));
+        executor.close();
+    }
+
+    private <T> T runJob(Job<T> job) {
+        RuntimeException cause = failure.get();
+        if (cause == null) {
+            try {
+                return job.run();
+            } catch (IOException e) {
+                cause = new UncheckedIOException(e);
+            } catch (RuntimeException e) {
+                cause = e;
+            }
+            failure.compareAndSet(null, cause);
+        }
+        throw cause;
+    }
+}

@@ -1,0 +1,134 @@
+package io.quorate.migration.shadow;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.quorate.migration.pacing.Throttle.WorkMeter;
+import io.quorate.migration.shadow.ShadowLayout.Part;
+import io.quorate.migration.sort.EntryCursor;
+import io.quorate.migration.sort.KeyRange;
+import io.quorate.migration.sort.SortBuffer;
+import io.quorate.migration.sort.SortedRun;
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import io.quorate.store.ReadView;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Scans the source table in parallel key ranges and converts its rows. Rows that keep their order go straight to table
+ * files; all other entries go to sorted runs.
+ *
+ * <p>A range is scanned in segments, each with a snapshot and files of its own. The delta covers every key that has
+ * changed since capture started, so it does not matter at which applied index a segment is read.
+ */
+final class Backfill {
+    private static final int MAX_SUSPECTS_PER_SEGMENT = 100;
+    private static final int MAX_SEGMENT_SECONDS = 8;
+
+    /** The files of one segment; {@code runs} is indexed by part number. */
+    record Segment(List<Path> rowFiles, List<List<SortedRun>> runs) {}
+
+    private final BuildContext context;
+    private final List<Part> parts;
+    private final long maxSegmentNanos;
+    private final Queue<SortBuffer[]> idleBuffers = new ConcurrentLinkedQueue<>();
+
+    Backfill(BuildContext context) {
+        this.context = context;
+        parts = context.layout().parts();
+        // One second for each GiB, so that a slow build of a large table does not produce small files.
+        maxSegmentNanos =
+                SECONDS.toNanos(Math.clamp(context.keyspaces().source().estimateBytes() >> 30, 1, MAX_SEGMENT_SECONDS));
+    }
+
+    /** Returns the segments in source key order. */
+    List<Segment> scanTable() throws IOException {
+        context.progress().setEstimatedRowCount(context.keyspaces().source().estimateKeyCount());
+        List<KeyRange> ranges = context.planRanges("scan", context.keyspaces().source(), null);
+        return context.workers().runAll(ranges, this::scanRange).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private List<Segment> scanRange(int rangeNumber, KeyRange range) throws IOException {
+        List<Segment> segments = new ArrayList<>();
+        List<KeyRange> remainder = List.of(range);
+        while (!remainder.isEmpty()) {
+            String name = "scan-" + rangeNumber + "-" + segments.size();
+            KeyRange segmentRange = remainder.getFirst();
+            ByteReader result =
+                    context.tasks().runTask(name, (meter, output) -> scanSegment(name, segmentRange, meter, output));
+            context.progress().addCopiedRows(result.readVarLong());
+            remainder = KeyRange.readRanges(result);
+            segments.add(new Segment(
+                    context.readFilePaths(result),
+                    parts.stream()
+                            .map(_ -> SortedRun.readReferences(
+                                    result, context.tasks().getDirectory()))
+                            .toList()));
+        }
+        return segments;
+    }
+
+    private void scanSegment(String name, KeyRange range, WorkMeter meter, ByteWriter result) throws IOException {
+        SortBuffer[] buffers = idleBuffers.poll();
+        if (buffers == null) {
+            buffers = parts.stream().map(_ -> new SortBuffer()).toArray(SortBuffer[]::new);
+        }
+        try (ReadView view = context.openReadView();
+                EntryCursor source =
+                        KeyspaceView.of(view, context.keyspaces().source()).openCursor(range);
+                TableFileWriter rowWriter = context.createFileWriter(parts.getFirst(), name)) {
+            boolean isExhausted = copyRows(source, rowWriter, buffers, meter, result);
+            KeyRange.writeRanges(
+                    isExhausted
+                            ? List.of()
+                            : List.of(new KeyRange(KeyRange.getSuccessor(source.copyKey()), range.end())),
+                    result);
+            rowWriter.finish(result);
+        }
+        for (Part part : parts) {
+            SortBuffer buffer = buffers[part.number()];
+            Path path = context.tasks().getDirectory().resolve(name + "-" + part.number() + ".run");
+            SortedRun.writeReferences(buffer.isEmpty() ? List.of() : List.of(buffer.writeRun(path, meter)), result);
+        }
+        idleBuffers.add(buffers);
+    }
+
+    /** Copies rows until the segment is full, appends their count to {@code result}, and returns whether none remain. */
+    private boolean copyRows(
+            EntryCursor source, TableFileWriter rowWriter, SortBuffer[] buffers, WorkMeter meter, ByteWriter result)
+            throws IOException {
+        RowEntries entries = new RowEntries(context.layout());
+        List<Suspect> unfitRows = new ArrayList<>();
+        int firstSortedPart = parts.getFirst().inSourceOrder() ? 1 : 0;
+        long freeBufferBytes = context.limits().sortBufferBytes();
+        long rowCount = 0;
+        boolean isFull = false;
+        while (!isFull && source.advance()) {
+            if (entries.convertRow(source) == null) {
+                if (firstSortedPart > 0) {
+                    entries.copyEntry(0, rowWriter);
+                }
+                for (int number = firstSortedPart; number < buffers.length; number++) {
+                    entries.copyEntry(number, buffers[number]);
+                    freeBufferBytes -= entries.getEntryLength(number) + SortBuffer.ENTRY_OVERHEAD_BYTES;
+                }
+            } else if (unfitRows.size() < MAX_SUSPECTS_PER_SEGMENT) {
+                unfitRows.add(Suspect.forUnfitRow(source.copyKey()));
+            }
+            rowCount++;
+            meter.recordCopiedRow();
+            meter.recordEntry(source.getValueLength());
+            isFull = freeBufferBytes <= 0 || meter.shouldYield(maxSegmentNanos);
+        }
+        // Verification finds these rows too. Reporting them now lets the migration roll back early.
+        context.reportSuspects(unfitRows);
+        result.writeVarLong(rowCount);
+        return !isFull;
+    }
+}

@@ -1,0 +1,85 @@
+package io.quorate.migration.shadow;
+
+import io.quorate.migration.pacing.WorkerPool;
+import io.quorate.migration.shadow.ShadowLayout.Part;
+import io.quorate.migration.sort.KeyRange;
+import io.quorate.schema.ByteReader;
+import io.quorate.store.Keyspace;
+import io.quorate.store.ReadView;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.RocksDBException;
+
+/** The resources of one attempt to build a shadow table, and the steps that its phases share. */
+record BuildContext(
+        BuildEnvironment environment,
+        ShadowKeyspaces keyspaces,
+        Capture capture,
+        TaskRunner tasks,
+        WorkerPool workers,
+        ProgressTracker progress) {
+    ShadowLayout layout() {
+        return environment.layout();
+    }
+
+    BuildLimits limits() {
+        return environment.limits();
+    }
+
+    ReadView openReadView() {
+        return environment.store().openReadView();
+    }
+
+    /** Divides the keys that {@code keyspace} has at the first call, within {@code bounds} unless that is null. */
+    List<KeyRange> planRanges(String name, Keyspace keyspace, @Nullable KeyRange bounds) throws IOException {
+        return tasks.planRanges(name, () -> {
+            try (ReadView view = openReadView()) {
+                return RangeSplitter.splitKeyspace(KeyspaceView.of(view, keyspace), bounds, limits());
+            }
+        });
+    }
+
+    /** Adds {@code suspects} to the conflict set and checks them. */
+    void reportSuspects(List<Suspect> suspects) {
+        if (!suspects.isEmpty()) {
+            environment.runOnApplyThread(batch -> {
+                suspects.forEach(suspect -> capture.addSuspect(suspect, batch));
+                capture.checkConflicts(0, 0, batch);
+            });
+        }
+    }
+
+    TableFileWriter createFileWriter(Part part, String taskName) {
+        return new TableFileWriter(
+                keyspaces.getKeyspace(part), tasks.getDirectory().resolve(taskName), limits().maxFileBytes());
+    }
+
+    /** Reads the result of {@link TableFileWriter#finish}. */
+    List<Path> readFilePaths(ByteReader result) {
+        return result.readList(() -> tasks.getDirectory().resolve(result.readString()));
+    }
+
+    /** Moves {@code files}, which must not overlap each other, into the keyspace of {@code part}. */
+    void ingestFiles(String name, Part part, List<Path> files) throws IOException {
+        tasks.runStep(name + "-ingest", _ -> {
+            // RocksDB deletes the files only after it has ingested all of them. Ingesting some of them again is
+            // harmless.
+            List<String> remaining =
+                    files.stream().filter(Files::exists).map(Path::toString).toList();
+            if (remaining.isEmpty()) {
+                return;
+            }
+            Keyspace keyspace = keyspaces.getKeyspace(part);
+            try (IngestExternalFileOptions options =
+                    new IngestExternalFileOptions().setMoveFiles(true).setSnapshotConsistency(false)) {
+                keyspace.getRocksDb().ingestExternalFile(keyspace.getHandle(), remaining, options);
+            } catch (RocksDBException e) {
+                throw new IOException("cannot ingest files into " + keyspace + ": " + e.getMessage(), e);
+            }
+        });
+    }
+}

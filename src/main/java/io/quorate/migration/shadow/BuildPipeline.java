@@ -1,0 +1,128 @@
+package io.quorate.migration.shadow;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.quorate.migration.shadow.BuildState.Stage;
+import io.quorate.migration.shadow.ShadowProgress.Phase;
+import io.quorate.platform.Directories;
+import io.quorate.store.Keyspace;
+import io.quorate.store.ReadView;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+
+/** Takes one attempt through its phases on the calling thread. After a restart, each phase skips its completed tasks. */
+final class BuildPipeline implements AutoCloseable {
+    private static final long CONFLICT_POLL_NANOS = MILLISECONDS.toNanos(20);
+    private static final int CONFLICTS_PER_CHECK = 50;
+
+    private final BuildContext context;
+    private final BuildEnvironment environment;
+    private final Capture capture;
+    private final ExecutorService flushExecutor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("backfill-flush").daemon().factory());
+
+    BuildPipeline(BuildContext context) {
+        this.context = context;
+        environment = context.environment();
+        capture = context.capture();
+    }
+
+    /** Builds the shadow table and keeps it ready. Ends only with an exception, on cancellation or failure. */
+    void run() throws IOException {
+        // Until the start of capture is durable, a crash discards the work.
+        var _ = startFlush();
+        context.tasks().awaitReplay();
+        loadShadowTable();
+        context.progress().startPhase(Phase.CATCH_UP);
+        new CatchUp(context).applyDelta();
+        while (true) {
+            context.progress().startPhase(Phase.VERIFY);
+            verifyShadowTable();
+            context.progress().startPhase(Phase.READY);
+            context.keyspaces().delta().drop();
+            recheckConflicts();
+        }
+    }
+
+    @Override
+    public void close() {
+        flushExecutor.close();
+    }
+
+    private void loadShadowTable() throws IOException {
+        List<Backfill.Segment> segments = new Backfill(context).scanTable();
+        context.progress().startPhase(Phase.MERGE);
+        new RunMerge(context).loadSegments(segments);
+    }
+
+    private void verifyShadowTable() throws IOException {
+        // Read on the apply thread, so that the flush and the view are certain to include this state.
+        BuildState state = environment.callOnApplyThread(_ -> capture.getState());
+        String name = "verify-" + state.stepId();
+        Path checkpoint = context.tasks().getDirectory().resolve(name);
+        if (!context.tasks().isCompleted(name) && compareTables(name, checkpoint)) {
+            context.tasks().runStep(name, _ -> {});
+        }
+        boolean hasPassed = context.tasks().isCompleted(name);
+        environment.runOnApplyThread(batch -> {
+            if (hasPassed) {
+                capture.markVerified(state, batch);
+            } else {
+                capture.writeState(state.enterStage(Stage.DIRECT), batch);
+            }
+        });
+        if (!hasPassed) {
+            // A restart must not resume on the deleted checkpoint.
+            environment.store().flush();
+        }
+        Directories.deleteRecursively(checkpoint);
+    }
+
+    /** Also makes the current state durable, because readiness must survive a crash. */
+    private boolean compareTables(String name, Path checkpoint) throws IOException {
+        ShadowKeyspaces keyspaces = context.keyspaces();
+        if (keyspaces.source().estimateBytes() <= context.limits().maxSnapshotVerificationBytes()) {
+            CompletableFuture<Long> flush = startFlush();
+            ReadView readView = context.openReadView();
+            try (VerificationView view = new VerificationView.OfSnapshot(readView)) {
+                boolean hasPassed = new Verification(context, view, "verify-" + UUID.randomUUID()).compareTables();
+                flush.join();
+                return hasPassed;
+            }
+        }
+        context.tasks().runStep(name + "-checkpoint", _ -> {
+            Directories.deleteRecursively(checkpoint);
+            environment.store().createCheckpoint(checkpoint);
+        });
+        List<Keyspace> verified = Stream.concat(
+                        Stream.of(keyspaces.source(), keyspaces.conflicts()), keyspaces.parts().stream())
+                .toList();
+        try (VerificationView view = new VerificationView.OfCheckpoint(checkpoint, verified)) {
+            return new Verification(context, view, name).compareTables();
+        }
+    }
+
+    /** Removes resolved conflicts, and returns when there are none and another verification is due. */
+    private void recheckConflicts() {
+        while (capture.isVerified() || capture.getConflictCount() > 0) {
+            capture.checkNotFailed();
+            int previousCount = capture.getConflictCount();
+            if (previousCount > 0) {
+                environment.runOnApplyThread(
+                        batch -> capture.checkConflicts(CONFLICTS_PER_CHECK, CONFLICTS_PER_CHECK, batch));
+            }
+            environment.throttle().sleep(capture.getConflictCount() < previousCount ? 0 : CONFLICT_POLL_NANOS);
+        }
+        capture.checkNotFailed();
+    }
+
+    private CompletableFuture<Long> startFlush() {
+        return CompletableFuture.supplyAsync(environment.store()::flush, flushExecutor);
+    }
+}

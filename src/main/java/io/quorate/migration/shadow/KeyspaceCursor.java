@@ -1,0 +1,70 @@
+package io.quorate.migration.shadow;
+
+import io.quorate.migration.sort.EntryCursor;
+import io.quorate.migration.sort.KeyRange;
+import java.io.IOException;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+
+/** Reads a key range through a RocksDB iterator, without allocating for each entry. */
+final class KeyspaceCursor extends EntryCursor {
+    private final Slice upperBound;
+    private final ReadOptions options;
+    private final RocksIterator iterator;
+    private boolean started;
+
+    KeyspaceCursor(KeyspaceView view, KeyRange range) {
+        upperBound = new Slice(range.end());
+        options = view.createReadOptions().setIterateUpperBound(upperBound);
+        iterator = view.database().newIterator(view.handle(), options);
+        iterator.seek(range.start());
+    }
+
+    /** Returns whether {@code iterator} has an entry. A read error must not pass for the end of a range. */
+    static boolean hasEntry(RocksIterator iterator) throws IOException {
+        if (iterator.isValid()) {
+            return true;
+        }
+        try {
+            iterator.status();
+            return false;
+        } catch (RocksDBException e) {
+            throw new IOException("cannot scan a keyspace: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public boolean advance() throws IOException {
+        if (started) {
+            iterator.next();
+        }
+        started = true;
+        if (!hasEntry(iterator)) {
+            return false;
+        }
+        if (!copyEntry()) {
+            copyEntry();
+        }
+        return true;
+    }
+
+    /** Returns false if the buffer was too small, after growing it. */
+    private boolean copyEntry() {
+        byte[] array = entry.array();
+        keyLength = iterator.key(array);
+        int valueOffset = Math.min(keyLength, array.length);
+        int length = keyLength + iterator.value(array, valueOffset, array.length - valueOffset);
+        entry.reset();
+        entry.reserve(length);
+        return length <= array.length;
+    }
+
+    @Override
+    public void close() {
+        iterator.close();
+        options.close();
+        upperBound.close();
+    }
+}

@@ -1,0 +1,42 @@
+package io.quorate.migration.shadow;
+
+import io.quorate.migration.shadow.ShadowLayout.Part;
+import io.quorate.store.Keyspace;
+import io.quorate.store.KeyspaceName;
+import io.quorate.store.Store;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Holds a reference to every keyspace that a build reads or writes. */
+record ShadowKeyspaces(Keyspace source, Keyspace delta, Keyspace conflicts, List<Keyspace> parts)
+        implements AutoCloseable {
+    /** Opens the keyspaces, and creates the missing ones. */
+    static ShadowKeyspaces open(Store store, ShadowLayout layout) {
+        ShadowPlan plan = layout.plan();
+        List<KeyspaceName> fixedNames = List.of(
+                new KeyspaceName.Index(plan.source().primaryKey().keyspaceId()),
+                new KeyspaceName.Local(plan.migrationId(), "delta"),
+                new KeyspaceName.Local(plan.migrationId(), "conflicts"));
+        List<Keyspace> opened = store.openKeyspaces(
+                Stream.concat(fixedNames.stream(), layout.parts().stream().map(Part::keyspaceName))
+                        .toList());
+        opened.forEach(keyspace -> keyspace.retain());
+        return new ShadowKeyspaces(
+                opened.get(0), opened.get(1), opened.get(2), opened.subList(fixedNames.size(), opened.size()));
+    }
+
+    Keyspace getKeyspace(Part part) {
+        return parts.get(part.number());
+    }
+
+    /** Returns all keyspaces but the source. */
+    List<Keyspace> listWritten() {
+        return Stream.concat(Stream.of(delta, conflicts), parts.stream()).toList();
+    }
+
+    @Override
+    public void close() {
+        source.release();
+        listWritten().forEach(keyspace -> keyspace.release());
+    }
+}

@@ -1,0 +1,87 @@
+package io.quorate.migration.shadow;
+
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.KeyEffect;
+import io.quorate.schema.TableChange;
+import io.quorate.store.KeyspaceName;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The keyspaces that a plan builds. Every source row that fits has exactly one entry in each. */
+record ShadowLayout(ShadowPlan plan, List<Part> parts) {
+    enum Kind {
+        /** The converted rows by their new primary key. */
+        ROWS,
+        INDEX,
+        /**
+         * The new primary key followed by the source primary key. It exists only if new keys can collide, and tells
+         * which source rows map to a key of {@link #ROWS}, where they overwrite each other.
+         */
+        KEY_OWNERS
+    }
+
+    /**
+     * One keyspace.
+     *
+     * @param number the position in {@link #parts()}
+     * @param indexNumber the position in the target's indexes
+     * @param inSourceOrder whether a scan of the source yields the entries in key order
+     * @param mayHaveDuplicates whether it is unique and the source's constraints do not imply that
+     */
+    record Part(
+            int number,
+            Kind kind,
+            int indexNumber,
+            KeyspaceName keyspaceName,
+            boolean inSourceOrder,
+            boolean mayHaveDuplicates) {}
+
+    static ShadowLayout fromPlan(ShadowPlan plan) {
+        TableChange change = new TableChange(plan.source(), plan.target());
+        KeyEffect keyEffect = change.getPrimaryKeyEffect();
+        List<Long> sourceKeyspaceIds = plan.source().indexes().stream()
+                .map(IndexDefinition::keyspaceId)
+                .toList();
+        List<Part> parts = new ArrayList<>();
+        for (int indexNumber = 0; indexNumber < plan.target().indexes().size(); indexNumber++) {
+            IndexDefinition index = plan.target().indexes().get(indexNumber);
+            if (sourceKeyspaceIds.contains(index.keyspaceId())) {
+                continue;
+            }
+            KeyspaceName name = new KeyspaceName.Index(index.keyspaceId());
+            boolean keepsOrder = keyEffect == KeyEffect.SAME_BYTES || keyEffect == KeyEffect.ORDER_PRESERVED;
+            parts.add(
+                    index.isPrimary()
+                            ? new Part(parts.size(), Kind.ROWS, indexNumber, name, keepsOrder, false)
+                            : new Part(
+                                    parts.size(),
+                                    Kind.INDEX,
+                                    indexNumber,
+                                    name,
+                                    false,
+                                    needsUniquenessCheck(change, index)));
+        }
+        if (keyEffect == KeyEffect.MAY_COLLIDE) {
+            KeyspaceName name = new KeyspaceName.Local(plan.migrationId(), "key-owners");
+            parts.add(new Part(parts.size(), Kind.KEY_OWNERS, 0, name, false, true));
+        }
+        return new ShadowLayout(plan, List.copyOf(parts));
+    }
+
+    private static boolean needsUniquenessCheck(TableChange change, IndexDefinition index) {
+        return index.unique()
+                && change.source().indexes().stream()
+                        .noneMatch(existing -> existing.unique()
+                                && index.columnIds().containsAll(existing.columnIds())
+                                && change.getKeyEffect(existing) != KeyEffect.MAY_COLLIDE);
+    }
+
+    boolean rewritesRows() {
+        return parts.stream().anyMatch(part -> part.kind() == Kind.ROWS);
+    }
+
+    /** Returns whether the last part is of kind {@link Kind#KEY_OWNERS}. */
+    boolean hasKeyOwners() {
+        return parts.getLast().kind() == Kind.KEY_OWNERS;
+    }
+}

@@ -1,0 +1,185 @@
+package io.quorate.migration.shadow;
+
+import io.quorate.migration.pacing.Throttle.WorkMeter;
+import io.quorate.migration.shadow.ShadowLayout.Kind;
+import io.quorate.migration.shadow.ShadowLayout.Part;
+import io.quorate.migration.sort.EntryCursor;
+import io.quorate.migration.sort.KeyRange;
+import io.quorate.schema.ByteReader;
+import io.quorate.store.Keyspace;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Compares the converted source table with every part of the shadow table at one applied index, and reports the rows
+ * that do not fit and the duplicate keys to the conflict set.
+ */
+final class Verification {
+    private static final int MAX_SUSPECTS_PER_TASK = 100;
+
+    @FunctionalInterface
+    private interface RangeScanner {
+        void scanRange(KeyRange range, WorkMeter meter, Digest[] digests, Consumer<Suspect> suspects)
+                throws IOException;
+    }
+
+    private final BuildContext context;
+    private final VerificationView view;
+    private final String name;
+    private boolean isConclusive = true;
+    private boolean hasReportedSuspects;
+
+    /** {@code name} identifies the contents of {@code view}. */
+    Verification(BuildContext context, VerificationView view, String name) {
+        this.context = context;
+        this.view = view;
+        this.name = name;
+    }
+
+    /**
+     * Returns true if the shadow table matches and every conflict was reported, and false if the verification must be
+     * repeated once the conflicts are resolved.
+     *
+     * @throws IllegalStateException if the shadow table differs from the source
+     */
+    boolean compareTables() throws IOException {
+        List<Part> parts = context.layout().parts();
+        List<CompletableFuture<ByteReader>> sourceJobs =
+                submitScans("source", context.keyspaces().source(), 0.5, this::scanSource);
+        List<CompletableFuture<ByteReader>> shadowJobs = new ArrayList<>();
+        for (Part part : parts) {
+            shadowJobs.addAll(submitScans(
+                    "part" + part.number(),
+                    context.keyspaces().getKeyspace(part),
+                    0.5 / parts.size(),
+                    (range, meter, digests, suspects) ->
+                            scanPart(part, range, meter, digests[part.number()], suspects)));
+        }
+        Digest[] expected = collectResults(sourceJobs);
+        Digest[] actual = collectResults(shadowJobs);
+        for (Part part : parts) {
+            if (!expected[part.number()].matches(actual[part.number()])) {
+                if (context.layout().hasKeyOwners() && (!isConclusive || hasUnrepairedKey())) {
+                    return false;
+                }
+                throw new IllegalStateException("verification of keyspace %s failed: %s, expected %s"
+                        .formatted(part.keyspaceName(), actual[part.number()], expected[part.number()]));
+            }
+        }
+        if (hasReportedSuspects) {
+            // Log replay would not find these conflicts again.
+            context.environment().store().flush();
+        }
+        return isConclusive;
+    }
+
+    private List<CompletableFuture<ByteReader>> submitScans(
+            String label, Keyspace keyspace, double phaseFraction, RangeScanner scanner) throws IOException {
+        String prefix = name + "-" + label;
+        List<KeyRange> ranges = context.tasks()
+                .planRanges(
+                        prefix, () -> RangeSplitter.splitKeyspace(view.getKeyspace(keyspace), null, context.limits()));
+        return context.workers().submitAll(ranges, (number, range) -> {
+            ByteReader result = runScan(prefix + "-" + number, range, scanner);
+            context.progress().addPhaseFraction(phaseFraction / ranges.size());
+            return result;
+        });
+    }
+
+    private ByteReader runScan(String taskName, KeyRange range, RangeScanner scanner) throws IOException {
+        return context.tasks().runTask(taskName, (meter, result) -> {
+            Digest[] digests = createDigests();
+            List<Suspect> suspects = new ArrayList<>();
+            scanner.scanRange(range, meter, digests, suspect -> {
+                if (suspects.size() < MAX_SUSPECTS_PER_TASK) {
+                    suspects.add(suspect);
+                }
+            });
+            for (Digest digest : digests) {
+                digest.writeTo(result);
+            }
+            result.writeList(suspects, suspect -> result.writeSizedBytes(suspect.encode()));
+        });
+    }
+
+    private Digest[] collectResults(List<CompletableFuture<ByteReader>> jobs) {
+        Digest[] totals = createDigests();
+        for (ByteReader result : context.workers().awaitAll(jobs)) {
+            for (Digest total : totals) {
+                total.addEncoded(result);
+            }
+            List<Suspect> suspects = result.readList(() -> Suspect.decode(result.readSizedBytes()));
+            isConclusive &=
+                    suspects.size() < MAX_SUSPECTS_PER_TASK && suspects.stream().noneMatch(this::isPrimaryKeyCollision);
+            hasReportedSuspects |= !suspects.isEmpty();
+            context.reportSuspects(suspects);
+        }
+        return totals;
+    }
+
+    private void scanSource(KeyRange range, WorkMeter meter, Digest[] digests, Consumer<Suspect> suspects)
+            throws IOException {
+        RowEntries entries = new RowEntries(context.layout());
+        try (EntryCursor source = view.getKeyspace(context.keyspaces().source()).openCursor(range)) {
+            while (source.advance()) {
+                if (entries.convertRow(source) == null) {
+                    for (int number = 0; number < digests.length; number++) {
+                        entries.copyEntry(number, digests[number]);
+                    }
+                } else {
+                    suspects.accept(Suspect.forUnfitRow(source.copyKey()));
+                }
+                meter.recordEntry(source.getValueLength());
+            }
+        }
+    }
+
+    private void scanPart(Part part, KeyRange range, WorkMeter meter, Digest digest, Consumer<Suspect> suspects)
+            throws IOException {
+        KeyspaceView keyspace = view.getKeyspace(context.keyspaces().getKeyspace(part));
+        DuplicateDetector detector = new DuplicateDetector(context.layout(), part);
+        // Two duplicates can lie on either side of a range boundary.
+        byte[] precedingKey = part.mayHaveDuplicates() ? keyspace.findPrecedingKey(range.start()) : null;
+        if (precedingKey != null) {
+            detector.addKey(precedingKey, precedingKey.length);
+        }
+        try (EntryCursor cursor = keyspace.openCursor(range)) {
+            while (cursor.advance()) {
+                cursor.copyTo(digest);
+                if (part.mayHaveDuplicates() && detector.addKey(cursor.getArray(), cursor.getKeyLength())) {
+                    suspects.accept(new Suspect(Suspect.Kind.DUPLICATE, part.number(), detector.copyPrefix()));
+                }
+                meter.recordEntry(cursor.getValueLength());
+            }
+        }
+    }
+
+    /** Rows with the same new primary key share entries, so the digests cannot match. */
+    private boolean isPrimaryKeyCollision(Suspect suspect) {
+        return context.layout().parts().get(suspect.partNumber()).kind() == Kind.KEY_OWNERS;
+    }
+
+    /** Returns whether the view was taken between the end of a primary key collision and its repair. */
+    private boolean hasUnrepairedKey() throws IOException {
+        KeyspaceView conflicts = view.getKeyspace(context.keyspaces().conflicts());
+        KeyspaceView owners = view.getKeyspace(context.keyspaces().parts().getLast());
+        for (KeyRange range : RangeSplitter.splitKeyspace(conflicts, null, context.limits())) {
+            try (EntryCursor cursor = conflicts.openCursor(range)) {
+                while (cursor.advance()) {
+                    Suspect suspect = Suspect.decode(cursor.copyKey());
+                    if (suspect.kind() == Suspect.Kind.VACATED && owners.hasKeyWithPrefix(suspect.key())) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private Digest[] createDigests() {
+        return context.layout().parts().stream().map(_ -> new Digest()).toArray(Digest[]::new);
+    }
+}
