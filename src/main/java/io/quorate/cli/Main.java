@@ -11,6 +11,8 @@ import io.quorate.cli.setup.GroupCommand;
 import io.quorate.cli.setup.InitCommand;
 import io.quorate.cli.setup.LocalCommand;
 import io.quorate.cli.setup.NodeCommand;
+import io.quorate.cli.setup.RouterCommand;
+import io.quorate.cli.setup.UserCommand;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.ErrorResponse;
 import io.quorate.cluster.admin.Json;
@@ -35,6 +37,8 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             GroupCommand.class,
             NodeCommand.class,
+            RouterCommand.class,
+            UserCommand.class,
             StatusCommand.class,
             EventsCommand.class,
             FailoverCommand.class,

@@ -1,0 +1,59 @@
+package io.quorate.mysql.auth;
+
+import io.quorate.mysql.Capabilities;
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.PacketWriter;
+import io.quorate.mysql.PayloadReader;
+import io.quorate.mysql.ServerStatus;
+import io.quorate.schema.Collation;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Base64;
+
+/**
+ * The server's first packet. It names mysql_native_password, the only plugin with which MariaDB's connectors accept a
+ * private certificate authority by default; a client that prefers caching_sha2_password says so in its response.
+ */
+public record Greeting(int connectionId, byte[] nonce) {
+    public static final String SERVER_VERSION = "8.4.0-Quorate";
+
+    private static final int PROTOCOL_VERSION = 10;
+    private static final int NONCE_BYTES = 20;
+    private static final int NONCE_PREFIX_BYTES = 8;
+    private static final int BYTES_BETWEEN_NONCE_PARTS = 19;
+    private static final int RESERVED_BYTES = 10;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** Creates a greeting with a random nonce of printable characters, since some clients read it as text. */
+    public static Greeting create(int connectionId) {
+        byte[] entropy = new byte[NONCE_BYTES * 3 / 4];
+        RANDOM.nextBytes(entropy);
+        return new Greeting(connectionId, Base64.getEncoder().encode(entropy));
+    }
+
+    public static Greeting read(Packet packet) {
+        PayloadReader reader = packet.readBody();
+        reader.readTerminatedString();
+        int connectionId = reader.readInt();
+        ByteBuffer nonce = ByteBuffer.allocate(NONCE_BYTES).put(reader.readBytes(NONCE_PREFIX_BYTES));
+        reader.skipBytes(BYTES_BETWEEN_NONCE_PARTS);
+        return new Greeting(
+                connectionId, nonce.put(reader.readBytes(nonce.remaining())).array());
+    }
+
+    public void write(PacketWriter out) {
+        out.beginPacket()
+                .writeByte(PROTOCOL_VERSION)
+                .writeTerminatedString(SERVER_VERSION)
+                .writeInt(connectionId);
+        out.writeBytes(Arrays.copyOf(nonce, NONCE_PREFIX_BYTES)).writeByte(0);
+        out.writeShort(Capabilities.SUPPORTED).writeByte(Collation.DEFAULT.getId());
+        out.writeShort(ServerStatus.AUTOCOMMIT).writeShort(Capabilities.SUPPORTED >>> 16);
+        out.writeByte(NONCE_BYTES + 1).writeBytes(new byte[RESERVED_BYTES]);
+        out.writeBytes(Arrays.copyOfRange(nonce, NONCE_PREFIX_BYTES, NONCE_BYTES))
+                .writeByte(0);
+        out.writeTerminatedString(AuthenticationPlugin.NATIVE_PASSWORD.getProtocolName())
+                .endPacket();
+    }
+}

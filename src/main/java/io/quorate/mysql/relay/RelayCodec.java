@@ -1,0 +1,206 @@
+package io.quorate.mysql.relay;
+
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.PacketWriter;
+import io.quorate.mysql.PayloadReader;
+import io.quorate.mysql.auth.AuthenticationPlugin;
+import io.quorate.mysql.auth.Login;
+import io.quorate.mysql.auth.PasswordProof;
+import io.quorate.mysql.relay.RelayMessage.Attach;
+import io.quorate.mysql.relay.RelayMessage.Attached;
+import io.quorate.mysql.relay.RelayMessage.Detach;
+import io.quorate.mysql.relay.RelayMessage.NodeState;
+import io.quorate.mysql.relay.RelayMessage.Refusal;
+import io.quorate.mysql.relay.RelayMessage.Request;
+import io.quorate.mysql.relay.RelayMessage.Response;
+import io.quorate.mysql.relay.RelayMessage.ResponsePart;
+import io.quorate.mysql.relay.RelayMessage.Watch;
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Encodes each {@link RelayMessage} as one packet. The first message of a connection has the format version. */
+public final class RelayCodec {
+    private static final String FORMAT_NAME = "router protocol";
+    private static final int FORMAT_VERSION = 1;
+
+    // These type codes are above those of all MySQL commands.
+    private static final int WATCH = 0x80;
+    private static final int NODE_STATE = 0x81;
+    private static final int ATTACH = 0x82;
+    private static final int ATTACHED = 0x83;
+    private static final int DETACH = 0x84;
+    private static final int REQUEST = 0x85;
+    private static final int RESPONSE_PART = 0x86;
+    private static final int RESPONSE = 0x87;
+    private static final int REFUSAL = 0x88;
+
+    private RelayCodec() {}
+
+    public static byte[] encodeMessage(RelayMessage message) {
+        ByteWriter out = new ByteWriter();
+        switch (message) {
+            case Watch _ -> out.writeBytes(new byte[] {(byte) WATCH, FORMAT_VERSION});
+            case NodeState state -> writeNodeState(state, out);
+            case Attach attach -> writeAttach(attach, out);
+            case Attached attached -> {
+                out.writeByte(ATTACHED);
+                out.writeString(attached.certificateSignature());
+                writeSessionState(attached.update(), out);
+            }
+            case Detach _ -> out.writeByte(DETACH);
+            case Request request -> writeRequest(request, out);
+            case ResponsePart part -> {
+                out.writeByte(RESPONSE_PART);
+                out.writeSizedBytes(part.packets());
+            }
+            case Response response -> writeResponse(response, out);
+            case Refusal refusal -> {
+                out.writeByte(REFUSAL);
+                out.writeString(refusal.reason());
+            }
+        }
+        return new PacketWriter()
+                .beginPacket()
+                .writeBytes(out.toByteArray())
+                .endPacket()
+                .drainBytes();
+    }
+
+    /** Decodes {@code packet}, or throws error 1835. */
+    public static RelayMessage decodeMessage(Packet packet) {
+        ByteReader in = new ByteReader(packet.payload());
+        try {
+            return switch (in.readByte()) {
+                case WATCH -> {
+                    in.checkFormatVersion(FORMAT_NAME, FORMAT_VERSION);
+                    yield new Watch();
+                }
+                case NODE_STATE ->
+                    new NodeState(
+                            in.readVarLong(),
+                            in.readBoolean(),
+                            in.readVarLong(),
+                            in.readVarLong(),
+                            readMap(in, in::readString, in::readString));
+                case ATTACH -> readAttach(in);
+                case ATTACHED -> new Attached(in.readString(), readSessionState(in));
+                case DETACH -> new Detach();
+                case REQUEST ->
+                    new Request(
+                            in.readVarLong(),
+                            in.readLong(),
+                            in.readVarInt(),
+                            new Packet(in.readSizedBytes(), in.readByte()));
+                case RESPONSE_PART -> new ResponsePart(in.readSizedBytes());
+                case RESPONSE ->
+                    new Response(readSessionState(in), in.readVarInt(), in.readByte(), in.readSizedBytes());
+                case REFUSAL -> new Refusal(in.readString());
+                default -> throw new IllegalArgumentException("unknown router message type=" + packet.getType());
+            };
+        } catch (IllegalArgumentException e) {
+            throw PayloadReader.createMalformedError(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static void writeNodeState(NodeState state, ByteWriter out) {
+        out.writeByte(NODE_STATE);
+        out.writeVarLong(state.writableEpoch());
+        out.writeBoolean(state.servingReads());
+        out.writeVarLong(state.appliedIndex());
+        out.writeVarLong(state.applyLagMillis());
+        out.writeList(state.members().entrySet(), member -> {
+            out.writeString(member.getKey());
+            out.writeString(member.getValue());
+        });
+    }
+
+    private static void writeRequest(Request request, ByteWriter out) {
+        out.writeByte(REQUEST);
+        out.writeVarLong(request.sequence());
+        out.writeLong(request.retryAfterIndex());
+        out.writeVarInt(request.statementOffset());
+        out.writeSizedBytes(request.command().payload());
+        out.writeByte(request.command().nextSequenceId());
+    }
+
+    private static void writeResponse(Response response, ByteWriter out) {
+        out.writeByte(RESPONSE);
+        writeSessionState(response.update(), out);
+        out.writeVarInt(response.nextStatementOffset());
+        out.writeByte(response.nextSequenceId());
+        out.writeSizedBytes(response.packets());
+    }
+
+    private static void writeAttach(Attach attach, ByteWriter out) {
+        out.writeBytes(new byte[] {(byte) ATTACH, FORMAT_VERSION});
+        out.writeLong(attach.sessionId());
+        out.writeVarInt(attach.generation());
+        out.writeVarLong(attach.epoch());
+        writeLogin(attach.login(), out);
+        writeProof(attach.proof(), out);
+        writeSessionState(attach.state(), out);
+    }
+
+    private static Attach readAttach(ByteReader in) {
+        in.checkFormatVersion(FORMAT_NAME, FORMAT_VERSION);
+        return new Attach(
+                in.readLong(), in.readVarInt(), in.readVarLong(), readLogin(in), readProof(in), readSessionState(in));
+    }
+
+    private static void writeLogin(Login login, ByteWriter out) {
+        out.writeInt(login.connectionId());
+        out.writeString(login.user());
+        out.writeString(login.host());
+        out.writeString(login.database());
+        out.writeInt(login.capabilities());
+        out.writeShort(login.collationId());
+    }
+
+    private static Login readLogin(ByteReader in) {
+        return new Login(in.readInt(), in.readString(), in.readString(), in.readString(), in.readInt(), in.readShort());
+    }
+
+    private static void writeProof(PasswordProof proof, ByteWriter out) {
+        out.writeString(proof.plugin().getProtocolName());
+        out.writeSizedBytes(proof.nonce());
+        out.writeSizedBytes(proof.response());
+        out.writeSizedBytes(proof.serverCertificate());
+    }
+
+    private static PasswordProof readProof(ByteReader in) {
+        AuthenticationPlugin plugin = AuthenticationPlugin.findByName(in.readString())
+                .orElseThrow(() -> new IllegalArgumentException("unknown authentication plugin"));
+        return new PasswordProof(plugin, in.readSizedBytes(), in.readSizedBytes(), in.readSizedBytes());
+    }
+
+    private static void writeSessionState(SessionState state, ByteWriter out) {
+        out.writeBoolean(state.inTransaction());
+        out.writeBoolean(state.holdsResources());
+        out.writeLong(state.lastInsertId());
+        out.writeVarLong(state.observedIndex());
+        out.writeList(state.entries().entrySet(), entry -> {
+            out.writeLong(entry.getKey());
+            out.writeSizedBytes(entry.getValue());
+        });
+    }
+
+    private static SessionState readSessionState(ByteReader in) {
+        return new SessionState(
+                in.readBoolean(),
+                in.readBoolean(),
+                in.readLong(),
+                in.readVarLong(),
+                readMap(in, in::readLong, in::readSizedBytes));
+    }
+
+    private static <K, V> Map<K, V> readMap(ByteReader in, Supplier<K> keyReader, Supplier<V> valueReader) {
+        Map<K, V> map = new HashMap<>();
+        for (int remaining = in.readVarInt(); remaining > 0; remaining--) {
+            map.put(keyReader.get(), valueReader.get());
+        }
+        return map;
+    }
+}

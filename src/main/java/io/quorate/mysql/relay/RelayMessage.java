@@ -1,0 +1,79 @@
+package io.quorate.mysql.relay;
+
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.auth.Login;
+import io.quorate.mysql.auth.PasswordProof;
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * A message between a router and a node. The router logs in to the node's SQL port as {@link #ROUTER_USER}, with the
+ * node's id as the database, and then sends either {@link Watch} or {@link Attach}. A MySQL error packet from the node
+ * ends the client's session; any other end of the connection lets the router attach the session again.
+ */
+public sealed interface RelayMessage {
+    String ROUTER_USER = "quorate_router";
+
+    /** Asks for a {@link NodeState} now, after each change of role, and periodically. */
+    record Watch() implements RelayMessage {}
+
+    /**
+     * What a router needs to choose a node.
+     *
+     * @param writableEpoch the epoch in which the node accepts writes, or 0
+     * @param members the descriptor of each member of the group, by node id
+     */
+    record NodeState(
+            long writableEpoch,
+            boolean servingReads,
+            long appliedIndex,
+            long applyLagMillis,
+            Map<String, String> members)
+            implements RelayMessage {
+        public static final Duration INTERVAL = Duration.ofMillis(100);
+    }
+
+    /**
+     * Opens or continues a client's session. The node answers {@link Attached} or {@link Refusal}.
+     *
+     * @param generation grows with each attachment of the session, so that a delayed one cannot replace a later one
+     * @param epoch the only epoch in which this connection may run statements, or {@link #READ_ONLY}
+     * @param proof checked at each attachment, so that a revoked password ends the session on every node
+     */
+    record Attach(long sessionId, int generation, long epoch, Login login, PasswordProof proof, SessionState state)
+            implements RelayMessage {
+        public static final long READ_ONLY = 0;
+    }
+
+    record Attached(String certificateSignature, SessionState update) implements RelayMessage {}
+
+    /** Says that the client has disconnected, so that the node need not keep the session's named locks. */
+    record Detach() implements RelayMessage {}
+
+    /**
+     * Runs one command, or one statement of a multi-statement query.
+     *
+     * @param sequence identifies the statement's commit; {@code sequence - 1} identifies an implicit commit before it
+     * @param retryAfterIndex {@link #FIRST_ATTEMPT}, or a log index that was committed before the first attempt
+     * @param statementOffset 0, or the {@link Response#nextStatementOffset} of the previous statement
+     * @param command has an empty payload when it continues the previous command of this connection
+     */
+    record Request(long sequence, long retryAfterIndex, int statementOffset, Packet command) implements RelayMessage {
+        public static final long FIRST_ATTEMPT = -1;
+        public static final long SEQUENCE_STEP = 2;
+    }
+
+    /** Whole packets for the client, which precede the rest of a large response. */
+    record ResponsePart(byte[] packets) implements RelayMessage {}
+
+    /**
+     * Ends a request, also for a command to which the client expects no response.
+     *
+     * @param nextStatementOffset where the next statement of the query starts, or 0 if the command is complete
+     */
+    record Response(SessionState update, int nextStatementOffset, int nextSequenceId, byte[] packets)
+            implements RelayMessage {}
+
+    /** Says that this node cannot serve the session now, and that this attempt had no effect. */
+    record Refusal(String reason) implements RelayMessage {}
+}

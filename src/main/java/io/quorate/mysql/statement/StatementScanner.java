@@ -1,0 +1,142 @@
+package io.quorate.mysql.statement;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.value.Text;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Splits and classifies statement text by its quotes, comments and first words, without parsing it. */
+public final class StatementScanner {
+    private static final int CLASSIFIED_PREFIX_BYTES = 64;
+    private static final Pattern KILL =
+            Pattern.compile("KILL\\s+(?:(?:QUERY|CONNECTION)\\s+)?(\\d{1,18})\\b", Pattern.CASE_INSENSITIVE);
+    private static final Pattern ROLLBACK =
+            Pattern.compile("ROLLBACK(?:\\s+WORK)?\\s*(?:$|;|/\\*|--|#)", Pattern.CASE_INSENSITIVE);
+    private static final Pattern INTRODUCER =
+            Pattern.compile("\\b_(?:binary|latin1|ascii|utf8(?:mb[34])?)\\s*['\"]\\z", Pattern.CASE_INSENSITIVE);
+
+    private StatementScanner() {}
+
+    /** Returns the offset of the semicolon that ends the statement at {@code offset}, or the length of the text. */
+    public static int findStatementEnd(byte[] text, int offset, boolean backslashEscapes) {
+        int position = offset;
+        while (position < text.length && text[position] != ';') {
+            position = skipElement(text, position, backslashEscapes);
+        }
+        return position;
+    }
+
+    /** Returns the offset of the statement after the one that ends at {@code end}, or the length of the text. */
+    public static int findNextStatement(byte[] text, int end) {
+        int position = end;
+        while (position < text.length && (text[position] == ';' || isWhitespace(text[position]))) {
+            position++;
+        }
+        return position;
+    }
+
+    /** Returns the connection id that the statement at {@code offset} kills, if it is a KILL of a literal id. */
+    public static OptionalLong findKillTarget(byte[] text, int offset) {
+        int start = skipToFirstWord(text, offset);
+        if (start == text.length || (text[start] != 'K' && text[start] != 'k')) {
+            return OptionalLong.empty();
+        }
+        Matcher matcher = KILL.matcher(decodePrefix(text, start));
+        return matcher.lookingAt() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
+    }
+
+    /** Returns whether the statement at {@code offset} rolls back the whole transaction. */
+    public static boolean isRollback(byte[] text, int offset) {
+        return ROLLBACK.matcher(decodePrefix(text, skipToFirstWord(text, offset)))
+                .lookingAt();
+    }
+
+    /** Converts a latin1 statement to UTF-8. A literal with an introducer, such as _binary, keeps its bytes. */
+    public static byte[] convertFromLatin1(byte[] text, boolean backslashEscapes) {
+        ByteWriter converted = new ByteWriter(text.length);
+        for (int start = 0, end; start < text.length; start = end) {
+            end = skipElement(text, start, backslashEscapes);
+            Text element = new Text(Arrays.copyOfRange(text, start, end));
+            boolean isUnchanged = element.isAscii() || hasIntroducer(text, start);
+            converted.writeBytes(
+                    isUnchanged
+                            ? element.bytes()
+                            : CharacterSet.LATIN1.decodeText(element.bytes()).bytes());
+        }
+        return converted.toByteArray();
+    }
+
+    private static boolean hasIntroducer(byte[] text, int literalStart) {
+        int start = Math.max(0, literalStart - CLASSIFIED_PREFIX_BYTES);
+        return INTRODUCER
+                .matcher(new String(text, start, literalStart + 1 - start, ISO_8859_1))
+                .find();
+    }
+
+    /** Returns the offset after the quoted text, comment or single byte at {@code start}. */
+    private static int skipElement(byte[] text, int start, boolean backslashEscapes) {
+        return switch (text[start]) {
+            case '\'', '"' -> skipQuoted(text, start, backslashEscapes);
+            case '`' -> skipQuoted(text, start, false);
+            case '#', '-', '/' -> Math.max(start + 1, skipComment(text, start));
+            default -> start + 1;
+        };
+    }
+
+    private static String decodePrefix(byte[] text, int start) {
+        return new String(text, start, Math.min(CLASSIFIED_PREFIX_BYTES, text.length - start), ISO_8859_1);
+    }
+
+    private static int skipToFirstWord(byte[] text, int offset) {
+        int position = offset;
+        while (position < text.length) {
+            int next = isWhitespace(text[position]) ? position + 1 : skipComment(text, position);
+            if (next == position) {
+                break;
+            }
+            position = next;
+        }
+        return position;
+    }
+
+    private static int skipQuoted(byte[] text, int start, boolean backslashEscapes) {
+        int position = start + 1;
+        while (position < text.length && text[position] != text[start]) {
+            position += backslashEscapes && text[position] == '\\' ? 2 : 1;
+        }
+        return Math.min(position + 1, text.length);
+    }
+
+    /** Returns the offset after the comment at {@code start}, or {@code start} if no comment starts there. */
+    private static int skipComment(byte[] text, int start) {
+        int position = start;
+        if (hasPair(text, start, '/', '*')) {
+            position += 2;
+            while (position < text.length && !hasPair(text, position, '*', '/')) {
+                position++;
+            }
+            return Math.min(position + 2, text.length);
+        }
+        boolean isDashComment =
+                hasPair(text, start, '-', '-') && (start + 2 == text.length || isWhitespace(text[start + 2]));
+        if (isDashComment || text[start] == '#') {
+            while (position < text.length && text[position] != '\n') {
+                position++;
+            }
+        }
+        return position;
+    }
+
+    private static boolean hasPair(byte[] text, int position, char first, char second) {
+        return position + 1 < text.length && text[position] == first && text[position + 1] == second;
+    }
+
+    private static boolean isWhitespace(byte character) {
+        return character == ' ' || (character >= '\t' && character <= '\r');
+    }
+}

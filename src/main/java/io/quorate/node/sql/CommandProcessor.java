@@ -1,0 +1,196 @@
+package io.quorate.node.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.mysql.Capabilities;
+import io.quorate.mysql.Command;
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.PayloadReader;
+import io.quorate.mysql.statement.StatementScanner;
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.SqlQuoting;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.PreparedStatement;
+import io.quorate.sql.ResultSink;
+import io.quorate.sql.Session;
+import io.quorate.sql.UpdateResult;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the MySQL commands of one session, one at a time. Confined to the session's event loop. */
+final class CommandProcessor {
+    private static final int READ_ONLY_CURSOR_FLAG = 1;
+    private static final int MULTI_STATEMENTS_ON = 0;
+
+    /** Answers a statement instead of the SQL engine. */
+    @FunctionalInterface
+    interface Interceptor {
+        Interceptor NONE = (_, _, _) -> false;
+
+        /** Returns whether it has answered the statement at {@code offset} with a terminal call of {@code sink}. */
+        boolean interceptStatement(byte[] text, int offset, ResultSink sink);
+    }
+
+    private final Session session;
+    private final ResponseWriter response;
+    private final StateRecorder recorder;
+    private final ListenerStatistics statistics;
+    private final StatementRegistry statements;
+    private boolean multiStatements;
+
+    CommandProcessor(
+            Session session,
+            int capabilities,
+            ResponseWriter response,
+            StateRecorder recorder,
+            ListenerContext context) {
+        this.session = session;
+        this.response = response;
+        this.recorder = recorder;
+        statistics = context.statistics();
+        statements = new StatementRegistry(recorder, context.limits());
+        multiStatements = Capabilities.hasFlag(capabilities, Capabilities.MULTI_STATEMENTS);
+    }
+
+    /** Runs {@code command}; of a query, only the statement at {@code statementOffset}, or the first if that is 0. */
+    void executeCommand(Packet command, int statementOffset, Interceptor interceptor) {
+        statistics.countCommand();
+        response.beginResponse(command.nextSequenceId());
+        try {
+            switch (command.getType()) {
+                case Command.QUERY -> executeQuery(command.payload(), Math.max(statementOffset, 1), interceptor);
+                case Command.STMT_EXECUTE -> executePrepared(command.readBody(), interceptor);
+                default -> executeControlCommand(command.getType(), command.readBody());
+            }
+        } catch (SqlException e) {
+            response.sendError(e);
+        }
+    }
+
+    /** Restores the entries that the session recorded on other connections. */
+    void restoreState(Map<Long, byte[]> entries) {
+        new TreeMap<>(entries).forEach((key, value) -> {
+            if (key == StateRecorder.SQL_STATE_KEY) {
+                session.importState(value);
+            } else if (key == StateRecorder.OPTION_KEY) {
+                setOption(value);
+            } else {
+                statements.restoreEntry(key, value);
+            }
+        });
+    }
+
+    boolean hasOpenCursors() {
+        return statements.hasOpenCursors();
+    }
+
+    /** Frees the prepared statements. No command may be running. */
+    void closeStatements() {
+        statements.closeAllStatements();
+    }
+
+    private void executeControlCommand(int type, PayloadReader body) {
+        switch (type) {
+            case Command.PING -> response.sendOk(UpdateResult.EMPTY);
+            case Command.STATISTICS -> response.sendText(statistics.formatSummary());
+            case Command.FIELD_LIST -> listFields(body.readTerminatedString());
+            case Command.STMT_FETCH ->
+                fetchRows(statements.getStatement(body.readInt()), body.readInteger(Integer.BYTES));
+            case Command.INIT_DB -> {
+                session.useDatabase(session.getClientCharset()
+                        .decodeText(body.readRemainingBytes())
+                        .toString());
+                response.sendOk(UpdateResult.EMPTY);
+            }
+            case Command.SET_OPTION -> {
+                setOption(body.readBytes(Short.BYTES));
+                response.sendEnd(0);
+            }
+            case Command.RESET_CONNECTION -> {
+                statements.closeAllStatements();
+                session.reset();
+                response.sendOk(UpdateResult.EMPTY);
+            }
+            case Command.STMT_PREPARE -> {
+                ServerStatement statement =
+                        statements.prepareStatement(convertText(body.readRemainingBytes()), session);
+                response.sendPrepared(statement.getId(), statement.getPrepared(session));
+            }
+            case Command.STMT_RESET -> {
+                statements.getStatement(body.readInt()).reset();
+                response.sendOk(UpdateResult.EMPTY);
+            }
+            case Command.STMT_SEND_LONG_DATA -> {
+                statements.appendLongData(body.readInt(), body.readRemainingBytes());
+                response.endResponse();
+            }
+            case Command.STMT_CLOSE -> {
+                statements.closeStatement(body.readInt());
+                response.endResponse();
+            }
+            default -> throw new SqlException(ErrorCode.UNKNOWN_COMMAND, "Unknown command: code=" + type);
+        }
+    }
+
+    private void executeQuery(byte[] text, int start, Interceptor interceptor) {
+        int end = multiStatements
+                ? StatementScanner.findStatementEnd(text, start, !session.isNoBackslashEscapes())
+                : text.length;
+        int next = StatementScanner.findNextStatement(text, end);
+        ResultSink sink = response.createTextSink(next < text.length ? next : 0);
+        if (interceptor.interceptStatement(text, start, sink)) {
+            return;
+        }
+        if (session.getClientCharset() == CharacterSet.LATIN1) {
+            byte[] converted = convertText(Arrays.copyOfRange(text, start, end));
+            session.execute(converted, 0, converted.length, sink);
+        } else {
+            session.execute(text, start, end - start, sink);
+        }
+    }
+
+    private void executePrepared(PayloadReader body, Interceptor interceptor) {
+        ServerStatement statement = statements.getStatement(body.readInt());
+        boolean opensCursor = (body.readByte() & READ_ONLY_CURSOR_FLAG) != 0;
+        body.skipBytes(Integer.BYTES);
+        @Nullable Object[] parameters = statement.readParameters(body, session.getClientCharset());
+        ResultSink sink = response.createBinarySink(statement);
+        if (interceptor.interceptStatement(statement.getText(), 0, sink)) {
+            return;
+        }
+        PreparedStatement prepared = statement.getPrepared(session);
+        if (opensCursor) {
+            statements.openCursor(statement);
+        }
+        session.execute(prepared, parameters, sink);
+    }
+
+    private void fetchRows(ServerStatement statement, long maxRowCount) {
+        Cursor cursor = statement.findCursor();
+        if (cursor == null) {
+            throw new SqlException(
+                    ErrorCode.NO_OPEN_CURSOR, "The statement (%d) has no open cursor.".formatted(statement.getId()));
+        }
+        response.sendCursorRows(statement, cursor, maxRowCount);
+    }
+
+    private void setOption(byte[] option) {
+        multiStatements = option[0] == MULTI_STATEMENTS_ON;
+        recorder.putEntry(StateRecorder.OPTION_KEY, option);
+    }
+
+    private void listFields(String table) {
+        byte[] query = ("SELECT * FROM " + SqlQuoting.quoteIdentifier(table)).getBytes(UTF_8);
+        response.sendFieldList(session.prepare(query, 0, query.length).getColumns());
+    }
+
+    private byte[] convertText(byte[] text) {
+        return session.getClientCharset() == CharacterSet.LATIN1 && !new Text(text).isAscii()
+                ? StatementScanner.convertFromLatin1(text, !session.isNoBackslashEscapes())
+                : text;
+    }
+}

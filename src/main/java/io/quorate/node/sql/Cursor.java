@@ -1,0 +1,102 @@
+package io.quorate.node.sql;
+
+import io.quorate.mysql.PacketWriter;
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a result set that the client reads with COM_STMT_FETCH. They are copied at execution, to an unlinked
+ * temporary file if there are many, so an open cursor holds no thread or snapshot. All rows are added before any is
+ * fetched.
+ */
+final class Cursor implements AutoCloseable {
+    private static final int MAX_BUFFER_BYTES = 64 << 10;
+    private static final long MAX_FILE_BYTES = 1L << 30;
+    private static final int MAX_FETCH_BYTES = 1 << 20;
+
+    private final ByteWriter buffer = new ByteWriter();
+    private @Nullable FileChannel file;
+    private @Nullable DataInputStream input;
+    private long remainingRowCount;
+
+    void addRow(byte[] payload) {
+        buffer.writeInt(payload.length);
+        buffer.writeBytes(payload);
+        remainingRowCount++;
+        try {
+            if (buffer.length() > MAX_BUFFER_BYTES) {
+                flushBuffer();
+            }
+        } catch (IOException e) {
+            throw createFileError(e);
+        }
+    }
+
+    boolean isExhausted() {
+        return remainingRowCount == 0;
+    }
+
+    /** Writes up to {@code maxRowCount} rows, and fewer if they are large; the client then fetches again. */
+    void fetchRows(PacketWriter out, long maxRowCount) {
+        try {
+            if (input == null) {
+                InputStream head = file == null
+                        ? InputStream.nullInputStream()
+                        : new BufferedInputStream(Channels.newInputStream(file.position(0)));
+                input = new DataInputStream(
+                        new SequenceInputStream(head, new ByteArrayInputStream(buffer.array(), 0, buffer.length())));
+            }
+            for (long count = 0; count < maxRowCount && !isExhausted() && out.getLength() < MAX_FETCH_BYTES; count++) {
+                out.beginPacket().writeBytes(input.readNBytes(input.readInt())).endPacket();
+                remainingRowCount--;
+            }
+        } catch (IOException e) {
+            throw createFileError(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException e) {
+            throw createFileError(e);
+        }
+    }
+
+    private void flushBuffer() throws IOException {
+        if (file == null) {
+            file = FileChannel.open(
+                    Files.createTempFile("quorate-cursor-", ".tmp"),
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE);
+        }
+        if (file.position() + buffer.length() > MAX_FILE_BYTES) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES,
+                    "The cursor's result exceeds limit=%d bytes; stream the result without a cursor"
+                            .formatted(MAX_FILE_BYTES));
+        }
+        Channels.newOutputStream(file).write(buffer.array(), 0, buffer.length());
+        buffer.reset();
+    }
+
+    private static SqlException createFileError(IOException cause) {
+        return new SqlException(ErrorCode.STORAGE_ERROR, "Cannot use the cursor's temporary file: " + cause, cause);
+    }
+}

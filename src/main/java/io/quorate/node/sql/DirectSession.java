@@ -1,0 +1,97 @@
+package io.quorate.node.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.auth.Login;
+import io.quorate.mysql.auth.PasswordProof;
+import io.quorate.mysql.server.ClientConnection;
+import io.quorate.mysql.server.CommandHandler;
+import io.quorate.node.account.Account;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.Session;
+import org.jspecify.annotations.Nullable;
+
+/** The session of a client that is connected to this node without a router. Confined to its event loop. */
+final class DirectSession implements CommandHandler, ResponseTarget {
+
+    private final ClientConnection connection;
+    private final OpenLogins openLogins;
+    private final Session session;
+    private final CommandProcessor processor;
+    private @Nullable Packet runningCommand;
+    private boolean closed;
+
+    private DirectSession(ListenerContext context, ClientConnection connection, Login login, Account account) {
+        this.connection = connection;
+        openLogins = context.openLogins();
+        Channel channel = connection.getChannel();
+        session = context.openSession(login, account.role(), channel.eventLoop(), connection::close);
+        ResponseWriter response = new ResponseWriter(
+                session, login.capabilities(), channel, this, context.backend().readLatencyRecorder());
+        processor = new CommandProcessor(session, login.capabilities(), response, StateRecorder.DISCARDING, context);
+    }
+
+    /** Authenticates the client and opens its session. */
+    static DirectSession open(ListenerContext context, ClientConnection connection, Login login, PasswordProof proof) {
+        Account account = context.authenticateClient(login, proof);
+        DirectSession direct = new DirectSession(context, connection, login, account);
+        try {
+            if (!login.database().isEmpty()) {
+                direct.session.useDatabase(login.database());
+            }
+        } catch (SqlException e) {
+            direct.close();
+            throw e;
+        }
+        context.openLogins().addLogin(connection, new OpenLogins.Entry(account, false));
+        connection.acceptLogin(account.getVerifier().signCertificate(proof));
+        return direct;
+    }
+
+    @Override
+    public void handleCommand(Packet command) {
+        executeStatement(command, 0);
+    }
+
+    @Override
+    public ChannelFuture sendPart(byte[] packets) {
+        return connection.sendPackets(packets);
+    }
+
+    @Override
+    public void completeResponse(Completion completion) {
+        byte[] payload = requireNonNull(runningCommand).payload();
+        runningCommand = null;
+        if (closed) {
+            processor.closeStatements();
+        } else if (completion.nextStatementOffset() == 0) {
+            connection.finishCommand(completion.packets());
+        } else {
+            // A new task for each statement bounds the stack depth and lets other connections run in between.
+            Runnable next = () -> executeStatement(
+                    new Packet(payload, completion.nextSequenceId()), completion.nextStatementOffset());
+            sendPart(completion.packets())
+                    .addListener(_ -> connection.getChannel().eventLoop().execute(next));
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        openLogins.removeLogin(connection);
+        session.close();
+        if (runningCommand == null) {
+            processor.closeStatements();
+        }
+    }
+
+    private void executeStatement(Packet command, int statementOffset) {
+        if (!closed) {
+            runningCommand = command;
+            processor.executeCommand(command, statementOffset, CommandProcessor.Interceptor.NONE);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.quorate.node.sql;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.quorate.mysql.server.ListenerLimits;
+import java.util.concurrent.TimeUnit;
+
+/** The counters of the SQL listener, for Prometheus and COM_STATISTICS. Thread-safe. */
+final class ListenerStatistics {
+    private final long startNanos = System.nanoTime();
+    private final ListenerLimits limits;
+    private final Counter commands;
+    private final Counter deniedLogins;
+
+    ListenerStatistics(ListenerLimits limits, PrometheusRegistry registry) {
+        this.limits = limits;
+        commands = Counter.builder()
+                .name("quorate_sql_commands_total")
+                .help("MySQL commands received")
+                .withoutExemplars()
+                .register(registry);
+        deniedLogins = Counter.builder()
+                .name("quorate_sql_denied_logins_total")
+                .help("Logins with a wrong user or password")
+                .withoutExemplars()
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("quorate_sql_connections")
+                .help("Open connections of clients and routers")
+                .callback(gauge -> gauge.call(limits.getConnectionCount()))
+                .register(registry);
+    }
+
+    void countCommand() {
+        commands.inc();
+    }
+
+    void countDeniedLogin() {
+        deniedLogins.inc();
+    }
+
+    String formatSummary() {
+        return "Uptime: %d  Threads: %d  Questions: %d"
+                .formatted(
+                        TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
+                        limits.getConnectionCount(),
+                        commands.getLongValue());
+    }
+}

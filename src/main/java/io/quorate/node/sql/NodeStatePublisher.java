@@ -1,0 +1,54 @@
+package io.quorate.node.sql;
+
+import io.quorate.mysql.relay.RelayCodec;
+import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.mysql.server.ClientConnection;
+import io.quorate.node.replica.Replica;
+import io.quorate.replication.Member;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Sends this node's state to the routers that watch it. Thread-safe. */
+final class NodeStatePublisher {
+    private final Set<ClientConnection> watchers = ConcurrentHashMap.newKeySet();
+    private final SqlListener.Backend backend;
+
+    NodeStatePublisher(SqlListener.Backend backend) {
+        this.backend = backend;
+    }
+
+    void addWatcher(ClientConnection watcher) {
+        watchers.add(watcher);
+        Future<?> heartbeat = watcher.getChannel()
+                .eventLoop()
+                .scheduleWithFixedDelay(
+                        () -> sendState(watcher), 0, RelayMessage.NodeState.INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        watcher.getChannel().closeFuture().addListener(_ -> {
+            heartbeat.cancel(false);
+            watchers.remove(watcher);
+        });
+    }
+
+    void publishState() {
+        watchers.forEach(watcher -> watcher.getChannel().eventLoop().execute(() -> sendState(watcher)));
+    }
+
+    private void sendState(ClientConnection watcher) {
+        if (!watcher.getChannel().isWritable()) {
+            return;
+        }
+        Replica replica = backend.replica();
+        Map<String, String> members = replica.getMembership().members().stream()
+                .collect(Collectors.toMap(member -> member.id().name(), Member::descriptor));
+        var _ = watcher.sendPackets(RelayCodec.encodeMessage(new RelayMessage.NodeState(
+                backend.commits().getWritableEpoch(),
+                replica.isServingReads(),
+                backend.store().getAppliedIndex(),
+                replica.getApplyLag().toMillis(),
+                members)));
+    }
+}

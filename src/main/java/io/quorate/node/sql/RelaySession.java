@@ -1,0 +1,277 @@
+package io.quorate.node.sql;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.relay.RelayCodec;
+import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.mysql.relay.RelayMessage.Attach;
+import io.quorate.mysql.relay.RelayMessage.Request;
+import io.quorate.mysql.relay.SessionState;
+import io.quorate.mysql.server.ClientConnection;
+import io.quorate.mysql.statement.StatementScanner;
+import io.quorate.node.account.Account;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.CommitTag;
+import io.quorate.sql.ResultSink;
+import io.quorate.sql.Session;
+import io.quorate.sql.UpdateResult;
+import io.quorate.store.SessionResult;
+import io.quorate.store.Store;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attachment of a router's session to this node. Confined to its connection's event loop.
+ *
+ * <p>A retried statement runs only if the replicated session results show that no earlier attempt committed. No
+ * earlier attempt can commit after that lookup: an attachment runs statements in one epoch only, a primary has applied
+ * all earlier epochs, and within an epoch an attachment starts only after the previous one has been released.
+ */
+final class RelaySession implements ResponseTarget {
+    /** How long named locks are kept for a router that lost its connection. */
+    private static final int LOCK_RETENTION_SECONDS = 2;
+
+    private final ListenerContext context;
+    private final ClientConnection connection;
+    private final EventLoop eventLoop;
+    private final Attach attach;
+    private final Session session;
+    private final CommandProcessor processor;
+    private final Map<Long, byte[]> changedEntries = new HashMap<>();
+
+    /** Completes when neither this attachment nor an earlier one has an unresolved commit or can start another. */
+    private final CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
+
+    private CompletableFuture<@Nullable Void> predecessorReleased = CompletableFuture.completedFuture(null);
+    private @Nullable Integer exportedStateVersion;
+
+    /** The query whose remaining statements the router will request. */
+    private byte[] commandPayload = new byte[0];
+
+    /** Whether the client has yet to learn that its transaction ended with an earlier attachment. */
+    private boolean transactionLost;
+
+    private boolean running;
+    private boolean terminated;
+
+    RelaySession(ListenerContext context, ClientConnection connection, Attach attach, Account account) {
+        this.context = context;
+        this.connection = connection;
+        this.attach = attach;
+        eventLoop = connection.getChannel().eventLoop();
+        int capabilities = attach.login().capabilities();
+        session = context.openSession(
+                attach.login(), account.role(), eventLoop, () -> eventLoop.execute(this::killSession));
+        ResponseWriter response = new ResponseWriter(
+                session,
+                capabilities,
+                connection.getChannel(),
+                this,
+                context.backend().readLatencyRecorder());
+        processor = new CommandProcessor(session, capabilities, response, changedEntries::put, context);
+    }
+
+    /** Restores the session's state, replaces its previous attachment, and then answers the router. */
+    void start(Account account) {
+        restoreState();
+        replacePredecessor();
+        context.openLogins().addLogin(connection, new OpenLogins.Entry(account, true));
+        String signature = account.getVerifier().signCertificate(attach.proof());
+        var _ = predecessorReleased.thenRunAsync(
+                () -> {
+                    if (!terminated) {
+                        sendReply(new RelayMessage.Attached(signature, collectUpdate()));
+                    }
+                },
+                eventLoop);
+    }
+
+    void executeRequest(Request request) {
+        if (request.retryAfterIndex() == Request.FIRST_ATTEMPT || attach.epoch() == Attach.READ_ONLY) {
+            executeCommand(request, transactionLost ? this::reportLostTransaction : CommandProcessor.Interceptor.NONE);
+            return;
+        }
+        // Without the confirmation, a deposed primary could miss a commit of a later epoch.
+        context.backend()
+                .commits()
+                .confirmRead(
+                        attach.epoch(),
+                        error -> eventLoop.execute(() -> {
+                            if (error == null) {
+                                executeCommand(
+                                        request,
+                                        (text, offset, sink) -> reportEarlierOutcome(request, sink)
+                                                || reportLostTransaction(text, offset, sink));
+                            } else {
+                                sendReply(new RelayMessage.Refusal(error.getMessage()));
+                            }
+                        }));
+    }
+
+    void handleDisconnect() {
+        if (!terminated && session.holdsNamedLocks()) {
+            var _ = eventLoop.schedule(this::terminate, LOCK_RETENTION_SECONDS, TimeUnit.SECONDS);
+        } else {
+            terminate();
+        }
+    }
+
+    void terminate() {
+        if (!terminated) {
+            terminated = true;
+            boolean wasIdle = !running;
+            connection.close();
+            context.openLogins().removeLogin(connection);
+            session.close();
+            if (wasIdle) {
+                releaseAttachment();
+            }
+        }
+    }
+
+    @Override
+    public ChannelFuture sendPart(byte[] packets) {
+        return connection.sendPackets(RelayCodec.encodeMessage(new RelayMessage.ResponsePart(packets)));
+    }
+
+    @Override
+    public void completeResponse(Completion completion) {
+        running = false;
+        if (completion.nextStatementOffset() == 0) {
+            commandPayload = new byte[0];
+        }
+        SqlException error = completion.error();
+        if (terminated) {
+            releaseAttachment();
+        } else if (error == null || !isCausedByStepDown(error)) {
+            sendReply(new RelayMessage.Response(
+                    collectUpdate(),
+                    completion.nextStatementOffset(),
+                    completion.nextSequenceId(),
+                    completion.packets()));
+        } else if (error.getCode() == ErrorCode.WRITE_REFUSED) {
+            sendReply(new RelayMessage.Refusal(error.getMessage()));
+        } else {
+            terminate();
+        }
+    }
+
+    private void restoreState() {
+        SessionState state = attach.state();
+        session.requireEpoch(attach.epoch());
+        if (state.entries().isEmpty() && !attach.login().database().isEmpty()) {
+            session.useDatabase(attach.login().database());
+        }
+        processor.restoreState(state.entries());
+        changedEntries.clear();
+        session.setLastInsertId(state.lastInsertId());
+        transactionLost = state.inTransaction();
+    }
+
+    private void replacePredecessor() {
+        context.relaySessions().compute(attach.sessionId(), (_, predecessor) -> {
+            if (predecessor != null) {
+                if (predecessor.attach.generation() >= attach.generation()) {
+                    throw new SqlException(ErrorCode.QUERY_INTERRUPTED, "The router has attached this session again");
+                }
+                predecessorReleased = predecessor.released;
+                predecessor.eventLoop.execute(predecessor::terminate);
+            }
+            return this;
+        });
+    }
+
+    private void releaseAttachment() {
+        processor.closeStatements();
+        var _ = predecessorReleased.thenRun(() -> {
+            context.relaySessions().remove(attach.sessionId(), this);
+            released.complete(null);
+        });
+    }
+
+    private void executeCommand(Request request, CommandProcessor.Interceptor interceptor) {
+        if (terminated) {
+            return;
+        }
+        if (request.command().payload().length > 0) {
+            commandPayload = request.command().payload();
+        }
+        running = true;
+        session.setCommitTag(new CommitTag(attach.sessionId(), request.sequence()));
+        processor.executeCommand(
+                new Packet(commandPayload, request.command().nextSequenceId()), request.statementOffset(), interceptor);
+    }
+
+    /** Answers a retried statement and returns true, unless it is certain that no earlier attempt committed it. */
+    private boolean reportEarlierOutcome(Request request, ResultSink sink) {
+        Store store = context.backend().store();
+        SessionResult result = store.findSessionResult(attach.sessionId());
+        if (result == null && store.getExpiredSessionIndex() > request.retryAfterIndex()) {
+            transactionLost = false;
+            sink.failStatement(
+                    new SqlException(
+                            ErrorCode.OUTCOME_UNKNOWN,
+                            "The outcome of the statement is unknown, because the session's result expired before the router reconnected"));
+            return true;
+        }
+        if (result == null || result.sequence() < request.sequence() - 1) {
+            return false;
+        }
+        transactionLost = false;
+        if (result.sequence() < request.sequence()) {
+            // Only the implicit commit that precedes the statement took effect.
+            return false;
+        }
+        if (result.insertId() != 0) {
+            session.setLastInsertId(result.insertId());
+        }
+        sink.completeUpdate(new UpdateResult(result.affectedRows(), result.insertId(), ""));
+        return true;
+    }
+
+    private boolean reportLostTransaction(byte[] text, int offset, ResultSink sink) {
+        boolean fails = transactionLost && !StatementScanner.isRollback(text, offset);
+        transactionLost = false;
+        if (fails) {
+            sink.failStatement(new SqlException(
+                    ErrorCode.DEADLOCK,
+                    "The transaction was rolled back because the router lost its node; try restarting transaction"));
+        }
+        return fails;
+    }
+
+    private boolean isCausedByStepDown(SqlException error) {
+        return attach.epoch() != Attach.READ_ONLY
+                && (error.getCode() == ErrorCode.OUTCOME_UNKNOWN
+                        || attach.epoch() != context.backend().commits().getWritableEpoch());
+    }
+
+    private SessionState collectUpdate() {
+        if (exportedStateVersion == null || exportedStateVersion != session.getStateVersion()) {
+            exportedStateVersion = session.getStateVersion();
+            changedEntries.put(StateRecorder.SQL_STATE_KEY, session.exportState());
+        }
+        return new SessionState(
+                transactionLost || session.isInTransaction(),
+                session.holdsNamedLocks() || processor.hasOpenCursors(),
+                session.getLastInsertId(),
+                context.backend().store().getAppliedIndex(),
+                changedEntries);
+    }
+
+    private void sendReply(RelayMessage reply) {
+        byte[] packet = RelayCodec.encodeMessage(reply);
+        changedEntries.clear();
+        connection.finishCommand(packet);
+    }
+
+    private void killSession() {
+        connection.closeWithError(new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was killed"));
+        terminate();
+    }
+}

@@ -1,0 +1,26 @@
+package io.quorate.node.sql;
+
+import io.netty.channel.ChannelFuture;
+import io.quorate.schema.SqlException;
+import org.jspecify.annotations.Nullable;
+
+/** Where the output of a {@link CommandProcessor} goes: to a client, or to the router that relays it. */
+interface ResponseTarget {
+    /**
+     * The end of the response to one command or statement.
+     *
+     * @param nextStatementOffset where the next statement of the query starts, or 0 if the command is complete
+     * @param error the error that {@code packets} report, if any
+     */
+    record Completion(
+            byte[] packets,
+            int nextSequenceId,
+            int nextStatementOffset,
+            @Nullable SqlException error) {}
+
+    /** Sends the leading packets of a large response. Called on a worker thread. */
+    ChannelFuture sendPart(byte[] packets);
+
+    /** Called on the event loop, exactly once for each {@link CommandProcessor#executeCommand}. */
+    void completeResponse(Completion completion);
+}

@@ -1,0 +1,233 @@
+package io.quorate.node.sql;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.quorate.mysql.PacketWriter;
+import io.quorate.mysql.Responses;
+import io.quorate.mysql.ServerStatus;
+import io.quorate.mysql.statement.ColumnDefinition;
+import io.quorate.mysql.statement.ResultSetEncoder;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.PreparedStatement;
+import io.quorate.sql.ResultColumn;
+import io.quorate.sql.ResultSink;
+import io.quorate.sql.Session;
+import io.quorate.sql.UpdateResult;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the responses of one session. A small response is buffered and leaves in one write. A worker thread sends a
+ * large one in parts, and waits for each to enter the socket before it sends the next.
+ */
+final class ResponseWriter {
+    private static final int PART_BYTES = 128 << 10;
+    private static final int WRITE_TIMEOUT_SECONDS = 60;
+    private static final int COMMANDS_PER_LATENCY_SAMPLE = 16;
+
+    private final PacketWriter out = new PacketWriter();
+    private final Session session;
+    private final int capabilities;
+    private final Channel channel;
+    private final ResponseTarget target;
+    private final LongConsumer readLatencyRecorder;
+    private ResultShape queryShape = ResultShape.EMPTY;
+    private int nextStatementOffset;
+
+    /** When the running command started, if its latency is sampled, and 0 otherwise. */
+    private long sampleStartNanos;
+
+    ResponseWriter(
+            Session session,
+            int capabilities,
+            Channel channel,
+            ResponseTarget target,
+            LongConsumer readLatencyRecorder) {
+        this.readLatencyRecorder = readLatencyRecorder;
+        this.session = session;
+        this.capabilities = capabilities;
+        this.channel = channel;
+        this.target = target;
+    }
+
+    void beginResponse(int sequenceId) {
+        out.setSequenceId(sequenceId);
+        nextStatementOffset = 0;
+        sampleStartNanos =
+                ThreadLocalRandom.current().nextInt(COMMANDS_PER_LATENCY_SAMPLE) == 0 ? System.nanoTime() : 0;
+    }
+
+    /** Returns the sink of a COM_QUERY statement, which another follows at {@code followingOffset} unless that is 0. */
+    ResultSink createTextSink(int followingOffset) {
+        nextStatementOffset = followingOffset;
+        return new Sink(null);
+    }
+
+    /** Returns the sink of COM_STMT_EXECUTE. Rows go to the statement's cursor if it has one. */
+    ResultSink createBinarySink(ServerStatement statement) {
+        return new Sink(statement);
+    }
+
+    void sendOk(UpdateResult result) {
+        Responses.writeOk(out, getStatus(), result.affectedRows(), result.insertId(), result.info());
+        endResponse();
+    }
+
+    void sendError(SqlException error) {
+        Responses.writeError(out, error);
+        target.completeResponse(new ResponseTarget.Completion(out.drainBytes(), out.getSequenceId(), 0, error));
+    }
+
+    void sendEnd(int addedFlags) {
+        Responses.writeEnd(out, capabilities, getStatus().addFlags(addedFlags));
+        endResponse();
+    }
+
+    void sendText(String text) {
+        out.beginPacket().writeString(text).endPacket();
+        endResponse();
+    }
+
+    void sendFieldList(List<ResultColumn> columns) {
+        for (ResultColumn column : columns) {
+            ResultShape.describeColumn(column).writePayload(out.beginPacket(), ResultShape.getResultsCharset(session));
+            out.writeLengthEncodedString("").endPacket();
+        }
+        sendEnd(0);
+    }
+
+    void sendPrepared(int statementId, PreparedStatement statement) {
+        out.beginPacket()
+                .writeByte(Responses.OK)
+                .writeInt(statementId)
+                .writeShort(statement.getColumns().size());
+        out.writeShort(statement.getParameterCount()).writeByte(0).writeShort(0).endPacket();
+        writeDefinitions(Collections.nCopies(statement.getParameterCount(), ColumnDefinition.PARAMETER));
+        writeDefinitions(
+                statement.getColumns().stream().map(ResultShape::describeColumn).toList());
+        endResponse();
+    }
+
+    void sendCursorRows(ServerStatement statement, Cursor cursor, long maxRowCount) {
+        cursor.fetchRows(out, maxRowCount);
+        if (cursor.isExhausted()) {
+            statement.closeCursor();
+        }
+        sendEnd(cursor.isExhausted() ? ServerStatus.LAST_ROW_SENT : ServerStatus.CURSOR_EXISTS);
+    }
+
+    /** Ends the response with the packets written so far, of which there may be none. */
+    void endResponse() {
+        target.completeResponse(
+                new ResponseTarget.Completion(out.drainBytes(), out.getSequenceId(), nextStatementOffset, null));
+    }
+
+    private void writeDefinitions(List<ColumnDefinition> definitions) {
+        if (!definitions.isEmpty()) {
+            new ResultSetEncoder(definitions, ResultShape.getResultsCharset(session)).writeDefinitions(out);
+            Responses.writeEndOfColumns(out, capabilities, getStatus());
+        }
+    }
+
+    private Responses.Status getStatus() {
+        int flags = (session.isInTransaction() ? ServerStatus.IN_TRANSACTION : 0)
+                | (session.isAutocommit() ? ServerStatus.AUTOCOMMIT : 0)
+                | (session.isNoBackslashEscapes() ? ServerStatus.NO_BACKSLASH_ESCAPES : 0)
+                | (nextStatementOffset != 0 ? ServerStatus.MORE_RESULTS : 0);
+        return new Responses.Status(flags, Math.min(session.getWarningCount(), 0xFFFF));
+    }
+
+    private final class Sink implements ResultSink {
+        private final @Nullable ServerStatement statement;
+        private ResultSetEncoder encoder = ResultShape.EMPTY.encoder();
+        private @Nullable ChannelFuture previousPart;
+
+        Sink(@Nullable ServerStatement statement) {
+            this.statement = statement;
+        }
+
+        @Override
+        public void beginResultSet(List<ResultColumn> columns) {
+            if (!channel.eventLoop().inEventLoop()) {
+                // The duration of a long statement says nothing about the load on this node.
+                sampleStartNanos = 0;
+            }
+            if (statement == null) {
+                queryShape = queryShape.withColumns(columns, session);
+                encoder = queryShape.encoder();
+            } else {
+                encoder = statement.getEncoder(columns, session);
+            }
+            encoder.writeColumnCount(out);
+            encoder.writeDefinitions(out);
+            if (findCursor() == null) {
+                Responses.writeEndOfColumns(out, capabilities, getStatus());
+            }
+        }
+
+        @Override
+        public void writeRow(@Nullable Object[] values) {
+            Cursor cursor = findCursor();
+            PacketWriter row = cursor == null ? out.beginPacket() : new PacketWriter();
+            if (statement == null) {
+                encoder.writeTextRow(row, values, session.getTimeZone());
+            } else {
+                encoder.writeBinaryRow(row, values, session.getTimeZone());
+            }
+            if (cursor != null) {
+                cursor.addRow(row.drainBytes());
+            } else if (out.endPacket().getLength() >= PART_BYTES
+                    && !channel.eventLoop().inEventLoop()) {
+                awaitPreviousPart();
+                previousPart = target.sendPart(out.drainBytes());
+            }
+        }
+
+        @Override
+        public void endResultSet() {
+            if (sampleStartNanos != 0) {
+                readLatencyRecorder.accept(System.nanoTime() - sampleStartNanos);
+            }
+            sendEnd(findCursor() == null ? 0 : ServerStatus.CURSOR_EXISTS);
+        }
+
+        @Override
+        public void completeUpdate(UpdateResult result) {
+            closeCursor();
+            sendOk(result);
+        }
+
+        @Override
+        public void failStatement(SqlException error) {
+            closeCursor();
+            sendError(error);
+        }
+
+        private @Nullable Cursor findCursor() {
+            return statement == null ? null : statement.findCursor();
+        }
+
+        private void closeCursor() {
+            if (statement != null) {
+                statement.closeCursor();
+            }
+        }
+
+        private void awaitPreviousPart() {
+            if (previousPart != null
+                    && !(previousPart.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                            && previousPart.isSuccess())) {
+                var _ = channel.close();
+                throw new SqlException(
+                        ErrorCode.QUERY_INTERRUPTED,
+                        "The client disconnected or did not read its result for timeout=%d s"
+                                .formatted(WRITE_TIMEOUT_SECONDS));
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.quorate.node.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.PayloadReader;
+import io.quorate.mysql.relay.RelayCodec;
+import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.mysql.server.ClientConnection;
+import io.quorate.mysql.server.CommandHandler;
+import io.quorate.node.account.Account;
+import org.jspecify.annotations.Nullable;
+
+/** A router's connection, which either watches this node's state or relays one client's session. */
+final class RouterConnection implements CommandHandler {
+    private final ListenerContext context;
+    private final ClientConnection connection;
+    private final NodeStatePublisher publisher;
+    private @Nullable RelaySession session;
+
+    RouterConnection(ListenerContext context, ClientConnection connection, NodeStatePublisher publisher) {
+        this.context = context;
+        this.connection = connection;
+        this.publisher = publisher;
+    }
+
+    @Override
+    public void handleCommand(Packet packet) {
+        switch (RelayCodec.decodeMessage(packet)) {
+            case RelayMessage.Request request
+            when session != null -> requireNonNull(session).executeRequest(request);
+            case RelayMessage.Detach _
+            when session != null -> requireNonNull(session).terminate();
+            case RelayMessage.Attach attach when session == null -> attachSession(attach);
+            case RelayMessage.Watch _ when session == null -> publisher.addWatcher(connection);
+            default -> throw PayloadReader.createMalformedError("unexpected router message type=" + packet.getType());
+        }
+    }
+
+    @Override
+    public void close() {
+        if (session != null) {
+            session.handleDisconnect();
+        }
+    }
+
+    private void attachSession(RelayMessage.Attach attach) {
+        String refusal = findRefusal(attach);
+        if (refusal != null) {
+            connection.finishCommand(RelayCodec.encodeMessage(new RelayMessage.Refusal(refusal)));
+            return;
+        }
+        Account account = context.authenticateClient(attach.login(), attach.proof());
+        session = new RelaySession(context, connection, attach, account);
+        session.start(account);
+    }
+
+    private @Nullable String findRefusal(RelayMessage.Attach attach) {
+        SqlListener.Backend backend = context.backend();
+        if (attach.epoch() != RelayMessage.Attach.READ_ONLY) {
+            return attach.epoch() == backend.commits().getWritableEpoch()
+                    ? null
+                    : "not the primary of epoch=" + attach.epoch();
+        }
+        long requiredIndex = attach.state().observedIndex();
+        return backend.replica().isServingReads() && backend.store().getAppliedIndex() >= requiredIndex
+                ? null
+                : "applied_index=%d, expected at least %d"
+                        .formatted(backend.store().getAppliedIndex(), requiredIndex);
+    }
+}

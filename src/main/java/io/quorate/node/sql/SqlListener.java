@@ -1,0 +1,99 @@
+package io.quorate.node.sql;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.quorate.cluster.Address;
+import io.quorate.cluster.NettyTransport;
+import io.quorate.cluster.security.Credentials;
+import io.quorate.cluster.security.TlsContexts;
+import io.quorate.mysql.auth.Login;
+import io.quorate.mysql.auth.PasswordProof;
+import io.quorate.mysql.auth.PasswordVerifier;
+import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.mysql.server.ClientConnection;
+import io.quorate.mysql.server.CommandHandler;
+import io.quorate.mysql.server.ConnectionInitializer;
+import io.quorate.mysql.server.ListenerLimits;
+import io.quorate.node.account.AccountRegistry;
+import io.quorate.node.replica.Replica;
+import io.quorate.sql.CommitService;
+import io.quorate.sql.Session;
+import io.quorate.sql.SessionOptions;
+import io.quorate.store.Store;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/** Serves the MySQL protocol to clients and routers, on event loops of its own. */
+public final class SqlListener implements AutoCloseable {
+    private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
+
+    /** The parts of the node that execute what the listener receives; {@code sessionFactory} is the SQL engine's. */
+    public record Backend(
+            Function<SessionOptions, Session> sessionFactory,
+            CommitService commits,
+            Replica replica,
+            Store store,
+            AccountRegistry accounts,
+            LongConsumer readLatencyRecorder) {}
+
+    private final ListenerContext context;
+    private final NodeStatePublisher publisher;
+    private final PasswordVerifier routerVerifier;
+    private final EventLoopGroup eventLoops;
+
+    /** Confined to the replication thread. */
+    private long lastWritableEpoch;
+
+    public SqlListener(Backend backend, Credentials credentials, int eventLoopCount, PrometheusRegistry registry) {
+        ListenerLimits limits = ListenerLimits.fromHeapSize();
+        OpenLogins openLogins = new OpenLogins(backend.accounts());
+        context = new ListenerContext(
+                backend, limits, new ListenerStatistics(limits, registry), openLogins, new ConcurrentHashMap<>());
+        publisher = new NodeStatePublisher(backend);
+        routerVerifier = PasswordVerifier.fromPassword(credentials.adminToken());
+        eventLoops = NettyTransport.createEventLoopGroup("sql", eventLoopCount);
+        lastWritableEpoch = backend.commits().getWritableEpoch();
+        backend.accounts().addListener(openLogins::closeRevokedLogins);
+        backend.replica().addStateListener(this::handleStateChange);
+    }
+
+    /** Accepts connections on {@code address} until this listener is closed. */
+    public void bindAddress(Address address, TlsContexts tls) {
+        ConnectionInitializer.Settings settings =
+                new ConnectionInitializer.Settings(0, context.limits(), tls::getServerContext, this::startLogin);
+        NettyTransport.bindListener(
+                new ServerBootstrap().group(eventLoops).childHandler(new ConnectionInitializer(settings)), address);
+    }
+
+    @Override
+    public void close() {
+        eventLoops
+                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private CommandHandler startLogin(ClientConnection connection, Login login, PasswordProof proof) {
+        if (!login.user().equals(RelayMessage.ROUTER_USER)) {
+            return DirectSession.open(context, connection, login, proof);
+        }
+        if (!routerVerifier.verifyProof(proof)
+                || !login.database()
+                        .equals(context.backend().replica().getNodeId().name())) {
+            throw context.denyLogin(login);
+        }
+        connection.acceptLogin("");
+        return new RouterConnection(context, connection, publisher);
+    }
+
+    private void handleStateChange() {
+        long writableEpoch = context.backend().commits().getWritableEpoch();
+        if (lastWritableEpoch != CommitService.NO_EPOCH && writableEpoch != lastWritableEpoch) {
+            context.openLogins().closeDirectConnections();
+        }
+        lastWritableEpoch = writableEpoch;
+        publisher.publishState();
+    }
+}

@@ -1,0 +1,61 @@
+package io.quorate.router;
+
+import io.netty.channel.EventLoopGroup;
+import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.ClusterFile;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The groups of the cluster file. A group is monitored from the first login that selects it. Thread-safe. */
+final class GroupDirectory {
+    private final RouterContext router;
+    private final EventLoopGroup monitorLoops;
+    private final Map<String, GroupMonitor> monitors = new ConcurrentHashMap<>();
+    private volatile ClusterConfig cluster;
+    private long loadedModificationMillis;
+
+    GroupDirectory(ClusterConfig cluster, RouterContext router, EventLoopGroup monitorLoops) {
+        this.cluster = cluster;
+        this.router = router;
+        this.monitorLoops = monitorLoops;
+    }
+
+    /** Returns the monitor of group {@code name}, or of the only group if that is null; or throws error 1045. */
+    GroupMonitor getMonitor(@Nullable String name) {
+        List<GroupConfig> groups = cluster.groups();
+        for (GroupConfig group : groups) {
+            if (name == null ? groups.size() == 1 : group.name().equals(name)) {
+                return monitors.computeIfAbsent(group.name(), _ -> startMonitor(group));
+            }
+        }
+        String cause = name == null ? "the cluster has several groups" : "unknown group '" + name + "'";
+        throw new SqlException(
+                ErrorCode.ACCESS_DENIED, "Access denied: " + cause + "; connect with the user name USER@GROUP");
+    }
+
+    /** Reads the cluster file again if it has changed, so that an added group needs no restart. */
+    synchronized void reloadClusterFile() {
+        long modificationMillis = cluster.file().toFile().lastModified();
+        if (modificationMillis != loadedModificationMillis) {
+            loadedModificationMillis = modificationMillis;
+            cluster = ClusterFile.read(cluster.file());
+            for (GroupConfig group : cluster.groups()) {
+                GroupMonitor monitor = monitors.get(group.name());
+                if (monitor != null) {
+                    monitor.resetMembers(group);
+                }
+            }
+        }
+    }
+
+    private GroupMonitor startMonitor(GroupConfig group) {
+        GroupMonitor monitor = new GroupMonitor(group.name(), router, monitorLoops.next());
+        monitor.start(group);
+        return monitor;
+    }
+}

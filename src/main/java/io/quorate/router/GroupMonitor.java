@@ -1,0 +1,201 @@
+package io.quorate.router;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.netty.channel.EventLoop;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.GroupMember;
+import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.mysql.relay.RelayMessage.NodeState;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches every member of one group and publishes a {@link RoutingTable} each tick, and at once when the primary
+ * changes or a node disconnects. Its package-private methods are thread-safe; the rest runs on one event loop.
+ */
+final class GroupMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupMonitor.class);
+
+    /** Reads that fall back to the primary run at most this many at a time, which protects its writes. */
+    private static final int MAX_PRIMARY_READS = 16;
+
+    /** The requests held for one group may use this fraction of the router's request memory. */
+    private static final double MAX_HELD_MEMORY_FRACTION = 0.5;
+
+    private static final int RECONNECT_TIMEOUT_TICKS = 3 * GroupState.SILENCE_TIMEOUT_TICKS;
+
+    private final String name;
+    private final RouterContext router;
+    private final EventLoop eventLoop;
+    private final GroupState state = new GroupState();
+    private final Map<String, MemberWatcher> watchers = new HashMap<>();
+    private final Map<Long, RouterSession> sessionsByConnectionId = new ConcurrentHashMap<>();
+    private final Semaphore primaryReads = new Semaphore(MAX_PRIMARY_READS);
+    private final Semaphore heldBytes;
+    private Map<String, String> memberDescriptors = Map.of();
+    private volatile RoutingTable table = RoutingTable.createEmpty();
+
+    GroupMonitor(String name, RouterContext router, EventLoop eventLoop) {
+        this.name = name;
+        this.router = router;
+        this.eventLoop = eventLoop;
+        heldBytes = new Semaphore((int) (router.limits().getMaxRequestBytes() * MAX_HELD_MEMORY_FRACTION));
+    }
+
+    /** Starts watching. The nodes of {@code clusterFileGroup} are used until a node reports the replicated membership. */
+    void start(GroupConfig clusterFileGroup) {
+        resetMembers(clusterFileGroup);
+        long intervalNanos = NodeState.INTERVAL.toNanos();
+        var _ = eventLoop.scheduleWithFixedDelay(this::handleTick, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Switches to the nodes of {@code clusterFileGroup} if the known members have no primary. */
+    void resetMembers(GroupConfig clusterFileGroup) {
+        Map<String, String> descriptors = clusterFileGroup.nodes().stream()
+                .collect(Collectors.toMap(
+                        NodeConfig::id, node -> GroupMember.fromConfig(node).encodeDescriptor()));
+        eventLoop.execute(() -> {
+            if (state.findPrimary() == null) {
+                setMembers(descriptors);
+            }
+        });
+    }
+
+    String getName() {
+        return name;
+    }
+
+    RoutingTable getTable() {
+        return table;
+    }
+
+    Semaphore getPrimaryReadPermits() {
+        return primaryReads;
+    }
+
+    Semaphore getHeldBytePermits() {
+        return heldBytes;
+    }
+
+    void addSession(long connectionId, RouterSession session) {
+        sessionsByConnectionId.put(connectionId, session);
+    }
+
+    void removeSession(long connectionId, RouterSession session) {
+        sessionsByConnectionId.remove(connectionId, session);
+    }
+
+    @Nullable
+    RouterSession findSession(long connectionId) {
+        return sessionsByConnectionId.get(connectionId);
+    }
+
+    private void handleTick() {
+        state.advanceTick();
+        watchers.values().forEach(MemberWatcher::connectIfNeeded);
+        publishTable();
+    }
+
+    private void setMembers(Map<String, String> descriptors) {
+        if (descriptors.isEmpty() || descriptors.equals(memberDescriptors)) {
+            return;
+        }
+        memberDescriptors.forEach((id, descriptor) -> {
+            if (!descriptor.equals(descriptors.get(id))) {
+                requireNonNull(watchers.remove(id)).closeConnection();
+            }
+        });
+        descriptors.forEach((id, descriptor) -> watchers.computeIfAbsent(
+                        id, _ -> new MemberWatcher(GroupMember.decodeDescriptor(id, descriptor, true)))
+                .connectIfNeeded());
+        memberDescriptors = descriptors;
+    }
+
+    private void publishTable() {
+        RoutingTable previous = table;
+        RoutingTable next = state.createTable(watchers.size());
+        table = next;
+        boolean primaryChanged = !Objects.equals(previous.primary(), next.primary());
+        if (primaryChanged
+                || !previous.reachableNodeIds().equals(next.reachableNodeIds())
+                || !Objects.equals(previous.refusal(), next.refusal())) {
+            sessionsByConnectionId.values().forEach(RouterSession::scheduleRouteCheck);
+        }
+        previous.superseded().complete(null);
+        if (primaryChanged) {
+            LOG.info("primary changed: group={}, primary={}", name, requireNonNullElse(next.primary(), "none"));
+        }
+    }
+
+    private final class MemberWatcher implements NodeConnection.Listener {
+        private final GroupMember member;
+        private @Nullable NodeConnection connection;
+        private int silentTicks;
+        private boolean failureLogged;
+
+        MemberWatcher(GroupMember member) {
+            this.member = member;
+        }
+
+        /** Also replaces a silent connection, whose TCP retransmission backoff could outlast a partition. */
+        void connectIfNeeded() {
+            if (connection == null || ++silentTicks > RECONNECT_TIMEOUT_TICKS) {
+                closeConnection();
+                silentTicks = 0;
+                Route route = new Route(
+                        member.id(), member.zone(), member.sqlAddress().toSocketAddress(), 0);
+                connection = NodeConnection.open(eventLoop, router, route, new RelayMessage.Watch(), this);
+            }
+        }
+
+        void closeConnection() {
+            if (connection != null) {
+                connection.close();
+                connection = null;
+                state.removeReport(member.id());
+            }
+        }
+
+        @Override
+        public void handleMessage(RelayMessage message) {
+            NodeState reported = (NodeState) message;
+            silentTicks = 0;
+            failureLogged = false;
+            InetSocketAddress address = requireNonNull(connection).getRoute().address();
+            state.recordReport(new Route(member.id(), member.zone(), address, reported.writableEpoch()), reported);
+            if (reported.writableEpoch() != 0 || reported.appliedIndex() == state.getCommittedIndex()) {
+                setMembers(reported.members());
+            }
+            if (!Objects.equals(state.findPrimary(), table.primary())) {
+                publishTable();
+            }
+        }
+
+        @Override
+        public void handleDisconnect(Throwable cause) {
+            closeConnection();
+            if (!failureLogged) {
+                failureLogged = true;
+                publishTable();
+                LOG.warn(
+                        "cannot reach node={}, address={}: {}",
+                        member.id(),
+                        member.sqlAddress(),
+                        OperationException.describeCause(cause));
+            }
+        }
+    }
+}

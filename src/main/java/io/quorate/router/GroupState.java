@@ -1,0 +1,99 @@
+package io.quorate.router;
+
+import io.quorate.mysql.relay.RelayMessage.NodeState;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives routing tables from the states that a group's nodes report. It does no I/O and counts time in ticks of
+ * {@link NodeState#INTERVAL}, so that a pause of the router itself makes no node look silent. Not thread-safe.
+ */
+final class GroupState {
+    static final int SILENCE_TIMEOUT_TICKS = 10;
+    static final int MAX_LAG_TICKS = 10;
+
+    /** Covers the restart of a process. */
+    static final int NO_MAJORITY_TIMEOUT_TICKS = 50;
+
+    private static final int NO_PRIMARY_TIMEOUT_TICKS = (int) RouterSession.HOLD_TIMEOUT.dividedBy(NodeState.INTERVAL);
+
+    /** {@code currentFromTick} keeps a replica out until it has stayed within the lag bound for a while. */
+    private record Report(Route route, NodeState state, long receivedTick, long currentFromTick) {}
+
+    private final Map<String, Report> reports = new TreeMap<>();
+    private final long[] committedIndexHistory = new long[MAX_LAG_TICKS];
+    private long committedIndex;
+    private long highestEpoch;
+    private long tick;
+    private long lastPrimaryTick;
+
+    void recordReport(Route route, NodeState state) {
+        // A replica that is cut off from the primary reports no lag of its own.
+        boolean lagging = state.applyLagMillis() > MAX_LAG_TICKS * NodeState.INTERVAL.toMillis()
+                || state.appliedIndex() < committedIndexHistory[getHistoryIndex()];
+        Report previous = reports.get(route.nodeId());
+        long currentFromTick = previous == null ? tick : previous.currentFromTick();
+        reports.put(route.nodeId(), new Report(route, state, tick, lagging ? tick + MAX_LAG_TICKS : currentFromTick));
+        committedIndex = Math.max(committedIndex, state.appliedIndex());
+        highestEpoch = Math.max(highestEpoch, state.writableEpoch());
+    }
+
+    void removeReport(String nodeId) {
+        reports.remove(nodeId);
+    }
+
+    void advanceTick() {
+        if (findPrimary() != null) {
+            lastPrimaryTick = tick;
+        }
+        committedIndexHistory[getHistoryIndex()] = committedIndex;
+        tick++;
+        reports.values().removeIf(report -> tick - report.receivedTick() > SILENCE_TIMEOUT_TICKS);
+    }
+
+    long getCommittedIndex() {
+        return committedIndex;
+    }
+
+    @Nullable
+    Route findPrimary() {
+        return reports.values().stream()
+                .map(Report::route)
+                .filter(route -> route.isPrimary() && route.epoch() == highestEpoch)
+                .findAny()
+                .orElse(null);
+    }
+
+    RoutingTable createTable(int memberCount) {
+        List<Route> replicas = reports.values().stream()
+                .filter(report -> report.state().servingReads() && report.currentFromTick() <= tick)
+                .map(Report::route)
+                .filter(route -> !route.isPrimary())
+                .toList();
+        Route primary = findPrimary();
+        return new RoutingTable(
+                primary,
+                replicas,
+                Set.copyOf(reports.keySet()),
+                committedIndex,
+                primary == null ? findRefusal(memberCount) : null,
+                new CompletableFuture<>());
+    }
+
+    /** Returns the index of the oldest element of {@code committedIndexHistory}. */
+    private int getHistoryIndex() {
+        return (int) (tick % MAX_LAG_TICKS);
+    }
+
+    private @Nullable String findRefusal(int memberCount) {
+        boolean hasMajority = reports.size() > memberCount / 2;
+        if (tick - lastPrimaryTick <= (hasMajority ? NO_PRIMARY_TIMEOUT_TICKS : NO_MAJORITY_TIMEOUT_TICKS)) {
+            return null;
+        }
+        return "no %s, reachable=%d/%d".formatted(hasMajority ? "primary" : "majority", reports.size(), memberCount);
+    }
+}

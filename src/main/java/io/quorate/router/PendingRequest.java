@@ -1,0 +1,108 @@
+package io.quorate.router;
+
+import io.quorate.mysql.Command;
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.PacketWriter;
+import io.quorate.mysql.Responses;
+import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.mysql.relay.RelayMessage.Request;
+import io.quorate.mysql.statement.StatementScanner;
+import io.quorate.schema.SqlException;
+import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+
+/** A command, or one statement of a query, from its arrival until its response; it spans all attempts. */
+final class PendingRequest {
+    /** A response reaches the client only when it is complete or exceeds this size, so that it can be retried. */
+    private static final int MAX_BUFFERED_BYTES = 256 << 10;
+
+    /** Stops a statement that ends every connection on which it runs. */
+    private static final int MAX_ATTEMPTS = 100;
+
+    private static final byte[] EMPTY = new byte[0];
+
+    private final Packet command;
+    private final int statementOffset;
+    private final long sequence;
+    private long indexBeforeFirstAttempt;
+    private int attemptCount;
+    private int refusedAttemptCount;
+    private byte[] bufferedResponse = EMPTY;
+    private boolean streaming;
+
+    PendingRequest(Packet command, int statementOffset, long sequence) {
+        this.command = command;
+        this.statementOffset = statementOffset;
+        this.sequence = sequence;
+    }
+
+    PendingRequest createContinuation(RelayMessage.Response response, long nextSequence) {
+        return new PendingRequest(
+                new Packet(command.payload(), response.nextSequenceId()), response.nextStatementOffset(), nextSequence);
+    }
+
+    /** Returns the message of the next attempt. A node keeps the text of a query between its statements. */
+    Request startAttempt(long committedIndex, boolean isNewConnection) {
+        bufferedResponse = EMPTY;
+        boolean isFirst = attemptCount++ == 0;
+        if (isFirst) {
+            indexBeforeFirstAttempt = committedIndex;
+        }
+        Packet sent = statementOffset == 0 || isNewConnection ? command : new Packet(EMPTY, command.nextSequenceId());
+        return new Request(sequence, isFirst ? Request.FIRST_ATTEMPT : indexBeforeFirstAttempt, statementOffset, sent);
+    }
+
+    void recordRefusal() {
+        refusedAttemptCount++;
+    }
+
+    boolean canRetry() {
+        return !streaming && attemptCount < MAX_ATTEMPTS;
+    }
+
+    int getSizeBytes() {
+        return command.payload().length;
+    }
+
+    OptionalLong findKillTarget() {
+        return command.getType() == Command.QUERY
+                ? StatementScanner.findKillTarget(command.payload(), Math.max(statementOffset, 1))
+                : OptionalLong.empty();
+    }
+
+    /** Takes a leading part of the response, and returns the packets to forward now. */
+    byte[] addResponsePart(byte[] packets) {
+        byte[] received = prependBufferedParts(packets);
+        streaming |= received.length > MAX_BUFFERED_BYTES;
+        bufferedResponse = streaming ? EMPTY : received;
+        return streaming ? received : EMPTY;
+    }
+
+    byte[] prependBufferedParts(byte[] packets) {
+        return bufferedResponse.length == 0
+                ? packets
+                : ByteBuffer.allocate(bufferedResponse.length + packets.length)
+                        .put(bufferedResponse)
+                        .put(packets)
+                        .array();
+    }
+
+    /** Returns whether the session stays consistent if no node sees this command, unlike one that binds parameters. */
+    boolean canBeDropped() {
+        return switch (command.getType()) {
+            case Command.QUERY, Command.PING, Command.INIT_DB, Command.STMT_PREPARE -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns whether an attempt ended without an answer. */
+    boolean hasUnknownOutcome() {
+        return attemptCount > refusedAttemptCount;
+    }
+
+    byte[] encodeError(SqlException error) {
+        PacketWriter out = new PacketWriter().setSequenceId(command.nextSequenceId());
+        Responses.writeError(out, error);
+        return out.drainBytes();
+    }
+}

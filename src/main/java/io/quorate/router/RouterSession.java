@@ -1,0 +1,345 @@
+package io.quorate.router;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.OperationException;
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.auth.Login;
+import io.quorate.mysql.auth.PasswordProof;
+import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.mysql.relay.RelayMessage.Attach;
+import io.quorate.mysql.relay.RelayMessage.Request;
+import io.quorate.mysql.relay.SessionState;
+import io.quorate.mysql.server.ClientConnection;
+import io.quorate.mysql.server.CommandHandler;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's session, which outlives its connections to nodes. It keeps the state that the last response reported
+ * and the unanswered request, and gives both to the next node. Confined to the client's event loop.
+ */
+final class RouterSession implements CommandHandler, NodeConnection.Listener {
+    /** How long a request waits for a node that can serve it. */
+    static final Duration HOLD_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration FAILED_ROUTE_BACKOFF = Duration.ofSeconds(1);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final RouterContext router;
+    private final GroupMonitor group;
+    private final ClientConnection client;
+    private final EventLoop eventLoop;
+    private final Login login;
+    private final PasswordProof proof;
+    private final RoutePolicy policy;
+    private final long sessionId = RANDOM.nextLong();
+
+    /** Not tried again before a wait for the next routing table, or before {@code failedRoutesExpiry}. */
+    private final Set<Route> failedRoutes = new HashSet<>();
+
+    private SessionState state = SessionState.createInitial();
+    private @Nullable PendingRequest request;
+    private @Nullable NodeConnection node;
+
+    /** The route of {@code node} once it has attached the session. KILL reads it from other event loops. */
+    private volatile @Nullable Route attachedRoute;
+
+    private @Nullable Deadline holdDeadline;
+    private Deadline failedRoutesExpiry = Deadline.after(Duration.ZERO);
+    private String lastFailure = "no node is available";
+    private int generation;
+    private long lastSequence;
+    private boolean loginAccepted;
+    private boolean nodeIsNew;
+    private boolean holdsPrimaryReadPermit;
+    private boolean held;
+    private boolean closed;
+
+    RouterSession(
+            RouterContext router,
+            GroupMonitor group,
+            ClientConnection client,
+            Login login,
+            PasswordProof proof,
+            boolean writable) {
+        this.router = router;
+        this.group = group;
+        this.client = client;
+        this.login = login;
+        this.proof = proof;
+        eventLoop = client.getChannel().eventLoop();
+        policy = writable
+                ? new RoutePolicy.Write()
+                : new RoutePolicy.Read(sessionId, router.config().zone());
+    }
+
+    /** Has a node check the login. */
+    void start() {
+        group.addSession(login.connectionId(), this);
+        routeRequest();
+    }
+
+    /** Makes the session leave its node if the routing table requires that. Thread-safe. */
+    void scheduleRouteCheck() {
+        eventLoop.execute(() -> {
+            if (node != null && policy.isRouteLost(group.getTable(), node.getRoute())) {
+                handleNodeFailure("it is unreachable or no longer the primary");
+            }
+        });
+    }
+
+    @Override
+    public void handleCommand(Packet command) {
+        router.metrics().commands().inc();
+        request = new PendingRequest(command, 0, lastSequence += Request.SEQUENCE_STEP);
+        routeRequest();
+    }
+
+    @Override
+    public void handleMessage(RelayMessage message) {
+        switch (message) {
+            case RelayMessage.Response response -> handleResponse(requireNonNull(request), response);
+            case RelayMessage.ResponsePart part ->
+                forwardPackets(requireNonNull(request).addResponsePart(part.packets()));
+            case RelayMessage.Attached attached -> handleAttached(attached);
+            case RelayMessage.Refusal refusal -> {
+                if (attachedRoute != null) {
+                    requireNonNull(request).recordRefusal();
+                }
+                markRouteFailed();
+                handleNodeFailure(refusal.reason());
+            }
+            default -> throw new IllegalStateException("unexpected message from a node: " + message.getClass());
+        }
+    }
+
+    @Override
+    public void handleDisconnect(Throwable cause) {
+        if (cause instanceof SqlException error) {
+            client.closeWithError(hasUnknownOutcome() ? createUnknownOutcomeError(error.getMessage()) : error);
+            close();
+            return;
+        }
+        if (attachedRoute == null) {
+            markRouteFailed();
+        }
+        handleNodeFailure(OperationException.describeCause(cause));
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        group.removeSession(login.connectionId(), this);
+        detachFromNode();
+    }
+
+    /** Sends the request, or first takes the next step toward a node that can serve it. */
+    private void routeRequest() {
+        boolean isAttaching = node != null && attachedRoute == null;
+        // An idle session attaches only to reclaim its named locks.
+        boolean needsNode = !loginAccepted || request != null || (node == null && state.holdsResources());
+        if (closed || held || isAttaching || !needsNode) {
+            return;
+        }
+        RoutingTable table = group.getTable();
+        Route route = selectRoute(table);
+        if (route == null) {
+            holdRequest(table);
+        } else if (!route.equals(attachedRoute)) {
+            attachToNode(route);
+        } else if (route.isPrimary() && !isWritable() && !acquirePrimaryReadPermit()) {
+            lastFailure = "no replica is current, and the primary is at its limit of reads";
+            holdRequest(table);
+        } else {
+            sendRequest(requireNonNull(request).startAttempt(table.committedIndex(), nodeIsNew));
+        }
+    }
+
+    private @Nullable Route selectRoute(RoutingTable table) {
+        if (attachedRoute != null && (isWritable() || state.inTransaction() || state.holdsResources())) {
+            return attachedRoute;
+        }
+        Route killRoute = isWritable() ? null : findKillRoute();
+        return killRoute != null && !failedRoutes.contains(killRoute)
+                ? killRoute
+                : policy.selectRoute(table, failedRoutes);
+    }
+
+    /** Returns the route of the session that the request kills, because only that node knows the session. */
+    private @Nullable Route findKillRoute() {
+        OptionalLong connectionId = request == null ? OptionalLong.empty() : request.findKillTarget();
+        RouterSession target = connectionId.isPresent() ? group.findSession(connectionId.getAsLong()) : null;
+        return target == null ? null : target.attachedRoute;
+    }
+
+    private void attachToNode(Route route) {
+        detachFromNode();
+        Attach attach = new Attach(
+                sessionId, ++generation, isWritable() ? route.epoch() : Attach.READ_ONLY, login, proof, state);
+        node = NodeConnection.open(eventLoop, router, route, attach, this);
+        nodeIsNew = true;
+    }
+
+    private void handleAttached(RelayMessage.Attached attached) {
+        attachedRoute = requireNonNull(node).getRoute();
+        state = state.applyUpdate(attached.update());
+        if (request != null) {
+            routeRequest();
+            return;
+        }
+        endHold();
+        if (!loginAccepted) {
+            loginAccepted = true;
+            client.acceptLogin(attached.certificateSignature());
+        }
+    }
+
+    private void sendRequest(Request attempt) {
+        if (attempt.retryAfterIndex() != Request.FIRST_ATTEMPT) {
+            router.metrics().retries().inc();
+        }
+        nodeIsNew = false;
+        holdDeadline = null;
+        requireNonNull(node).sendMessage(attempt);
+    }
+
+    private void handleResponse(PendingRequest answered, RelayMessage.Response response) {
+        state = state.applyUpdate(response.update());
+        releasePrimaryReadPermit();
+        byte[] packets = answered.prependBufferedParts(response.packets());
+        if (response.nextStatementOffset() == 0) {
+            finishRequest(packets);
+        } else {
+            forwardPackets(packets);
+            request = answered.createContinuation(response, lastSequence += Request.SEQUENCE_STEP);
+            routeRequest();
+        }
+    }
+
+    /** Reads no more from the node until the client's socket has taken {@code packets}. */
+    private void forwardPackets(byte[] packets) {
+        NodeConnection source = requireNonNull(node);
+        ChannelFuture written = client.sendPackets(packets);
+        if (!written.isDone()) {
+            source.setReading(false);
+            written.addListener(_ -> source.setReading(true));
+        }
+    }
+
+    private void finishRequest(byte[] packets) {
+        request = null;
+        endHold();
+        client.finishCommand(packets);
+    }
+
+    private void handleNodeFailure(String cause) {
+        lastFailure = "node " + requireNonNull(node).getRoute().nodeId() + ": " + cause;
+        closeNodeConnection();
+        if (request == null || request.canRetry()) {
+            routeRequest();
+        } else {
+            client.close();
+        }
+    }
+
+    /** Waits for the next routing table, within the limits on time and memory. */
+    private void holdRequest(RoutingTable table) {
+        if (holdDeadline == null) {
+            holdDeadline = Deadline.after(HOLD_TIMEOUT);
+        }
+        int sizeBytes = request == null ? 0 : request.getSizeBytes();
+        if (table.refusal() != null || holdDeadline.isExpired()) {
+            failRequest(requireNonNullElse(table.refusal(), lastFailure));
+        } else if (!group.getHeldBytePermits().tryAcquire(sizeBytes)) {
+            failRequest("the router's memory for held requests is full");
+        } else {
+            held = true;
+            router.metrics().holds().inc();
+            var _ = table.superseded().thenRunAsync(() -> resumeRequest(sizeBytes), eventLoop);
+        }
+    }
+
+    private void resumeRequest(int heldBytes) {
+        group.getHeldBytePermits().release(heldBytes);
+        held = false;
+        failedRoutes.clear();
+        routeRequest();
+    }
+
+    private void endHold() {
+        holdDeadline = null;
+        if (!failedRoutes.isEmpty() && failedRoutesExpiry.isExpired()) {
+            failedRoutes.clear();
+        }
+    }
+
+    private void markRouteFailed() {
+        failedRoutes.add(requireNonNull(node).getRoute());
+        failedRoutesExpiry = Deadline.after(FAILED_ROUTE_BACKOFF);
+    }
+
+    private void failRequest(String cause) {
+        router.metrics().refusals().inc();
+        String message = "group %s is unavailable: %s; see 'quorate status %1$s'".formatted(group.getName(), cause);
+        SqlException error = hasUnknownOutcome()
+                ? createUnknownOutcomeError(message)
+                : new SqlException(ErrorCode.WRITE_REFUSED, "The request was not executed, because " + message);
+        if (request != null && request.canBeDropped() && !hasUnknownOutcome() && !state.holdsResources()) {
+            finishRequest(request.encodeError(error));
+        } else {
+            client.closeWithError(error);
+            close();
+        }
+    }
+
+    private boolean hasUnknownOutcome() {
+        return isWritable() && request != null && request.hasUnknownOutcome();
+    }
+
+    private static SqlException createUnknownOutcomeError(String cause) {
+        return new SqlException(ErrorCode.OUTCOME_UNKNOWN, "The outcome of the statement is unknown: " + cause);
+    }
+
+    private void detachFromNode() {
+        if (node != null && attachedRoute != null && state.holdsResources()) {
+            node.sendFinalMessage(new RelayMessage.Detach());
+        }
+        closeNodeConnection();
+    }
+
+    private void closeNodeConnection() {
+        if (node != null) {
+            node.close();
+            node = null;
+            attachedRoute = null;
+            releasePrimaryReadPermit();
+        }
+    }
+
+    private boolean isWritable() {
+        return policy instanceof RoutePolicy.Write;
+    }
+
+    private boolean acquirePrimaryReadPermit() {
+        holdsPrimaryReadPermit = group.getPrimaryReadPermits().tryAcquire();
+        return holdsPrimaryReadPermit;
+    }
+
+    private void releasePrimaryReadPermit() {
+        if (holdsPrimaryReadPermit) {
+            holdsPrimaryReadPermit = false;
+            group.getPrimaryReadPermits().release();
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package io.quorate.router;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The router's view of one group at one time.
+ *
+ * @param replicas the reachable replicas within the lag bound
+ * @param committedIndex a log index that is known to be committed
+ * @param refusal why writes are refused without being held, or null
+ * @param superseded completes when the next table is published
+ */
+record RoutingTable(
+        @Nullable Route primary,
+        List<Route> replicas,
+        Set<String> reachableNodeIds,
+        long committedIndex,
+        @Nullable String refusal,
+        CompletableFuture<@Nullable Void> superseded) {
+    static RoutingTable createEmpty() {
+        return new RoutingTable(null, List.of(), Set.of(), 0, null, new CompletableFuture<>());
+    }
+
+    /** Returns the primary, unless there is none or it is in {@code failedRoutes}. */
+    @Nullable
+    Route selectWriteRoute(Set<Route> failedRoutes) {
+        return primary == null || failedRoutes.contains(primary) ? null : primary;
+    }
+
+    /**
+     * Returns a replica, in {@code zone} if possible, or else the primary. Rendezvous hashing spreads sessions evenly
+     * and moves only those whose own replica has left or returned.
+     */
+    @Nullable
+    Route selectReadRoute(long sessionId, @Nullable String zone, Set<Route> failedRoutes) {
+        Route best = null;
+        long bestScore = -1;
+        for (Route replica : replicas) {
+            long hash = Hashing.komihash5_0()
+                    .hashLongLongToLong(sessionId, replica.nodeId().hashCode());
+            long score = (replica.zone().equals(zone) ? 1L << Integer.SIZE : 0) + (hash >>> Integer.SIZE);
+            if (score > bestScore && !failedRoutes.contains(replica)) {
+                best = replica;
+                bestScore = score;
+            }
+        }
+        return best != null ? best : selectWriteRoute(failedRoutes);
+    }
+}
