@@ -57,9 +57,7 @@ public final class ClusterClient implements AutoCloseable {
                 .map(NodeView::status)
                 .filter(Objects::nonNull)
                 .filter(status -> !status.members().isEmpty())
-                .max(Comparator.comparing(NodeStatus::isWritable)
-                        .thenComparingLong(NodeStatus::membershipIndex)
-                        .thenComparingLong(NodeStatus::appliedIndex))
+                .max(Comparator.comparingLong(NodeStatus::commitIndex).thenComparing(NodeStatus::isWritable))
                 .map(NodeStatus::members)
                 .orElse(previous);
         knownMembers.put(group.name(), members);
@@ -84,11 +82,13 @@ public final class ClusterClient implements AutoCloseable {
                 return primary.get();
             }
             if (deadline.isExpired() || (!view.hasReachableMajority() && majorityDeadline.isExpired())) {
-                throw OperationException.ofRefusal("group %s has no %s: %s; run 'quorate status %1$s --problems'"
-                        .formatted(
-                                group.name(),
-                                view.hasReachableMajority() ? "primary" : "reachable majority",
-                                view.describeNodes()));
+                throw new OperationException(
+                        Kind.UNREACHABLE,
+                        "group %s has no %s: %s; run 'quorate status %1$s --problems'"
+                                .formatted(
+                                        group.name(),
+                                        view.hasReachableMajority() ? "primary" : "reachable majority",
+                                        view.describeNodes()));
             }
             deadline.sleepAtMost(RETRY_INTERVAL);
         }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param drained whether an operator is about to stop the node, so that reads and the primary role avoid it
  * @param primary the primary that this node follows, or the node itself
  * @param applyLagSeconds the age of the oldest committed entry that is not applied
- * @param membershipIndex the log index of {@code members}; the report with the highest one is current
  * @param members empty until the node has created or joined its group
  * @param alerts node-local conditions that need an operator, such as a verification mismatch
  */
@@ -30,7 +29,7 @@ public record NodeStatus(
         long appliedIndex,
         long schemaVersion,
         double applyLagSeconds,
-        long membershipIndex,
+
         List<GroupMember> members,
         List<String> alerts,
         Resources resources,
@@ -45,7 +44,7 @@ public record NodeStatus(
         EMPTY,
         /** A primary that accepts writes. */
         RUNNING,
-        /** A primary that applies its backlog before it accepts writes. */
+        /** A primary that takes over or hands over its role, and accepts no writes meanwhile. */
         PROMOTING,
         /** A replica that follows a primary and serves reads. */
         STREAMING,
@@ -55,9 +54,7 @@ public record NodeStatus(
         RECOVERING,
         INSTALLING_SNAPSHOT,
         /** A replica that has no contact with a primary. */
-        NO_PRIMARY,
-        /** No longer a member of the group. */
-        REMOVED
+        NO_PRIMARY
     }
 
     /** Whether the node's disk is known to hold everything that it acknowledged. */

@@ -6,6 +6,7 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
+import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.ProcessApi;
 import io.quorate.cluster.security.Credentials;
@@ -16,6 +17,7 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +57,14 @@ public final class HttpRoutes {
                         request -> WebResponse.ofJson(
                                 200,
                                 handler.apply(RequestDecoder.decodeBody(request.body(), endpoint.requestType())))));
+    }
+
+    /** Adds an operation that needs the admin token and has no result. */
+    public <Q> void addAction(Endpoint<Q, Empty> endpoint, Consumer<Q> handler) {
+        addEndpoint(endpoint, request -> {
+            handler.accept(request);
+            return Empty.INSTANCE;
+        });
     }
 
     /** Adds or replaces a GET route that needs no credentials. */

@@ -140,7 +140,6 @@ final class ProblemFinder {
                     case EMPTY, RECOVERING -> "catching up, serves no reads: applied_index=" + status.appliedIndex();
                     case INSTALLING_SNAPSHOT -> "installing a snapshot";
                     case NO_PRIMARY -> "has no contact with the primary; check the network between the peer addresses";
-                    case REMOVED -> "is no longer a member; stop the process";
                 });
     }
 

@@ -49,4 +49,9 @@ public interface Replica {
     CompletableFuture<OperationResult> requestSwitchover(long epoch, @Nullable NodeId target);
 
     CompletableFuture<OperationResult> changeMembership(MembershipChange change);
+
+    CompletableFuture<OperationResult> trustDisk();
+
+    /** Installs a peer's tables unless apply reaches {@code minimumIndex} first. */
+    void requestSnapshot(long minimumIndex);
 }

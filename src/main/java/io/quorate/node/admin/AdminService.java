@@ -1,0 +1,82 @@
+package io.quorate.node.admin;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.quorate.cluster.Names;
+import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.GroupEvent;
+import io.quorate.cluster.admin.NodeApi;
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.http.HttpRoutes;
+import io.quorate.cluster.http.WebResponse;
+import io.quorate.cluster.security.TlsContexts;
+import io.quorate.node.replica.FaultInjection;
+import io.quorate.node.replica.Replica;
+import io.quorate.replication.NodeId;
+import io.quorate.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Adds a node's status, promotion, drain and fault endpoints to its HTTP routes, and its gauges to its metrics. */
+public final class AdminService {
+    /** {@code faultInjection} is null unless the node was started with {@code --enable-fault-injection}. */
+    public record Dependencies(
+            NodeConfig config,
+            Replica replica,
+            Store store,
+            TlsContexts tls,
+            TrafficMonitor traffic,
+            Supplier<List<GroupEvent>> events,
+            Supplier<List<String>> alerts,
+            @Nullable FaultInjection faultInjection) {}
+
+    private AdminService() {}
+
+    public static void registerRoutes(HttpRoutes routes, PrometheusRegistry registry, Dependencies node) {
+        DrainMarker drainMarker = new DrainMarker(node.config().dataDirectory());
+        StatusReader statusReader = new StatusReader(node, drainMarker);
+        NodeMetrics.registerGauges(registry, statusReader::readStatus);
+        routes.addPublicPage("/primary", _ -> answerCheck(statusReader.readStatus(), NodeStatus::isWritable));
+        routes.addPublicPage(
+                "/replica",
+                _ -> answerCheck(
+                        statusReader.readStatus(),
+                        status -> status.state() == NodeStatus.State.STREAMING && !status.drained()));
+        routes.addEndpoint(NodeApi.STATUS, _ -> statusReader.readStatus());
+        routes.addEndpoint(
+                NodeApi.EVENTS, _ -> new NodeApi.EventList(node.events().get()));
+        routes.addAction(NodeApi.DRAIN, request -> drainMarker.setDrained(request.drained()));
+
+        GroupOperations operations = new GroupOperations(node.config(), node.replica());
+        routes.addAction(NodeApi.CREATE_GROUP, operations::createGroup);
+        routes.addEndpoint(NodeApi.FAILOVER, operations::runFailover);
+        routes.addEndpoint(NodeApi.SWITCHOVER, operations::runSwitchover);
+        routes.addAction(NodeApi.TRUST_DISK, _ -> operations.trustDisk());
+
+        routes.addAction(
+                NodeApi.DELAY_APPLY,
+                request -> requireFaultInjection(node).setApplyDelay(Duration.ofMillis(request.delayMillis())));
+        routes.addAction(
+                NodeApi.BLOCK_PEERS,
+                request -> requireFaultInjection(node)
+                        .setBlockedPeers(
+                                request.peers().stream().map(NodeId::new).collect(Collectors.toSet())));
+    }
+
+    private static WebResponse answerCheck(NodeStatus status, Predicate<NodeStatus> check) {
+        return WebResponse.ofText(check.test(status) ? 200 : 503, Names.formatConstant(status.state()));
+    }
+
+    private static FaultInjection requireFaultInjection(Dependencies node) {
+        FaultInjection faultInjection = node.faultInjection();
+        if (faultInjection == null) {
+            throw OperationException.ofRefusal(
+                    "node " + node.config().id() + " was started without --enable-fault-injection");
+        }
+        return faultInjection;
+    }
+}

@@ -1,0 +1,30 @@
+package io.quorate.node.admin;
+
+import io.quorate.cluster.AtomicFiles;
+import io.quorate.cluster.Directories;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Whether this node is drained. The marker is a file, so that it survives the restart for which the node was drained. */
+final class DrainMarker {
+    private final Path file;
+    private volatile boolean drained;
+
+    DrainMarker(Path dataDirectory) {
+        file = dataDirectory.resolve("drained");
+        drained = Files.exists(file);
+    }
+
+    boolean isDrained() {
+        return drained;
+    }
+
+    synchronized void setDrained(boolean newValue) {
+        if (newValue) {
+            AtomicFiles.writePublicFile(file, "");
+        } else {
+            Directories.deleteTree(file);
+        }
+        drained = newValue;
+    }
+}

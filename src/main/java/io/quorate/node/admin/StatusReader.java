@@ -1,0 +1,84 @@
+package io.quorate.node.admin;
+
+import io.quorate.cluster.admin.GroupMember;
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.NodeStatus.State;
+import io.quorate.replication.DurableState;
+import io.quorate.replication.Member;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.ReplicationStatus;
+import java.io.File;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.concurrent.TimeUnit;
+
+/** Assembles the status of this node. Thread-safe. */
+final class StatusReader {
+    private static final Duration LAG_THRESHOLD = Duration.ofSeconds(1);
+    private static final long FETCH_TIMEOUT_SECONDS = 5;
+
+    private final AdminService.Dependencies node;
+    private final DrainMarker drainMarker;
+
+    StatusReader(AdminService.Dependencies node, DrainMarker drainMarker) {
+        this.node = node;
+        this.drainMarker = drainMarker;
+    }
+
+    NodeStatus readStatus() {
+        ReplicationStatus replication = node.replica()
+                .fetchStatus()
+                .orTimeout(FETCH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+        Duration applyLag = node.replica().getApplyLag();
+        State state = classifyState(replication, applyLag);
+        NodeId primary = replication.roleState().primary();
+        File disk = node.config().dataDirectory().toFile();
+        return new NodeStatus(
+                node.config().id(),
+                node.config().group(),
+                state == State.EMPTY ? null : HexFormat.of().toHexDigits(replication.groupId()),
+                state == State.RUNNING || state == State.PROMOTING ? NodeStatus.Role.PRIMARY : NodeStatus.Role.REPLICA,
+                state,
+                NodeStatus.Trust.valueOf(replication.trust().name()),
+                drainMarker.isDrained(),
+                replication.roleState().epoch(),
+                primary == null ? null : primary.name(),
+                replication.lastPosition().index(),
+                replication.commitIndex(),
+                replication.appliedIndex(),
+                node.store().getCatalog().getSchemaVersion(),
+                applyLag.toMillis() / 1000.0,
+                replication.membership().members().stream()
+                        .map(StatusReader::describeMember)
+                        .toList(),
+                node.alerts().get(),
+                new NodeStatus.Resources(
+                        disk.getUsableSpace(), disk.getTotalSpace(), node.tls().getCertificateExpiry()),
+                node.traffic().sampleTraffic());
+    }
+
+    private State classifyState(ReplicationStatus replication, Duration applyLag) {
+        if (replication.groupId() == DurableState.NO_GROUP) {
+            return State.EMPTY;
+        }
+        return switch (replication.roleState().role()) {
+            case PRIMARY -> State.RUNNING;
+            case STARTING, DRAINING -> State.PROMOTING;
+            case CANDIDATE -> State.NO_PRIMARY;
+            case REPLICA ->
+                replication.roleState().primary() == null ? State.NO_PRIMARY : classifyFollowingReplica(applyLag);
+        };
+    }
+
+    private State classifyFollowingReplica(Duration applyLag) {
+        if (!node.replica().isServingReads()) {
+            return State.RECOVERING;
+        }
+        return applyLag.compareTo(LAG_THRESHOLD) > 0 ? State.LAGGING : State.STREAMING;
+    }
+
+    private static GroupMember describeMember(Member member) {
+        return GroupMember.decodeDescriptor(member.id().name(), member.descriptor(), member.voter());
+    }
+}
