@@ -2,6 +2,22 @@ package io.quorate.replication;
 
 /** The result of an operator's request, with a sentence for the operator. */
 public record OperationResult(Outcome outcome, String detail) {
+    public static OperationResult completed(String detail) {
+        return new OperationResult(Outcome.COMPLETED, detail);
+    }
+
+    public static OperationResult unnecessary(String detail) {
+        return new OperationResult(Outcome.UNNECESSARY, detail);
+    }
+
+    public static OperationResult refused(String detail) {
+        return new OperationResult(Outcome.REFUSED, detail);
+    }
+
+    public static OperationResult unknown(String detail) {
+        return new OperationResult(Outcome.UNKNOWN, detail);
+    }
+
     /** Whether the request took effect. */
     public enum Outcome {
         COMPLETED,

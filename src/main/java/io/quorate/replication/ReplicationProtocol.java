@@ -62,5 +62,8 @@ public interface ReplicationProtocol {
     /** On the primary: commits one membership change. */
     void changeMembership(MembershipChange change, Consumer<OperationResult> callback);
 
+    /** Makes this unverified node verified, on the operator's assurance that its disk was not rolled back. */
+    OperationResult trustDisk();
+
     ReplicationStatus getStatus();
 }

@@ -6,6 +6,7 @@ import io.quorate.replication.LogPosition;
 import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A protocol message. A {@code token} is a random number that ties a reply to one request of one process run. */
 public sealed interface Message {
@@ -29,9 +30,14 @@ public sealed interface Message {
      *
      * @param round the highest round received in this epoch
      * @param durableIndex the log is fsynced and equal to the primary's up to this index
-     * @param retryIndex if positive, an append did not continue the log, and the primary should resume at this index
+     * @param mismatchHint if an append did not continue the log, the last position that the two logs may share
      */
-    record AppendReply(long round, long durableIndex, long retryIndex, boolean needsReadBarrier, NodeReport report)
+    record AppendReply(
+            long round,
+            long durableIndex,
+            @Nullable LogPosition mismatchHint,
+            boolean needsReadBarrier,
+            NodeReport report)
             implements Message {}
 
     /** Asks whether the recipient has lost the primary. Changes no epoch. */
@@ -49,8 +55,8 @@ public sealed interface Message {
     /** Answers a fence. If {@code promised}, the promise is durable. */
     record FenceReply(long token, boolean promised, NodeReport report) implements Message {}
 
-    /** Asks a fenced node for its entries after {@code last}, or after {@code commitIndex} if it lacks {@code last}. */
-    record TailRequest(long token, LogPosition last, long commitIndex) implements Message {}
+    /** Asks a fenced node for its entries after {@code hint}, the last position that the two logs may share. */
+    record TailRequest(long token, LogPosition hint) implements Message {}
 
     /** Carries one batch of a fenced node's log. */
     record TailReply(long token, LogPosition previous, List<LogEntry> entries) implements Message {}

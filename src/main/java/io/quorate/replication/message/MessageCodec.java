@@ -33,7 +33,7 @@ public final class MessageCodec {
 
     private static final int FORMAT_VERSION = 1;
     private static final List<Readiness> READINESS_CODES =
-            List.of(Readiness.READY, Readiness.DELAYED, Readiness.UNABLE);
+            List.of(Readiness.READY, Readiness.RECENTLY_FAILED, Readiness.DELAYED, Readiness.UNABLE);
 
     private static final byte APPEND = 1;
     private static final byte APPEND_REPLY = 2;
@@ -83,14 +83,7 @@ public final class MessageCodec {
                                 .writeLong(append.commitIndex())
                                 .writePosition(append.previous()),
                         append.entries());
-            case AppendReply reply ->
-                writeReport(
-                        writer.writeByte(APPEND_REPLY)
-                                .writeLong(reply.round())
-                                .writeLong(reply.durableIndex())
-                                .writeLong(reply.retryIndex())
-                                .writeBoolean(reply.needsReadBarrier()),
-                        reply.report());
+            case AppendReply reply -> writeAppendReply(writer.writeByte(APPEND_REPLY), reply);
             case ResetLog reset ->
                 writer.writeByte(RESET_LOG)
                         .writeBase(reset.base())
@@ -110,10 +103,7 @@ public final class MessageCodec {
                         writer.writeByte(FENCE_REPLY).writeLong(reply.token()).writeBoolean(reply.promised()),
                         reply.report());
             case TailRequest request ->
-                writer.writeByte(TAIL_REQUEST)
-                        .writeLong(request.token())
-                        .writePosition(request.last())
-                        .writeLong(request.commitIndex());
+                writer.writeByte(TAIL_REQUEST).writeLong(request.token()).writePosition(request.hint());
             case TailReply reply ->
                 writeEntries(
                         writer.writeByte(TAIL_REPLY).writeLong(reply.token()).writePosition(reply.previous()),
@@ -131,7 +121,7 @@ public final class MessageCodec {
                 new AppendReply(
                         reader.readCounter(),
                         reader.readCounter(),
-                        reader.readCounter(),
+                        reader.readBoolean() ? reader.readPosition() : null,
                         reader.readBoolean(),
                         readReport(reader));
             case RESET_LOG -> new ResetLog(reader.readBase(), reader.readList(() -> new NodeId(reader.readString())));
@@ -142,11 +132,20 @@ public final class MessageCodec {
             case NOMINATE -> new Nominate(reader.readBoolean());
             case FENCE -> new Fence(reader.readLong());
             case FENCE_REPLY -> new FenceReply(reader.readLong(), reader.readBoolean(), readReport(reader));
-            case TAIL_REQUEST -> new TailRequest(reader.readLong(), reader.readPosition(), reader.readCounter());
+            case TAIL_REQUEST -> new TailRequest(reader.readLong(), reader.readPosition());
             case TAIL_REPLY -> readTailReply(reader);
             case CREATE_GROUP -> new CreateGroup(Membership.decode(reader.readBytes()));
             default -> throw reader.createError("unknown message type=" + type);
         };
+    }
+
+    private static void writeAppendReply(FieldWriter writer, AppendReply reply) {
+        LogPosition hint = reply.mismatchHint();
+        writer.writeLong(reply.round()).writeLong(reply.durableIndex()).writeBoolean(hint != null);
+        if (hint != null) {
+            writer.writePosition(hint);
+        }
+        writeReport(writer.writeBoolean(reply.needsReadBarrier()), reply.report());
     }
 
     private static Append readAppend(FieldReader reader) {

@@ -1,0 +1,83 @@
+package io.quorate.replication.protocol;
+
+import io.quorate.replication.LogPosition;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.message.Message.Append;
+import io.quorate.replication.message.Message.AppendReply;
+import io.quorate.replication.message.Message.FromPrimary;
+import io.quorate.replication.message.Message.MarkStale;
+import io.quorate.replication.message.Message.ReadBarrier;
+import io.quorate.replication.message.Message.ResetLog;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the primary of one epoch: merges its entries into the log and acknowledges what is durable. */
+final class AppendReceiver {
+    private final NodeContext node;
+    private final LocalLog log;
+    private final NodeId primary;
+
+    // Invariant: the log equals the primary's up to matchIndex. Later entries may be a tail of an older epoch, so
+    // they are neither acknowledged nor committed.
+    private long matchIndex;
+    private long acknowledgedIndex;
+    private long round;
+    private boolean replyDue;
+    private @Nullable LogPosition mismatchHint;
+
+    AppendReceiver(NodeContext node, NodeId primary) {
+        this.node = node;
+        this.log = node.log;
+        this.primary = primary;
+    }
+
+    void onMessage(FromPrimary message) {
+        switch (message) {
+            case Append append -> onAppend(append);
+            case ResetLog reset -> onResetLog(reset);
+            case MarkStale(long nonce) -> node.trust.markStale(nonce);
+            case ReadBarrier(long nonce, long index) -> {
+                if (nonce == node.trust.getNonce()) {
+                    node.setReadBarrier(index);
+                }
+            }
+        }
+    }
+
+    private void onAppend(Append append) {
+        replyDue |= append.round() > round;
+        round = Math.max(round, append.round());
+        if (!log.getOutline().contains(append.previous())) {
+            mismatchHint = log.getOutline().getMismatchHint(append.previous());
+            replyDue = true;
+            return;
+        }
+        mismatchHint = null;
+        log.merge(append.entries());
+        matchIndex = Math.max(
+                matchIndex, append.previous().index() + append.entries().size());
+        log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
+    }
+
+    private void onResetLog(ResetLog reset) {
+        LogPosition position = reset.base().position();
+        if (!log.getOutline().contains(position)) {
+            if (node.appliedIndex < position.index()) {
+                node.listener.onSnapshotRequired(position.index(), reset.snapshotSources());
+            }
+            log.reset(reset.base());
+        }
+    }
+
+    /** Sends at most one reply for all appends and syncs since the last call. */
+    void flushReply() {
+        long durableIndex = Math.min(matchIndex, log.getSyncs().getDurableIndex());
+        if (replyDue || durableIndex > acknowledgedIndex) {
+            node.send(
+                    primary,
+                    new AppendReply(round, durableIndex, mismatchHint, node.needsReadBarrier(), node.createReport()));
+            acknowledgedIndex = durableIndex;
+            mismatchHint = null;
+            replyDue = false;
+        }
+    }
+}

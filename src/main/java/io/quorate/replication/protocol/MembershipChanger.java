@@ -1,0 +1,157 @@
+package io.quorate.replication.protocol;
+
+import io.quorate.replication.Member;
+import io.quorate.replication.Membership;
+import io.quorate.replication.MembershipChange;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.OperationResult;
+import io.quorate.replication.TrustState;
+import io.quorate.replication.message.NodeReport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends readmissions and the operator's membership changes.
+ *
+ * <p>Invariant: a membership entry changes at most one vote, and is appended only when the previous one and an entry
+ * of this epoch are committed. Any two memberships that can be in force therefore have intersecting majorities.
+ */
+final class MembershipChanger {
+    private static final long NOT_APPENDED = Long.MAX_VALUE;
+
+    private record Request(MembershipChange change, Consumer<OperationResult> callback) {}
+
+    private final NodeContext node;
+    private final ReplicaSet replicas;
+    private @Nullable Request request;
+    private long requestIndex = NOT_APPENDED;
+
+    MembershipChanger(NodeContext node, ReplicaSet replicas) {
+        this.node = node;
+        this.replicas = replicas;
+    }
+
+    void submit(MembershipChange change, Consumer<OperationResult> callback) {
+        if (request != null) {
+            callback.accept(OperationResult.refused(
+                    "a change of member " + request.change().id() + " is in progress"));
+        } else {
+            request = new Request(change, callback);
+        }
+    }
+
+    /** Must not be called until the first entry of the epoch is committed. */
+    void poll() {
+        if (node.log.getOutline().getLastMembershipIndex() > node.log.getCommitIndex()) {
+            return;
+        }
+        if (requestIndex <= node.log.getCommitIndex()) {
+            finishRequest(OperationResult.completed("the membership change is committed at index " + requestIndex));
+        }
+        if (!appendReadmissions() && request != null) {
+            startChange(request.change());
+        }
+    }
+
+    void onStepDown() {
+        finishRequest(
+                requestIndex == NOT_APPENDED
+                        ? OperationResult.refused("node " + node.id + " is no longer the primary")
+                        : OperationResult.unknown(
+                                "node " + node.id + " stepped down before the membership change committed"));
+    }
+
+    private boolean appendReadmissions() {
+        Membership updated = node.getMembership();
+        boolean changed = false;
+        for (Member member : node.getMembership().members()) {
+            NodeReport report = findCredibleReport(member);
+            if (report != null
+                    && report.trust() != TrustState.VERIFIED
+                    && (member.nonce() != report.nonce() || member.incarnation() == 0)) {
+                updated = updated.withMember(member.readmit(node.log.getLastIndex() + 1, report.nonce()));
+                changed = true;
+            }
+        }
+        if (changed) {
+            replicas.appendMembership(updated);
+        }
+        return changed;
+    }
+
+    private @Nullable NodeReport findCredibleReport(Member member) {
+        if (member.id().equals(node.id)) {
+            return node.createReport();
+        }
+        ReplicaRun run = replicas.findReachableRun(member.id());
+        return run == null || run.isUndeclaredStale(member) ? null : run.getReport();
+    }
+
+    private void startChange(MembershipChange change) {
+        Member member = node.getMembership().findMember(change.id());
+        OperationResult immediateResult = switch (change) {
+            case MembershipChange.AddNonVoter addition -> addNonVoter(addition, member);
+            case MembershipChange.GrantVote(NodeId id) ->
+                member == null ? OperationResult.refused("node " + id + " is not a member") : grantVote(member);
+            case MembershipChange.Remove(NodeId id) ->
+                member == null ? OperationResult.unnecessary("node " + id + " is not a member") : removeMember(id);
+        };
+        if (immediateResult != null) {
+            finishRequest(immediateResult);
+        }
+    }
+
+    private @Nullable OperationResult addNonVoter(MembershipChange.AddNonVoter addition, @Nullable Member existing) {
+        if (existing != null) {
+            return existing.descriptor().equals(addition.descriptor())
+                    ? OperationResult.unnecessary("node " + addition.id() + " is already a member")
+                    : OperationResult.refused(
+                            "node " + addition.id() + " is already a member at another address; choose a new name");
+        }
+        if (node.getMembership().members().size() >= Membership.MAX_MEMBER_COUNT) {
+            return OperationResult.refused("a group has at most " + Membership.MAX_MEMBER_COUNT + " members");
+        }
+        return appendChange(
+                node.getMembership().withMember(new Member(addition.id(), addition.descriptor(), false, 0, 0)));
+    }
+
+    private @Nullable OperationResult grantVote(Member member) {
+        if (member.voter()) {
+            return OperationResult.unnecessary("node " + member.id() + " already has a vote");
+        }
+        NodeReport report = findCredibleReport(member);
+        if (report == null
+                || report.trust() != TrustState.VERIFIED
+                || report.isAwaitingSnapshot()
+                || node.log.getCommitIndex() - report.appliedIndex() > node.settings.maxPromotionBacklog()) {
+            return OperationResult.refused("node %s has not caught up: applied_index=%s, commit_index=%d"
+                    .formatted(
+                            member.id(),
+                            report == null ? "unknown" : report.appliedIndex(),
+                            node.log.getCommitIndex()));
+        }
+        return appendChange(node.getMembership().withMember(member.asVoter()));
+    }
+
+    private @Nullable OperationResult removeMember(NodeId id) {
+        return id.equals(node.id)
+                ? OperationResult.refused("node " + id + " is the primary; run 'quorate switchover' first")
+                : appendChange(node.getMembership().withoutMember(id));
+    }
+
+    private @Nullable OperationResult appendChange(Membership updated) {
+        if (!replicas.canReachSufficientSet(updated)) {
+            return OperationResult.refused("the change would leave the group without a reachable majority");
+        }
+        requestIndex = replicas.appendMembership(updated);
+        return null;
+    }
+
+    private void finishRequest(OperationResult result) {
+        if (request != null) {
+            request.callback().accept(result);
+        }
+        request = null;
+        requestIndex = NOT_APPENDED;
+    }
+}

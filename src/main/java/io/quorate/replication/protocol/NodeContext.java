@@ -1,0 +1,148 @@
+package io.quorate.replication.protocol;
+
+import io.quorate.replication.DurableState;
+import io.quorate.replication.Member;
+import io.quorate.replication.Membership;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.Readiness;
+import io.quorate.replication.ReplicationListener;
+import io.quorate.replication.ReplicationSettings;
+import io.quorate.replication.Transport;
+import io.quorate.replication.message.Envelope;
+import io.quorate.replication.message.Message;
+import io.quorate.replication.message.NodeReport;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** The state of one node that outlives its roles. */
+final class NodeContext {
+    private static final int MAX_BACKOFF_EXPONENT = 4;
+
+    final NodeId id;
+    final ReplicationSettings settings;
+    final LocalLog log;
+    final LocalTrust trust;
+    final ReplicationListener listener;
+    final RandomGenerator random;
+
+    /** The peers that refused a connection and have not been heard from since. */
+    final Set<NodeId> downPeers = new HashSet<>();
+
+    /** Monotonic time as of the last poll, which excludes pauses of this process. */
+    long nowMillis;
+
+    long appliedIndex;
+    Readiness hostReadiness = Readiness.READY;
+
+    private final Transport transport;
+    private long deprioritizedUntilMillis;
+    private int failedCandidacyCount;
+    private boolean hasReadBarrier;
+
+    NodeContext(
+            NodeId id,
+            ReplicationSettings settings,
+            LocalLog log,
+            Transport transport,
+            ReplicationListener listener,
+            RandomGenerator random) {
+        this.id = id;
+        this.settings = settings;
+        this.log = log;
+        this.transport = transport;
+        this.listener = listener;
+        this.random = random;
+        trust = new LocalTrust(id, log, random);
+    }
+
+    long getEpoch() {
+        return log.getState().epoch();
+    }
+
+    long getGroupId() {
+        return log.getState().groupId();
+    }
+
+    Membership getMembership() {
+        return log.getOutline().getMembershipAt(log.getLastIndex());
+    }
+
+    /** Rejects lower epochs from now on. The promise is durable after the next sync. */
+    void enterEpoch(long epoch) {
+        if (epoch > getEpoch()) {
+            log.saveState(log.getState().withEpoch(epoch));
+        }
+    }
+
+    void send(NodeId recipient, Message message) {
+        send(recipient, getEpoch(), message);
+    }
+
+    void send(NodeId recipient, long epoch, Message message) {
+        transport.send(recipient, new Envelope(getGroupId(), epoch, message));
+    }
+
+    void sendToOtherVoters(Message message) {
+        for (Member member : getMembership().members()) {
+            if (member.voter() && !member.id().equals(id)) {
+                send(member.id(), message);
+            }
+        }
+    }
+
+    NodeReport createReport() {
+        DurableState state = log.getState();
+        return new NodeReport(
+                state.trust(),
+                state.incarnation(),
+                trust.getNonce(),
+                getReadiness(),
+                log.getOutline().getBaseIndex(),
+                log.getOutline().getLastPosition(),
+                log.getCommitIndex(),
+                appliedIndex);
+    }
+
+    boolean isAwaitingSnapshot() {
+        return appliedIndex < log.getOutline().getBaseIndex();
+    }
+
+    Readiness getReadiness() {
+        if (log.getSyncs().getOldestRequestAgeMillis(nowMillis) > settings.stallTimeoutMillis()) {
+            return Readiness.UNABLE;
+        }
+        return hostReadiness == Readiness.READY && nowMillis < deprioritizedUntilMillis
+                ? Readiness.RECENTLY_FAILED
+                : hostReadiness;
+    }
+
+    /** Lets other nodes be nominated first, after this one failed as candidate or primary. */
+    void deprioritize() {
+        deprioritizedUntilMillis = nowMillis + 2L * settings.stallTimeoutMillis() + 4 * getFenceTimeoutMillis();
+    }
+
+    /** Doubles with each failed candidacy, so that a promotion also completes on slow disks and networks. */
+    long getFenceTimeoutMillis() {
+        return (long) settings.primaryTimeoutMillis() << Math.min(failedCandidacyCount, MAX_BACKOFF_EXPONENT);
+    }
+
+    void recordFailedCandidacy() {
+        failedCandidacyCount++;
+    }
+
+    void resetFenceTimeout() {
+        failedCandidacyCount = 0;
+    }
+
+    boolean needsReadBarrier() {
+        return !hasReadBarrier;
+    }
+
+    void setReadBarrier(long index) {
+        if (!hasReadBarrier) {
+            hasReadBarrier = true;
+            listener.onReadBarrier(index);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package io.quorate.replication.protocol;
+
+import io.quorate.replication.NodeId;
+import io.quorate.replication.Readiness;
+import io.quorate.replication.ReplicationSettings;
+import io.quorate.replication.TrustState;
+import io.quorate.replication.message.NodeReport;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/**
+ * The node that should fence the epoch after {@code highestEpoch}. The choice affects only how soon the group serves
+ * again; {@link CandidateRole} enforces safety whichever node is nominated.
+ */
+record Nomination(NodeId nominee, long highestEpoch) {
+
+    static boolean isEligible(NodeReport report) {
+        return report.trust() != TrustState.STALE
+                && report.readiness() != Readiness.UNABLE
+                && !report.isAwaitingSnapshot();
+    }
+
+    /** Returns the node with the most received log among those that can serve soon, or else among all eligible. */
+    static Optional<NodeId> chooseNominee(ReportSet set, ReplicationSettings settings) {
+        NodeReport mostReceived = set.findMostReceived().getValue();
+        ToLongFunction<NodeReport> backlog =
+                report -> mostReceived.lastPosition().index() - report.appliedIndex();
+        // Backlogs are compared coarsely, so that nodes that probe at slightly different times agree.
+        long backlogUnit = settings.maxPromotionBacklog() / 4 + 1L;
+        Comparator<NodeReport> preference = Comparator.comparing(NodeReport::readiness)
+                .thenComparing(report -> backlog.applyAsLong(report) > settings.maxPromotionBacklog())
+                .thenComparing(NodeReport::lastPosition, Comparator.reverseOrder())
+                .thenComparingLong(report -> backlog.applyAsLong(report) / backlogUnit);
+        return set.reports().entrySet().stream()
+                .filter(entry -> isEligible(entry.getValue()))
+                .filter(entry -> entry.getValue().lastPosition().index() >= mostReceived.baseIndex())
+                .min(Map.Entry.<NodeId, NodeReport>comparingByValue(preference).thenComparing(Map.Entry::getKey))
+                .map(Map.Entry::getKey);
+    }
+}

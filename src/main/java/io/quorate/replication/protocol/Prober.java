@@ -1,0 +1,147 @@
+package io.quorate.replication.protocol;
+
+import io.quorate.replication.Member;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.TrustState;
+import io.quorate.replication.message.Message.Probe;
+import io.quorate.replication.message.Message.ProbeReply;
+import io.quorate.replication.message.NodeReport;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the voters whether they have lost the primary, and nominates a node once a sufficient set has. */
+final class Prober {
+    /** The wait for further replies after a sufficient set. With all replies, all probers nominate the same node. */
+    private static final int GRACE_MILLIS = 10;
+
+    private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    private record TimedReply(ProbeReply reply, long epoch, long receiveMillis) {}
+
+    private final NodeContext node;
+    private final @Nullable NodeId lostLeader;
+    private final Map<NodeId, TimedReply> replies = new TreeMap<>();
+    private long token;
+    private long startMillis;
+    private long nextProbeMillis;
+    private long graceDeadlineMillis = NO_DEADLINE;
+
+    Prober(NodeContext node, @Nullable NodeId lostLeader) {
+        this.node = node;
+        this.lostLeader = lostLeader;
+        restartAt(node.nowMillis);
+    }
+
+    private void restartAt(long probeMillis) {
+        replies.clear();
+        token = node.random.nextLong();
+        startMillis = probeMillis;
+        nextProbeMillis = probeMillis;
+    }
+
+    void onReply(NodeId sender, long epoch, ProbeReply reply) {
+        if (reply.token() == token) {
+            replies.put(sender, new TimedReply(reply, epoch, node.nowMillis));
+        }
+    }
+
+    /** Asks again, at once, a peer that has lost the primary since its last reply. */
+    void onPeerProbing(NodeId peer) {
+        TimedReply last = replies.get(peer);
+        if (last != null && !last.reply().primaryLost()) {
+            replies.remove(peer);
+            node.send(peer, new Probe(token));
+        }
+    }
+
+    @Nullable
+    Nomination poll() {
+        if (node.nowMillis < startMillis) {
+            return null;
+        }
+        if (node.nowMillis >= nextProbeMillis) {
+            node.sendToOtherVoters(new Probe(token));
+            nextProbeMillis = node.nowMillis + node.settings.heartbeatIntervalMillis();
+        }
+        replies.values()
+                .removeIf(timed -> node.nowMillis - timed.receiveMillis() > node.settings.primaryTimeoutMillis());
+        ReportSet lost = ReportSet.of(node.getMembership(), collectReports(ProbeReply::primaryLost));
+        Optional<NodeId> nominee =
+                lost.isSufficient() ? Nomination.chooseNominee(lost, node.settings) : Optional.empty();
+        graceDeadlineMillis =
+                nominee.isEmpty() ? NO_DEADLINE : Math.min(graceDeadlineMillis, node.nowMillis + GRACE_MILLIS);
+        if (nominee.isEmpty() || (node.nowMillis < graceDeadlineMillis && expectsMoreReplies())) {
+            return null;
+        }
+        long highestEpoch =
+                replies.values().stream().mapToLong(TimedReply::epoch).reduce(node.getEpoch(), Math::max);
+        graceDeadlineMillis = NO_DEADLINE;
+        restartAt(node.nowMillis + GRACE_MILLIS + node.random.nextInt(node.settings.heartbeatIntervalMillis()));
+        return new Nomination(nominee.get(), highestEpoch);
+    }
+
+    private boolean expectsMoreReplies() {
+        Set<NodeId> reporters = collectReports(ProbeReply::primaryLost).keySet();
+        return node.getMembership().members().stream()
+                .filter(Member::voter)
+                .map(Member::id)
+                .anyMatch(id -> !reporters.contains(id) && !id.equals(lostLeader) && !node.downPeers.contains(id));
+    }
+
+    private Map<NodeId, NodeReport> collectReports(Predicate<ProbeReply> filter) {
+        Map<NodeId, NodeReport> reports = new TreeMap<>();
+        reports.put(node.id, node.createReport());
+        replies.forEach((id, timed) -> {
+            if (filter.test(timed.reply())) {
+                reports.put(id, timed.reply().report());
+            }
+        });
+        return reports;
+    }
+
+    long getDeadlineMillis() {
+        return Math.min(nextProbeMillis, graceDeadlineMillis);
+    }
+
+    /** Returns why no node can be nominated, once the voters have had time to reply. */
+    @Nullable
+    String findProblem() {
+        if (node.getMembership().members().isEmpty()) {
+            return "node %s is empty: it waits for the group's primary, or for 'quorate group create'"
+                    .formatted(node.id);
+        }
+        if (node.nowMillis - startMillis < node.settings.primaryTimeoutMillis() || graceDeadlineMillis != NO_DEADLINE) {
+            return null;
+        }
+        ReportSet reachable = ReportSet.of(node.getMembership(), collectReports(_ -> true));
+        if (!reachable.isSufficient()) {
+            return describeInsufficientSet(reachable);
+        }
+        return ReportSet.of(node.getMembership(), collectReports(ProbeReply::primaryLost))
+                        .isSufficient()
+                ? "no reachable node can be primary: each has a full or stalled disk, or awaits a snapshot"
+                : "node %s has lost the primary, but other nodes still follow a primary or a candidate"
+                        .formatted(node.id);
+    }
+
+    private static String describeInsufficientSet(ReportSet reachable) {
+        Set<NodeId> ids = reachable.reports().keySet();
+        long voterCount =
+                reachable.membership().members().stream().filter(Member::voter).count();
+        if (ids.size() <= voterCount / 2) {
+            return "no majority: %d of %d voters are reachable and not stale %s, and %d are required; start the other nodes"
+                    .formatted(ids.size(), voterCount, ids, voterCount / 2 + 1);
+        }
+        String commands = reachable.reports().entrySet().stream()
+                .filter(entry -> entry.getValue().trust() == TrustState.UNVERIFIED)
+                .map(entry -> "'quorate node trust-disk " + entry.getKey() + "'")
+                .collect(Collectors.joining(" and "));
+        return "no majority of verified nodes: some of " + ids
+                + " have rebooted; start one more node or, if no disk was" + " restored from an image, run " + commands;
+    }
+}

@@ -1,0 +1,148 @@
+package io.quorate.replication.protocol;
+
+import io.quorate.replication.NodeId;
+import io.quorate.replication.Role;
+import io.quorate.replication.RoleState;
+import io.quorate.replication.message.Envelope;
+import io.quorate.replication.message.Message.FromPrimary;
+import io.quorate.replication.message.Message.Nominate;
+import io.quorate.replication.message.Message.Probe;
+import io.quorate.replication.message.Message.ProbeReply;
+import io.quorate.replication.message.Message.TailRequest;
+import org.jspecify.annotations.Nullable;
+
+/** A node that follows a primary, waits for a candidate to start, or probes because it has neither. */
+final class ReplicaRole implements RoleHandler {
+    private final NodeContext node;
+
+    /** The primary of this epoch, or the node that is expected to become primary. */
+    private @Nullable NodeId leader;
+
+    private long lastContactMillis;
+    private @Nullable AppendReceiver receiver;
+    private @Nullable Promise promise;
+
+    /** Present exactly while the node has lost the primary. */
+    private @Nullable Prober prober;
+
+    private String cause;
+
+    private ReplicaRole(NodeContext node, @Nullable NodeId leader, String cause) {
+        this.node = node;
+        this.leader = leader;
+        this.cause = cause;
+        lastContactMillis = node.nowMillis;
+    }
+
+    static ReplicaRole startProbing(NodeContext node, String cause) {
+        ReplicaRole role = new ReplicaRole(node, null, cause);
+        role.loseLeader(cause);
+        return role;
+    }
+
+    static ReplicaRole waitForLeader(NodeContext node, NodeId leader, String cause) {
+        return new ReplicaRole(node, leader, cause);
+    }
+
+    static ReplicaRole promiseTo(NodeContext node, NodeId candidate, long token) {
+        ReplicaRole role = new ReplicaRole(node, candidate, "fenced by " + candidate);
+        role.promise = new Promise(node, candidate, token);
+        return role;
+    }
+
+    @Override
+    public RoleHandler onMessage(NodeId sender, Envelope envelope) {
+        boolean current = envelope.epoch() >= node.getEpoch();
+        switch (envelope.message()) {
+            case FromPrimary message -> followPrimary(sender).onMessage(message);
+            case Probe _ when current && sender.equals(leader) -> loseLeader(sender + " stepped down or restarted");
+            case ProbeReply reply when prober != null -> prober.onReply(sender, envelope.epoch(), reply);
+            case Probe _ when prober != null -> prober.onPeerProbing(sender);
+            case TailRequest request when promise != null -> promise.onTailRequest(request);
+            case Nominate(boolean switchover)
+            when current && (switchover || prober != null) -> {
+                return acceptNomination(envelope.epoch(), switchover ? "switchover from " + sender : cause);
+            }
+            default -> {}
+        }
+        return this;
+    }
+
+    private AppendReceiver followPrimary(NodeId primary) {
+        if (receiver == null || prober != null) {
+            cause = "following " + primary;
+            node.resetFenceTimeout();
+        }
+        if (receiver == null) {
+            receiver = new AppendReceiver(node, primary);
+        }
+        leader = primary;
+        lastContactMillis = node.nowMillis;
+        promise = null;
+        prober = null;
+        return receiver;
+    }
+
+    private void loseLeader(String reason) {
+        if (prober == null) {
+            prober = new Prober(node, leader);
+            cause = reason;
+        }
+    }
+
+    private RoleHandler acceptNomination(long highestEpoch, String reason) {
+        return Nomination.isEligible(node.createReport()) ? new CandidateRole(node, highestEpoch + 1, reason) : this;
+    }
+
+    @Override
+    public RoleHandler poll() {
+        if (receiver != null) {
+            receiver.flushReply();
+        }
+        if (promise != null) {
+            promise.flushReplies();
+        }
+        if (prober == null && node.downPeers.contains(leader)) {
+            loseLeader(leader + " refuses connections");
+        } else if (prober == null && node.nowMillis >= getDeadlineMillis()) {
+            loseLeader("no message from %s for %d ms".formatted(leader, node.nowMillis - lastContactMillis));
+        }
+        Nomination nomination = prober == null ? null : prober.poll();
+        if (nomination == null) {
+            return this;
+        }
+        if (nomination.nominee().equals(node.id)) {
+            return acceptNomination(nomination.highestEpoch(), cause);
+        }
+        node.send(nomination.nominee(), nomination.highestEpoch(), new Nominate(false));
+        return this;
+    }
+
+    boolean hasLostPrimary() {
+        return prober != null;
+    }
+
+    boolean hasPromised(long token) {
+        return promise != null && promise.hasToken(token);
+    }
+
+    @Nullable
+    String findProblem() {
+        return prober == null ? null : prober.findProblem();
+    }
+
+    @Override
+    public long getDeadlineMillis() {
+        return prober != null ? prober.getDeadlineMillis() : lastContactMillis + node.settings.primaryTimeoutMillis();
+    }
+
+    @Override
+    public RoleState getState() {
+        return new RoleState(Role.REPLICA, node.getEpoch(), receiver != null && prober == null ? leader : null);
+    }
+
+    @Override
+    public String getCause() {
+        return cause;
+    }
+}

@@ -1,0 +1,129 @@
+package io.quorate.replication.protocol;
+
+import io.quorate.replication.EntryKind;
+import io.quorate.replication.Member;
+import io.quorate.replication.Membership;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.ReplicationStatus.ReplicaStatus;
+import io.quorate.replication.TrustState;
+import io.quorate.replication.message.Message.AppendReply;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The primary's streams to the other members, and the sufficient sets that their replies form. */
+final class ReplicaSet {
+    private final NodeContext node;
+    private final Rounds rounds;
+    private final Map<NodeId, ReplicaStream> streams = new LinkedHashMap<>();
+
+    ReplicaSet(NodeContext node, Rounds rounds) {
+        this.node = node;
+        this.rounds = rounds;
+        updateStreams();
+    }
+
+    /** Appends a membership entry, which is in force at once, and returns its index. */
+    long appendMembership(Membership membership) {
+        long index = node.log.append(EntryKind.MEMBERSHIP, membership.encode());
+        updateStreams();
+        return index;
+    }
+
+    private void updateStreams() {
+        Membership membership = node.getMembership();
+        streams.keySet().removeIf(id -> membership.findMember(id) == null);
+        for (Member member : membership.members()) {
+            if (!member.id().equals(node.id)) {
+                streams.computeIfAbsent(member.id(), id -> new ReplicaStream(node, id, rounds));
+            }
+        }
+    }
+
+    Collection<ReplicaStream> getStreams() {
+        return streams.values();
+    }
+
+    void onReply(NodeId sender, AppendReply reply) {
+        ReplicaStream stream = streams.get(sender);
+        if (stream != null) {
+            stream.onReply(reply);
+        }
+    }
+
+    void flush(boolean heartbeatDue) {
+        for (ReplicaStream stream : streams.values()) {
+            if (stream.needsTrimmedEntries()) {
+                stream.resetLog(listSnapshotSources(stream.getId()));
+            }
+            stream.flush(heartbeatDue);
+        }
+    }
+
+    /** Lists the current replicas, most applied first, and then the primary. */
+    private List<NodeId> listSnapshotSources(NodeId recipient) {
+        long minimumAppliedIndex = node.log.getCommitIndex() - node.settings.maxPromotionBacklog();
+        Stream<NodeId> replicas = listStatuses().stream()
+                .filter(status -> status.reachable()
+                        && !status.awaitingSnapshot()
+                        && !status.id().equals(recipient))
+                .filter(status -> status.appliedIndex() >= minimumAppliedIndex)
+                .sorted(Comparator.comparingLong(ReplicaStatus::appliedIndex).reversed())
+                .map(ReplicaStatus::id);
+        return Stream.concat(replicas, Stream.of(node.id)).toList();
+    }
+
+    List<ReplicaStatus> listStatuses() {
+        return streams.values().stream().map(ReplicaStream::getStatus).toList();
+    }
+
+    @Nullable
+    ReplicaRun findReachableRun(NodeId id) {
+        ReplicaStream stream = streams.get(id);
+        return stream != null && stream.isReachable() ? stream.getRun() : null;
+    }
+
+    /** Returns the highest value above {@code floor} that a reachable sufficient set has, or else {@code floor}. */
+    long findSufficientValue(long floor, long localValue, ToLongFunction<ReplicaRun> valueOfRun) {
+        long highest = localValue > floor && isReached(localValue, localValue, valueOfRun) ? localValue : floor;
+        for (ReplicaStream stream : streams.values()) {
+            ReplicaRun run = stream.getRun();
+            long value = run == null ? floor : valueOfRun.applyAsLong(run);
+            if (value > highest && isReached(value, localValue, valueOfRun)) {
+                highest = value;
+            }
+        }
+        return highest;
+    }
+
+    private boolean isReached(long value, long localValue, ToLongFunction<ReplicaRun> valueOfRun) {
+        return node.getMembership().isSufficient(member -> {
+            ReplicaStream stream = streams.get(member.id());
+            if (stream == null) {
+                return localValue >= value ? node.log.getState().trust() : TrustState.STALE;
+            }
+            ReplicaRun run = stream.getRun();
+            return run != null && valueOfRun.applyAsLong(run) >= value && stream.isReachable()
+                    ? run.getTrust(member)
+                    : TrustState.STALE;
+        });
+    }
+
+    /** Returns whether a sufficient set is reachable. A replica counts until its first reply is overdue. */
+    boolean canReachSufficientSet(Membership membership) {
+        return membership.isSufficient(member -> {
+            ReplicaStream stream = streams.get(member.id());
+            if (stream == null) {
+                return node.log.getState().trust();
+            }
+            ReplicaRun run = stream.getRun();
+            TrustState trust = run == null ? TrustState.VERIFIED : run.getTrust(member);
+            return stream.isReachable() ? trust : TrustState.STALE;
+        });
+    }
+}

@@ -1,0 +1,146 @@
+package io.quorate.replication.protocol;
+
+import io.quorate.replication.LogEntry;
+import io.quorate.replication.LogPosition;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.ReplicationStatus;
+import io.quorate.replication.TrustState;
+import io.quorate.replication.message.Message.Append;
+import io.quorate.replication.message.Message.AppendReply;
+import io.quorate.replication.message.Message.ResetLog;
+import io.quorate.replication.message.NodeReport;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the primary's log to one replica, in pipelined batches within a bounded window. */
+final class ReplicaStream {
+    /** How long a new commit index waits for an append that carries it. */
+    private static final int COMMIT_NOTICE_DELAY_MILLIS = 2;
+
+    private final NodeContext node;
+    private final LogOutline outline;
+    private final NodeId id;
+    private final Rounds rounds;
+    private final SendWindow window = new SendWindow();
+    private @Nullable ReplicaRun run;
+    private long recordedIndex;
+    private long lastContactMillis;
+    private long nextIndex;
+
+    /** Mismatches reported for earlier rounds concern appends from before the last rewind. */
+    private long rewindRound;
+
+    /** False from a rewind until the replica accepts an append. One batch is in flight meanwhile. */
+    private boolean pipelining = true;
+
+    private long sentRound;
+    private long sentCommitIndex;
+    private long lastSendMillis;
+
+    ReplicaStream(NodeContext node, NodeId id, Rounds rounds) {
+        this.node = node;
+        this.id = id;
+        this.rounds = rounds;
+        outline = node.log.getOutline();
+        nextIndex = outline.getLastIndex() + 1;
+        lastContactMillis = node.nowMillis;
+    }
+
+    void onReply(AppendReply reply) {
+        if (run == null || run.getReport().nonce() != reply.report().nonce()) {
+            if (reply.round() < (run == null ? 1 : run.getFirstRound())) {
+                return;
+            }
+            run = new ReplicaRun(reply.report(), rounds.requestRound(), recordedIndex);
+        }
+        run.onReply(reply);
+        lastContactMillis = node.nowMillis;
+        recordedIndex = Math.max(recordedIndex, run.getDurableIndex());
+        window.releaseThrough(run.getDurableIndex());
+        if (reply.round() >= rewindRound) {
+            LogPosition hint = reply.mismatchHint();
+            pipelining = hint == null;
+            if (hint != null) {
+                nextIndex = outline.findLastPossibleMatch(hint) + 1;
+                rewindRound = rounds.requestRound();
+                window.clear();
+            }
+        }
+        nextIndex = Math.max(nextIndex, run.getDurableIndex() + 1);
+    }
+
+    boolean needsTrimmedEntries() {
+        return nextIndex <= outline.getBaseIndex() && isReachable() && hasWindowSpace();
+    }
+
+    void resetLog(List<NodeId> snapshotSources) {
+        node.send(id, new ResetLog(outline.getBaseAt(node.log.getCommitIndex()), snapshotSources));
+        nextIndex = node.log.getCommitIndex() + 1;
+    }
+
+    /** Sends what the window allows. An unreachable replica gets only heartbeats. */
+    void flush(boolean heartbeatDue) {
+        boolean reachable = isReachable();
+        while (reachable
+                && nextIndex > outline.getBaseIndex()
+                && nextIndex <= outline.getLastIndex()
+                && hasWindowSpace()) {
+            List<LogEntry> entries = node.log.readEntries(nextIndex, node.settings.maxBatchBytes());
+            if (entries.isEmpty()) {
+                break;
+            }
+            sendAppend(entries);
+            window.add(entries);
+            nextIndex += entries.size();
+        }
+        boolean roundDue = sentRound < rounds.getCurrentRound() && (reachable || heartbeatDue);
+        if (roundDue || node.nowMillis >= getCommitNoticeMillis()) {
+            sendAppend(List.of());
+        }
+    }
+
+    private boolean hasWindowSpace() {
+        return pipelining ? window.getByteCount() < node.settings.maxWindowBytes() : window.getByteCount() == 0;
+    }
+
+    private void sendAppend(List<LogEntry> entries) {
+        sentRound = rounds.getCurrentRound();
+        sentCommitIndex = node.log.getCommitIndex();
+        lastSendMillis = node.nowMillis;
+        LogPosition previous = outline.getPosition(Math.max(nextIndex - 1, outline.getBaseIndex()));
+        node.send(id, new Append(sentRound, previous, entries, sentCommitIndex));
+    }
+
+    long getCommitNoticeMillis() {
+        boolean due = sentCommitIndex < Math.min(node.log.getCommitIndex(), nextIndex - 1) && isReachable();
+        return due ? lastSendMillis + COMMIT_NOTICE_DELAY_MILLIS : Long.MAX_VALUE;
+    }
+
+    boolean isReachable() {
+        return node.nowMillis - lastContactMillis <= 2L * node.settings.primaryTimeoutMillis()
+                && !node.downPeers.contains(id);
+    }
+
+    NodeId getId() {
+        return id;
+    }
+
+    @Nullable
+    ReplicaRun getRun() {
+        return run;
+    }
+
+    ReplicationStatus.ReplicaStatus getStatus() {
+        if (run == null) {
+            return new ReplicationStatus.ReplicaStatus(id, false, TrustState.STALE, 0, 0, false);
+        }
+        NodeReport report = run.getReport();
+        return new ReplicationStatus.ReplicaStatus(
+                id,
+                isReachable(),
+                report.trust(),
+                run.getDurableIndex(),
+                report.appliedIndex(),
+                report.isAwaitingSnapshot());
+    }
+}
