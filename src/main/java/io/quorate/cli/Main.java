@@ -1,5 +1,7 @@
 package io.quorate.cli;
 
+import io.quorate.cli.bench.BenchCommand;
+import io.quorate.cli.bench.DemoCommand;
 import io.quorate.cli.migration.MigrationCommand;
 import io.quorate.cli.operation.EventsCommand;
 import io.quorate.cli.operation.FailoverCommand;
@@ -33,6 +35,7 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.class,
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
+            DemoCommand.class,
             LocalCommand.class,
             InitCommand.class,
             GroupCommand.class,
@@ -45,7 +48,8 @@ import picocli.CommandLine.ScopeType;
             SwitchoverCommand.class,
             MigrationCommand.class,
             CertificateCommand.class,
-            FaultCommand.class
+            FaultCommand.class,
+            BenchCommand.class
         })
 public final class Main implements IVersionProvider {
     @Option(

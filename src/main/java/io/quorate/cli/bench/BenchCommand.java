@@ -1,0 +1,17 @@
+package io.quorate.cli.bench;
+
+import picocli.CommandLine.Command;
+
+/** {@code quorate bench}. */
+@Command(
+        name = "bench",
+        description = "Measure a group under load and faults, and check every answer.",
+        subcommands = {
+            MainJobCommand.class,
+            LoadCommand.class,
+            FailoverGapCommand.class,
+            ReplicaDelayCommand.class,
+            FaultsCommand.class,
+            FleetCommand.class
+        })
+public final class BenchCommand {}

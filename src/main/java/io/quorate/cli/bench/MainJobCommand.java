@@ -1,0 +1,42 @@
+package io.quorate.cli.bench;
+
+import io.quorate.workload.Report;
+import io.quorate.workload.bench.BenchSettings;
+import io.quorate.workload.bench.MainJob;
+import io.quorate.workload.bench.MigrationRun;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "main-job",
+        sortOptions = false,
+        description =
+                "Migrate a table at peak load: once without faults, then through a lagging replica, two crashes and a failover.")
+final class MainJobCommand extends GroupBenchCommand {
+    @Mixin
+    private TableLoadOptions options = new TableLoadOptions();
+
+    @Option(names = "--no-faults", description = "Run only the migration without faults.")
+    private boolean withoutFaults;
+
+    @Option(
+            names = "--t0",
+            paramLabel = "DURATION",
+            description = "Run only the migration with faults, timed as if the first run had taken this long.")
+    private @Nullable Duration t0;
+
+    @Override
+    Report runWorkload() {
+        BenchSettings settings = options.createSettings(this);
+        if (withoutFaults) {
+            return MigrationRun.runWithoutFaults(this::openGroup, settings);
+        }
+        requireTemporaryGroup("pass --no-faults");
+        return t0 == null
+                ? MainJob.runJob(this::openGroup, settings)
+                : MainJob.runWithFaults(this::openGroup, settings, t0);
+    }
+}

@@ -1,0 +1,51 @@
+package io.quorate.workload.bench;
+
+import io.quorate.workload.Check;
+import io.quorate.workload.Report;
+import io.quorate.workload.load.LatencySummary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One migration under load.
+ *
+ * @param seconds from submission until a majority served the new layout and indexes
+ * @param failoverGapMs the longest gap in acknowledged writes after the primary was killed, if it was
+ * @param promotions the increase of the epoch; null for a server without the admin API
+ */
+public record MigrationResult(
+        boolean valid,
+        int rows,
+        long seed,
+        double seconds,
+        long rowsPerSecond,
+        LatencySummary writesBefore,
+        LatencySummary writesDuring,
+        LatencySummary readsBefore,
+        LatencySummary readsDuring,
+        @Nullable Double failoverGapMs,
+        @Nullable Long promotions,
+        List<Check> checks,
+        Correctness correctness,
+        List<Event> events,
+        List<TimelinePoint> timeline)
+        implements Report {
+    /** A fault or a node's switch to the new layout, {@code seconds} after the submission. */
+    public record Event(double seconds, String description) {}
+
+    @Override
+    public String formatText() {
+        StringBuilder text = new StringBuilder()
+                .append("%d rows in %.3f s: %d rows/s, %s%n"
+                        .formatted(rows, seconds, rowsPerSecond, valid ? "valid" : "NOT VALID"))
+                .append("  writes before: %s%n  writes during: %s%n"
+                        .formatted(writesBefore.formatText(), writesDuring.formatText()))
+                .append("  reads before:  %s%n  reads during:  %s%n"
+                        .formatted(readsBefore.formatText(), readsDuring.formatText()));
+        events.forEach(event -> text.append("  %8.3f s  %s%n".formatted(event.seconds(), event.description())));
+        if (failoverGapMs != null) {
+            text.append("  write gap at failover: %.1f ms%n".formatted(failoverGapMs));
+        }
+        return text + "  " + correctness.formatText() + Check.formatTable(checks);
+    }
+}

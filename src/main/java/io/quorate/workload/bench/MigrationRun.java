@@ -1,0 +1,243 @@
+package io.quorate.workload.bench;
+
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.workload.Check;
+import io.quorate.workload.Tasks;
+import io.quorate.workload.TimeRange;
+import io.quorate.workload.Timing;
+import io.quorate.workload.client.SqlSession;
+import io.quorate.workload.client.WriteOutcome;
+import io.quorate.workload.group.GroupAdmin;
+import io.quorate.workload.group.TargetGroup;
+import io.quorate.workload.load.GroupMonitor;
+import io.quorate.workload.load.LatencySummary;
+import io.quorate.workload.load.NodeObservation;
+import io.quorate.workload.load.TableWorkload;
+import io.quorate.workload.load.Traffic;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Loads the table, migrates it under load through the faults of a plan, and checks every validity condition. */
+public final class MigrationRun {
+    static final Duration APPLY_DELAY = Duration.ofSeconds(2);
+
+    private static final Duration TIME_AFTER_MIGRATION = Duration.ofSeconds(3);
+    private static final Duration FAILOVER_EXCLUSION = Duration.ofSeconds(2);
+    private static final Duration PRIMARY_RESTART_DELAY = Duration.ofSeconds(2);
+    private static final Duration CUT_OVER_RADIUS = Duration.ofMillis(500);
+    private static final Duration CUT_OVER_RADIUS_NEAR_FAILOVER = Duration.ofMillis(50);
+    private static final Duration MIGRATION_TIMEOUT = Duration.ofHours(6);
+    private static final double MAX_WRITE_P99_RATIO = 1.5;
+    private static final double MAX_CUT_OVER_GAP_MILLIS = 25;
+
+    private final TargetGroup group;
+    private final BenchSettings settings;
+    private final FaultPlan plan;
+    private final TableWorkload workload;
+    private final GroupMonitor monitor;
+    private final ObservedFaults faults;
+    private volatile TimeRange excluded = TimeRange.EMPTY;
+    private volatile long statementEndNanos = Timing.NEVER;
+    private volatile @Nullable String migrationFailure;
+
+    private MigrationRun(TargetGroup group, BenchSettings settings, FaultPlan plan, TableWorkload workload) {
+        this.group = group;
+        this.settings = settings;
+        this.plan = plan;
+        this.workload = workload;
+        this.monitor = workload.getMonitor();
+        this.faults = new ObservedFaults(group, settings.log());
+    }
+
+    public static MigrationResult runWithoutFaults(Supplier<TargetGroup> groups, BenchSettings settings) {
+        return runWithFaults(groups, settings, new FaultPlan.None());
+    }
+
+    static MigrationResult runWithFaults(Supplier<TargetGroup> groups, BenchSettings settings, FaultPlan plan) {
+        try (TargetGroup group = groups.get();
+                TableWorkload workload = settings.loadTable(group.getEndpoints())) {
+            return new MigrationRun(group, settings, plan, workload).runMigration();
+        }
+    }
+
+    private MigrationResult runMigration() {
+        Optional<Long> initialEpoch = group.findAdmin().map(GroupAdmin::readEpoch);
+        List<NodeObservation> replicas = new ArrayList<>(monitor.getNodes());
+        replicas.remove(monitor.waitForPrimary());
+        Collections.shuffle(replicas, new SplittableRandom(settings.seed()));
+        TimeRange migration;
+        Traffic traffic = workload.startTraffic(settings.load());
+        try (traffic;
+                Tasks tasks = new Tasks()) {
+            injectInitialFaults(replicas);
+            settings.waitForWarmUp(traffic);
+            Timing.sleep(getBaselineLength());
+            long submitNanos = Timing.getNanos();
+            tasks.start("alter-table", this::executeAlterTable);
+            tasks.start(
+                    "progress",
+                    () -> ProgressLog.logProgress(group, traffic, settings.log(), tasks, this::detectRollback));
+            if (plan instanceof FaultPlan.MainJobFaults(Duration t0)) {
+                scheduleMainJobFaults(tasks, TimeRange.startAt(submitNanos, t0), replicas);
+            }
+            migration = new TimeRange(submitNanos, waitForMigration());
+            traffic.waitForReplies(getMeasuredRange(migration));
+        }
+        Optional<Long> promotions = initialEpoch.map(epoch -> group.getAdmin().readEpoch() - epoch);
+        return createResult(traffic, migration, promotions.orElse(null));
+    }
+
+    /** The write p99 before the migration is measured for as long as the warm-up lasted. */
+    private Duration getBaselineLength() {
+        return settings.warmUp();
+    }
+
+    private TimeRange getMeasuredRange(TimeRange migration) {
+        return new TimeRange(
+                migration.startNanos() - getBaselineLength().toNanos(),
+                migration.endNanos() + TIME_AFTER_MIGRATION.toNanos());
+    }
+
+    private void injectInitialFaults(List<NodeObservation> replicas) {
+        switch (plan) {
+            case FaultPlan.None _ -> {}
+            case FaultPlan.DeadReplica _ -> faults.killNode(replicas.getFirst(), "replica");
+            case FaultPlan.LaggingReplica _, FaultPlan.MainJobFaults _ ->
+                faults.delayApply(replicas.getFirst(), APPLY_DELAY);
+        }
+    }
+
+    private void scheduleMainJobFaults(Tasks tasks, TimeRange t0, List<NodeObservation> replicas) {
+        scheduleFault(tasks, t0, 0.2, () -> {
+            faults.killNode(replicas.getLast(), "replica");
+            faults.restartNode(replicas.getLast());
+        });
+        scheduleFault(tasks, t0, 0.5, () -> faults.killNode(replicas.getFirst(), "lagging replica"));
+        scheduleFault(tasks, t0, 0.7, () -> {
+            NodeObservation primary = monitor.waitForPrimary();
+            excluded = TimeRange.startAt(Timing.getNanos(), FAILOVER_EXCLUSION);
+            faults.killNode(primary, "primary");
+            Timing.sleepUntil(excluded.startNanos() + PRIMARY_RESTART_DELAY.toNanos());
+            faults.restartNode(primary);
+        });
+    }
+
+    private void scheduleFault(Tasks tasks, TimeRange t0, double fraction, Runnable fault) {
+        tasks.start("fault-at-" + fraction, () -> {
+            Timing.sleepUntil(t0.startNanos() + (long) (fraction * t0.getLengthNanos()));
+            if (getEndNanos() == Timing.NEVER) {
+                fault.run();
+            }
+        });
+    }
+
+    private void executeAlterTable() {
+        try (Connection connection = monitor.waitForPrimary().getEndpoint().openConnection();
+                Statement statement = connection.createStatement()) {
+            statement.execute(settings.change().getStatement());
+            statementEndNanos = Timing.getNanos();
+        } catch (SQLException e) {
+            // A migration outlives its primary and its client's connection; the monitor sees when it ends.
+            if (WriteOutcome.classifyFailure(e) == WriteOutcome.REFUSED || !monitor.isChangeObservable()) {
+                migrationFailure = SqlSession.describeFailure(e);
+            }
+        }
+    }
+
+    private void detectRollback(GroupMigration migration) {
+        if (migration.state() == GroupMigration.State.ROLLED_BACK) {
+            migrationFailure = "rolled back: " + migration.error();
+        }
+    }
+
+    private long getEndNanos() {
+        return monitor.isChangeObservable() ? monitor.getMajorityMigratedNanos() : statementEndNanos;
+    }
+
+    private long waitForMigration() {
+        Timing.waitUntil(
+                "a majority serves the new layout",
+                MIGRATION_TIMEOUT,
+                () -> getEndNanos() != Timing.NEVER || migrationFailure != null);
+        if (migrationFailure != null) {
+            throw OperationException.ofFailure(
+                    "'%s' failed: %s".formatted(settings.change().getStatement(), migrationFailure));
+        }
+        return getEndNanos();
+    }
+
+    private MigrationResult createResult(Traffic traffic, TimeRange migration, @Nullable Long promotions) {
+        TimeRange measured = getMeasuredRange(migration);
+        TimeRange baseline = new TimeRange(measured.startNanos(), migration.startNanos());
+        LatencySummary writesBefore = traffic.writes().summarize(baseline);
+        LatencySummary writesDuring = traffic.writes().summarize(migration, excluded);
+
+        List<Check> limits = new ArrayList<>(LoadLimits.checkLoad(traffic, monitor, measured, excluded));
+        if (settings.load().writesPerSecond() > 0) {
+            limits.add(Check.requireAtMost(
+                    "write_p99_ratio_to_before", writesDuring.p99Ms() / writesBefore.p99Ms(), MAX_WRITE_P99_RATIO));
+            limits.add(Check.requireAtMost(
+                    "cut_over_write_gap_ms", computeCutOverGapMillis(traffic), MAX_CUT_OVER_GAP_MILLIS));
+        }
+        if (plan instanceof FaultPlan.MainJobFaults) {
+            limits.add(Check.requireAtLeast(
+                    "primary_kills_during_migration", migration.contains(excluded.startNanos()) ? 1 : 0, 1));
+        } else if (promotions != null) {
+            limits.add(Check.requireAtMost("promotions", promotions.doubleValue(), 0));
+        }
+        Correctness correctness = Correctness.verifyWorkload(workload, true, settings.log());
+        List<Check> checks = correctness.listChecks(limits);
+        return new MigrationResult(
+                Check.areAllPassed(checks),
+                settings.rowCount(),
+                settings.seed(),
+                Timing.toSeconds(migration.getLengthNanos()),
+                Math.round(settings.rowCount() * 1e9 / migration.getLengthNanos()),
+                writesBefore,
+                writesDuring,
+                traffic.reads().summarize(baseline),
+                traffic.reads().summarize(migration, excluded),
+                excluded.equals(TimeRange.EMPTY)
+                        ? null
+                        : traffic.writes()
+                                .findLongestGapMillis(new TimeRange(excluded.startNanos(), measured.endNanos())),
+                promotions,
+                checks,
+                correctness,
+                listEvents(migration.startNanos()),
+                TimelinePoint.computeTimeline(traffic, monitor, measured, migration.startNanos()));
+    }
+
+    /** The cut-over's gap always counts. The range is narrower where it would include the gap of the failover. */
+    private double computeCutOverGapMillis(Traffic traffic) {
+        long cutOverNanos = Math.min(monitor.getCutOverNanos(), statementEndNanos);
+        TimeRange range = TimeRange.centerAt(cutOverNanos, CUT_OVER_RADIUS);
+        boolean isNearFailover = excluded.contains(range.startNanos()) || excluded.contains(range.endNanos());
+        return traffic.writes()
+                .findLongestGapMillis(
+                        isNearFailover ? TimeRange.centerAt(cutOverNanos, CUT_OVER_RADIUS_NEAR_FAILOVER) : range);
+    }
+
+    private List<MigrationResult.Event> listEvents(long submitNanos) {
+        Stream<ObservedFaults.Event> layoutEvents = monitor.getNodes().stream()
+                .filter(node -> node.getMigratedNanos() != Timing.NEVER)
+                .map(node -> new ObservedFaults.Event(node.getMigratedNanos(), "new layout on " + node.getEndpoint()));
+        return Stream.concat(faults.getEvents().stream(), layoutEvents)
+                .sorted(Comparator.comparingLong(ObservedFaults.Event::nanos))
+                .map(event ->
+                        new MigrationResult.Event(Timing.toSeconds(event.nanos() - submitNanos), event.description()))
+                .toList();
+    }
+}

@@ -1,0 +1,64 @@
+package io.quorate.workload.bench;
+
+import io.quorate.workload.TimeRange;
+import io.quorate.workload.Timing;
+import io.quorate.workload.load.GroupMonitor;
+import io.quorate.workload.load.LatencySummary;
+import io.quorate.workload.load.RequestSchedule;
+import io.quorate.workload.load.Traffic;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The load in one interval, for plots. Rates count the requests that completed in it, latencies those scheduled in it.
+ *
+ * @param seconds the start of the interval, from the start of the migration or measurement
+ */
+public record TimelinePoint(
+        double seconds,
+        long writesPerSecond,
+        long readsPerSecond,
+        double writeP50Ms,
+        double writeP99Ms,
+        double writeMaxMs,
+        double readP99Ms,
+        double applyLagP99Ms) {
+    private static final int INTERVALS_PER_SECOND = 4;
+    private static final Duration INTERVAL = Duration.ofSeconds(1).dividedBy(INTERVALS_PER_SECOND);
+
+    static List<TimelinePoint> computeTimeline(
+            Traffic traffic, GroupMonitor monitor, TimeRange range, long originNanos) {
+        return range.listWindows(INTERVAL, INTERVAL).parallelStream()
+                .map(interval -> {
+                    LatencySummary writes = traffic.writes().summarize(interval);
+                    return new TimelinePoint(
+                            Timing.toSeconds(interval.startNanos() - originNanos),
+                            traffic.writes().streamCompletions(interval).count() * INTERVALS_PER_SECOND,
+                            traffic.reads().streamCompletions(interval).count() * INTERVALS_PER_SECOND,
+                            writes.p50Ms(),
+                            writes.p99Ms(),
+                            writes.maxMs(),
+                            traffic.reads().summarize(interval).p99Ms(),
+                            monitor.computeApplyLagP99Millis(interval));
+                })
+                .toList();
+    }
+
+    /** Describes the most recent second whose requests have had time to complete. */
+    static String formatRecentLoad(Traffic traffic) {
+        TimeRange second =
+                TimeRange.startAt(Timing.getNanos() - INTERVAL.plusSeconds(1).toNanos(), Duration.ofSeconds(1));
+        return "writes=%s reads=%s"
+                .formatted(formatRequests(traffic.writes(), second), formatRequests(traffic.reads(), second));
+    }
+
+    private static String formatRequests(RequestSchedule schedule, TimeRange second) {
+        LatencySummary summary = schedule.summarize(second);
+        return "%d/s (%s)"
+                .formatted(
+                        schedule.streamCompletions(second).count(),
+                        summary.getCompletedPercent() > 99
+                                ? "p99 %.1f ms".formatted(summary.p99Ms())
+                                : summary.offered() - summary.completed() + " unanswered");
+    }
+}

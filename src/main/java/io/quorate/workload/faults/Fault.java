@@ -1,0 +1,39 @@
+package io.quorate.workload.faults;
+
+/** The faults that the fault benchmark injects. {@link FaultRound} implements them. */
+public enum Fault {
+    KILL_PRIMARY,
+    KILL_REPLICA,
+    KILL_PRIMARY_AND_REPLICA,
+    /** The primary restarts at once and takes part in the promotion that its death caused. */
+    RESTART_PRIMARY,
+    /** The primary is killed, and so is its successor as soon as that has acknowledged a write. */
+    KILL_TWO_PRIMARIES,
+    /** The primary is killed while two replicas apply late. */
+    KILL_PRIMARY_WITH_APPLY_LAG,
+    /** Three nodes are killed, and the group must recover when one of them restarts. */
+    KILL_MAJORITY,
+    KILL_ALL,
+    /** Every node is killed and loses its disk witness, as in a reboot of all machines. */
+    DELETE_ALL_WITNESSES,
+    DELETE_WITNESS,
+    PAUSE_PRIMARY,
+    PAUSE_REPLICA,
+    ISOLATE_PRIMARY,
+    ISOLATE_PRIMARY_WITH_REPLICA,
+    DROP_MESSAGES_FROM_PRIMARY,
+    DROP_MESSAGES_TO_PRIMARY,
+    /** Two pairs of nodes cannot reach each other, and the fifth node reaches both. */
+    PARTIAL_PARTITION,
+    EMPTY_DISK,
+    OLD_DISK,
+    /** Of the three nodes that hold some writes, two are killed and the third returns with an older disk. */
+    OLD_DISK_IN_MAJORITY,
+    /** As {@link #OLD_DISK_IN_MAJORITY}, with the witness deleted too, as when a machine is restored from an image. */
+    RESTORED_MACHINE_IN_MAJORITY,
+    SWITCHOVER,
+    /** A switchover and a failover are requested while the primary is killed. */
+    CONCURRENT_PROMOTIONS,
+    /** The migration is cancelled while the primary is killed. */
+    CANCEL_AND_KILL_PRIMARY
+}

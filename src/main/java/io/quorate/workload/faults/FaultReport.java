@@ -1,0 +1,101 @@
+package io.quorate.workload.faults;
+
+import io.quorate.workload.Check;
+import io.quorate.workload.Report;
+import io.quorate.workload.client.WriteOutcome;
+import io.quorate.workload.history.History;
+import io.quorate.workload.history.Promise;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The verdict on a recorded history.
+ *
+ * @param epochs the number of epochs that acknowledged a write
+ */
+public record FaultReport(
+        boolean valid,
+        long seed,
+        Map<WriteOutcome, Long> writes,
+        long primaryReads,
+        long replicaReads,
+        long unavailableReads,
+        long indexAudits,
+        long completedMigrations,
+        long rolledBackMigrations,
+        long epochs,
+        List<Check> checks,
+        List<InjectedFault> faults)
+        implements Report {
+    /**
+     * One fault.
+     *
+     * @param offsetMs from the request to cut over if {@code aroundCutOver}, and otherwise from the migration's start
+     * @param afterNewLayout whether a client had read the new layout when the fault began
+     */
+    public record InjectedFault(Fault fault, boolean aroundCutOver, double offsetMs, boolean afterNewLayout) {}
+
+    public static FaultReport checkHistory(History history, long seed, List<InjectedFault> faults) {
+        List<Check> checks = Stream.of(Promise.values())
+                .parallel()
+                .map(promise -> promise.checkHistory(history))
+                .toList();
+        long primaryReads =
+                history.reads().stream().filter(History.Read::onPrimary).count();
+        long completedMigrations = history.migrations().stream()
+                .filter(History.Migration::completed)
+                .count();
+        return new FaultReport(
+                Check.areAllPassed(checks),
+                seed,
+                history.writes().stream()
+                        .collect(Collectors.groupingBy(History.Write::outcome, TreeMap::new, Collectors.counting())),
+                primaryReads,
+                history.reads().size() - primaryReads,
+                history.failedReads().stream()
+                        .filter(History.FailedRead::unavailable)
+                        .count(),
+                history.indexAudits().size(),
+                completedMigrations,
+                history.migrations().size() - completedMigrations,
+                history.writes().stream()
+                        .filter(History.Write::isAcknowledged)
+                        .map(History.Write::epoch)
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .count(),
+                checks,
+                faults);
+    }
+
+    @Override
+    public String formatText() {
+        List<InjectedFault> aroundCutOver =
+                faults.stream().filter(InjectedFault::aroundCutOver).toList();
+        return """
+                faults: %d, of which %d around a cut-over (%d of those after a client had read the new layout)
+                migrations: %d completed, %d rolled back; epochs with writes: %d
+                writes: %s
+                reads: %d on a primary, %d on replicas, %d on unavailable nodes; index audits: %d
+                %sseed %d: %s
+                """.formatted(
+                faults.size(),
+                aroundCutOver.size(),
+                aroundCutOver.stream().filter(InjectedFault::afterNewLayout).count(),
+                completedMigrations,
+                rolledBackMigrations,
+                epochs,
+                writes,
+                primaryReads,
+                replicaReads,
+                unavailableReads,
+                indexAudits,
+                Check.formatTable(checks),
+                seed,
+                valid ? "valid" : "NOT VALID");
+    }
+}

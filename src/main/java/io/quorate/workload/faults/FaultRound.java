@@ -1,0 +1,195 @@
+package io.quorate.workload.faults;
+
+import io.quorate.cluster.Parallel;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.workload.TimeRange;
+import io.quorate.workload.Timing;
+import io.quorate.workload.group.FaultInjector;
+import io.quorate.workload.group.GroupAdmin;
+import io.quorate.workload.group.TargetGroup;
+import io.quorate.workload.history.History;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Injects one fault into a healthy group and ends it. Wherever the fault leaves a sufficient set of nodes, the group must
+ * acknowledge a write before the fault ends.
+ */
+final class FaultRound {
+    private static final Duration MINORITY_DURATION = Duration.ofMillis(1500);
+    private static final Duration APPLY_DELAY = Duration.ofMillis(500);
+    private static final int MAX_HOLD_MILLIS = 400;
+
+    private final GroupAdmin admin;
+    private final FaultInjector injector;
+    private final ListWorkload workload;
+    private final RandomGenerator random;
+    private final List<String> nodes;
+    private final String primary;
+    /** In random order. */
+    private final List<String> replicas;
+
+    private final Set<String> killedNodes = ConcurrentHashMap.newKeySet();
+
+    FaultRound(TargetGroup group, ListWorkload workload, String primary, RandomGenerator random) {
+        this.admin = group.getAdmin();
+        this.injector = group.getFaultInjector();
+        this.workload = workload;
+        this.random = random;
+        this.nodes = new ArrayList<>(admin.listNodeIds());
+        Collections.shuffle(nodes, random);
+        this.primary = primary;
+        this.replicas = nodes.stream().filter(node -> !node.equals(primary)).toList();
+    }
+
+    /** Returns when the fault has ended and every node that it killed has been started. */
+    void runFault(Fault fault) {
+        String anyNode = random.nextBoolean() ? primary : replicas.getFirst();
+        switch (fault) {
+            case KILL_PRIMARY -> holdAfter(() -> killNodes(List.of(primary)));
+            case KILL_REPLICA -> holdAfter(() -> killNodes(replicas.subList(0, 1)));
+            case KILL_PRIMARY_AND_REPLICA -> holdAfter(() -> killNodes(List.of(primary, replicas.getFirst())));
+            case RESTART_PRIMARY -> killNodes(List.of(primary));
+            case KILL_TWO_PRIMARIES -> holdAfter(this::killTwoPrimaries);
+            case KILL_PRIMARY_WITH_APPLY_LAG -> killPrimaryWithApplyLag();
+            case KILL_MAJORITY -> holdAfter(this::killMajorityAndStartOne);
+            case KILL_ALL -> killNodes(nodes);
+            case DELETE_ALL_WITNESSES -> killAndDamage(nodes, injector::deleteWitness);
+            case DELETE_WITNESS -> killAndDamage(List.of(anyNode), injector::deleteWitness);
+            case PAUSE_PRIMARY -> pauseNode(primary);
+            case PAUSE_REPLICA -> pauseNode(replicas.getFirst());
+            case ISOLATE_PRIMARY -> isolateMinority(List.of(primary));
+            case ISOLATE_PRIMARY_WITH_REPLICA -> isolateMinority(List.of(primary, replicas.getFirst()));
+            case DROP_MESSAGES_FROM_PRIMARY -> dropMessages(List.of(primary), replicas);
+            case DROP_MESSAGES_TO_PRIMARY -> dropMessages(replicas, List.of(primary));
+            case PARTIAL_PARTITION -> {
+                injector.dropMessages(nodes.subList(0, 2), nodes.subList(2, 4));
+                dropMessages(nodes.subList(2, 4), nodes.subList(0, 2));
+            }
+            case EMPTY_DISK -> killAndDamage(List.of(anyNode), injector::eraseDisk);
+            case OLD_DISK -> {
+                holdAfter(() -> injector.saveDisk(anyNode));
+                killAndDamage(List.of(anyNode), injector::restoreDisk);
+            }
+            case OLD_DISK_IN_MAJORITY -> restoreDiskInMajority(injector::restoreDisk);
+            case RESTORED_MACHINE_IN_MAJORITY ->
+                restoreDiskInMajority(node -> {
+                    injector.restoreDisk(node);
+                    injector.deleteWitness(node);
+                });
+            case SWITCHOVER -> holdAfter(() -> runConcurrently(() -> admin.switchOver(replicas.getFirst())));
+            case CONCURRENT_PROMOTIONS ->
+                holdAfter(() -> runConcurrently(
+                        () -> admin.switchOver(replicas.getFirst()),
+                        () -> admin.requestFailover(replicas.getLast()),
+                        this::killPrimaryAfterDelay));
+            case CANCEL_AND_KILL_PRIMARY ->
+                holdAfter(() -> runConcurrently(
+                        () -> workload.tryControlMigration(MigrationApi.Action.CANCEL), this::killPrimaryAfterDelay));
+        }
+        List.copyOf(killedNodes).forEach(this::startNode);
+    }
+
+    private static void runConcurrently(Runnable... commands) {
+        Parallel.mapAll(List.of(commands), GroupAdmin::tryCommand);
+    }
+
+    /** Runs {@code injection}, waits for an acknowledged write, and then a random time more. */
+    private void holdAfter(Runnable injection) {
+        injection.run();
+        workload.waitForAcknowledgedWrite();
+        Timing.sleep(Duration.ofMillis(random.nextInt(MAX_HOLD_MILLIS)));
+    }
+
+    private void killNodes(List<String> nodeIds) {
+        killedNodes.addAll(nodeIds);
+        Parallel.runAll(nodeIds, nodeIds.size(), injector::killNode);
+    }
+
+    private void startNode(String nodeId) {
+        killedNodes.remove(nodeId);
+        injector.startNode(nodeId);
+    }
+
+    private void killAndDamage(List<String> nodeIds, Consumer<String> damage) {
+        killNodes(nodeIds);
+        nodeIds.forEach(damage);
+    }
+
+    private void killPrimaryAfterDelay() {
+        Timing.sleep(Duration.ofMillis(random.nextInt(30)));
+        killNodes(List.of(primary));
+    }
+
+    private void killTwoPrimaries() {
+        killNodes(List.of(primary));
+        workload.waitForAcknowledgedWrite();
+        killNodes(List.of(admin.waitForPrimary()));
+    }
+
+    private void killPrimaryWithApplyLag() {
+        List<String> lagging = replicas.subList(0, 2);
+        Parallel.runAll(lagging, lagging.size(), node -> admin.delayApply(node, APPLY_DELAY));
+        Timing.sleep(Duration.ofMillis(random.nextLong(APPLY_DELAY.toMillis())));
+        holdAfter(() -> killNodes(List.of(primary)));
+        lagging.forEach(node -> admin.delayApply(node, Duration.ZERO));
+    }
+
+    private void killMajorityAndStartOne() {
+        int majoritySize = nodes.size() / 2 + 1;
+        killNodes(nodes.subList(0, majoritySize));
+        recordMinority(nodes.subList(majoritySize, nodes.size()), () -> Timing.sleep(MINORITY_DURATION));
+        startNode(nodes.getFirst());
+    }
+
+    private void pauseNode(String nodeId) {
+        holdAfter(() -> injector.pauseNode(nodeId));
+        injector.resumeNode(nodeId);
+    }
+
+    private void isolateMinority(List<String> minority) {
+        injector.isolateNodes(minority);
+        recordMinority(minority, workload::waitForAcknowledgedWrite);
+        injector.healNetwork();
+    }
+
+    private void dropMessages(List<String> senders, List<String> receivers) {
+        holdAfter(() -> injector.dropMessages(senders, receivers));
+        injector.healNetwork();
+    }
+
+    private void recordMinority(List<String> minority, Runnable wait) {
+        long startNanos = Timing.getNanos();
+        wait.run();
+        boolean failoverSucceeded = GroupAdmin.tryCommand(() -> admin.requestFailover(minority.getLast()));
+        workload.getRecorder()
+                .minorities
+                .add(new History.Minority(List.copyOf(minority), TimeRange.endNow(startNanos), failoverSucceeded));
+    }
+
+    /** The three nodes that are left all lack acknowledged writes, so they must not promote one of themselves. */
+    private void restoreDiskInMajority(Consumer<String> restore) {
+        String restored = replicas.getFirst();
+        List<String> outdated = replicas.subList(2, replicas.size());
+        injector.saveDisk(restored);
+        holdAfter(() -> injector.isolateNodes(outdated));
+        killNodes(List.of(primary, restored, replicas.get(1)));
+        restore.accept(restored);
+        injector.healNetwork();
+        startNode(restored);
+        recordMinority(Stream.concat(Stream.of(restored), outdated.stream()).toList(), () -> {
+            Timing.waitUntil(
+                    "node %s answers".formatted(restored),
+                    ListWorkload.RECOVERY_TIMEOUT,
+                    () -> admin.readGroup().hasReachableMajority());
+            Timing.sleep(MINORITY_DURATION);
+        });
+    }
+}

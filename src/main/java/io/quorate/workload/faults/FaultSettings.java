@@ -1,0 +1,24 @@
+package io.quorate.workload.faults;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of the fault benchmark.
+ *
+ * @param roundCount the number of migrations, each with one fault
+ * @param cutOverPercent the share of faults that are timed around the cut-over entry; the others hit the backfill
+ * @param faults each is used once, in random order, before any is repeated
+ * @param historyFile receives the recorded history as JSON
+ */
+public record FaultSettings(
+        int rowCount,
+        int requestsPerSecond,
+        long seed,
+        int roundCount,
+        int cutOverPercent,
+        List<Fault> faults,
+        @Nullable Path historyFile,
+        Consumer<String> log) {}

@@ -1,0 +1,142 @@
+package io.quorate.workload.faults;
+
+import io.quorate.workload.Tasks;
+import io.quorate.workload.TimeRange;
+import io.quorate.workload.Timing;
+import io.quorate.workload.client.SqlEndpoint;
+import io.quorate.workload.client.SqlSession;
+import io.quorate.workload.client.WriteOutcome;
+import io.quorate.workload.history.History;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to one node, whatever that node's role. Clients never follow the primary, so a deposed primary keeps
+ * receiving writes and reads for as long as it would accept them.
+ */
+final class ListClient {
+    static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration DELAY_AFTER_FAILURE = Duration.ofMillis(50);
+    private static final int PRIMARY_WRITE_PERCENT = 75;
+    private static final int REPLICA_WRITE_PERCENT = 2;
+    private static final int REPLICA_SLOWDOWN = 4;
+
+    private record Role(boolean primary, long epoch) {}
+
+    private final SqlEndpoint node;
+    private final ListKeys keys;
+    private final HistoryRecorder recorder;
+    private final RandomGenerator random;
+    private final SqlSession session = new SqlSession(RESPONSE_TIMEOUT);
+    private @Nullable Role role;
+
+    ListClient(SqlEndpoint node, ListKeys keys, HistoryRecorder recorder, RandomGenerator random) {
+        this.node = node;
+        this.keys = keys;
+        this.recorder = recorder;
+        this.random = random;
+    }
+
+    /** Sends requests {@code interval} apart on average while the node is primary, and fewer while it is a replica. */
+    void sendRequests(Duration interval, Tasks tasks) {
+        try (session) {
+            while (tasks.isRunning()) {
+                if (role == null) {
+                    Timing.sleep(DELAY_AFTER_FAILURE);
+                    refreshRole();
+                    continue;
+                }
+                boolean isPrimary = role.primary();
+                long nextNanos = Timing.getNanos()
+                        + random.nextLong(2 * interval.toNanos() * (isPrimary ? 1 : REPLICA_SLOWDOWN));
+                if (random.nextInt(100) < (isPrimary ? PRIMARY_WRITE_PERCENT : REPLICA_WRITE_PERCENT)) {
+                    sendRandomWrite();
+                } else {
+                    readPair();
+                }
+                Timing.sleepUntil(nextNanos);
+            }
+        }
+    }
+
+    private void sendRandomWrite() {
+        switch (random.nextInt(10)) {
+            case 0 -> appendToColdRow(keys.allocateColdKey());
+            case 1 -> appendToColdRow(keys.acquireColdKey());
+            case 2 -> sendWrite(List.of(keys.acquireColdKey()), true);
+            case 3, 4 -> sendWrite(keys.choosePairToAppend(random), false);
+            default -> sendWrite(List.of(keys.choosePairToAppend(random).get(random.nextInt(2))), false);
+        }
+    }
+
+    private void appendToColdRow(long key) {
+        if (sendWrite(List.of(key), false) == WriteOutcome.ACKNOWLEDGED) {
+            keys.releaseColdKey(key);
+        }
+    }
+
+    private WriteOutcome sendWrite(List<Long> rowKeys, boolean isDelete) {
+        long token = recorder.allocateToken();
+        SqlSession.Request<Integer> statements = () -> isDelete
+                ? ListTable.deleteRow(session, rowKeys.getFirst())
+                : ListTable.appendToken(session, rowKeys, token);
+        WriteOutcome outcome = WriteOutcome.ACKNOWLEDGED;
+        long startNanos = Timing.getNanos();
+        try {
+            session.execute(node, rowKeys.size() == 1 ? statements : () -> session.runTransaction(statements));
+        } catch (SQLException e) {
+            outcome = WriteOutcome.classifyFailure(e);
+        }
+        TimeRange time = TimeRange.endNow(startNanos);
+        Long epoch = refreshRole().map(Role::epoch).orElse(null);
+        recorder.recordWrite(new History.Write(node.getName(), time, epoch, token, isDelete, rowKeys, outcome));
+        return outcome;
+    }
+
+    private void readPair() {
+        List<Long> pair = keys.choosePairToRead(random);
+        long startNanos = Timing.getNanos();
+        try {
+            ListTable.Rows rows =
+                    session.execute(node, () -> ListTable.readRows(session, pair.getFirst(), pair.getLast()));
+            TimeRange time = TimeRange.endNow(startNanos);
+            pair.forEach(key -> rows.lists().putIfAbsent(key, List.of()));
+            boolean onPrimary = refreshRole().filter(Role::primary).isPresent();
+            recorder.recordRead(
+                    new History.Read(node.getName(), time, onPrimary, rows.generation(), Map.copyOf(rows.lists())));
+        } catch (SQLException e) {
+            recorder.failedReads.add(new History.FailedRead(
+                    node.getName(),
+                    TimeRange.endNow(startNanos),
+                    WriteOutcome.isUnavailable(e),
+                    SqlSession.describeFailure(e)));
+            role = null;
+        }
+    }
+
+    /** Reads the node's role again, and returns it if it has not changed. No node returns to an epoch that it left. */
+    private Optional<Role> refreshRole() {
+        Role previous = role;
+        try {
+            role = session.execute(node, this::queryRole);
+        } catch (SQLException e) {
+            role = null;
+        }
+        return Optional.ofNullable(role).filter(current -> current.equals(previous));
+    }
+
+    private Role queryRole() throws SQLException {
+        try (ResultSet rows =
+                session.prepareStatement("SELECT @@read_only, @@quorate_epoch").executeQuery()) {
+            rows.next();
+            return new Role(!rows.getBoolean(1), rows.getLong(2));
+        }
+    }
+}

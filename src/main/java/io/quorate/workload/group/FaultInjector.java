@@ -1,0 +1,136 @@
+package io.quorate.workload.group;
+
+import io.quorate.cluster.Directories;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.Parallel;
+import io.quorate.cluster.local.LocalCluster;
+import io.quorate.workload.Timing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Injects faults into the nodes of one group of a local cluster. Thread-safe. */
+public final class FaultInjector {
+    private final LocalCluster cluster;
+    private final GroupAdmin admin;
+    private boolean closed;
+
+    FaultInjector(LocalCluster cluster, GroupAdmin admin) {
+        this.cluster = cluster;
+        this.admin = admin;
+    }
+
+    /** Sends SIGKILL and waits for the exit. */
+    public void killNode(String nodeId) {
+        cluster.getProcess(nodeId).kill();
+    }
+
+    /** Starts the node unless it is running, and returns without waiting for it to serve. */
+    public synchronized void startNode(String nodeId) {
+        if (!closed) {
+            cluster.getProcess(nodeId).start();
+        }
+    }
+
+    public boolean isRunning(String nodeId) {
+        return cluster.getProcess(nodeId).isRunning();
+    }
+
+    public String readLogTail(String nodeId) {
+        return cluster.getProcess(nodeId).readLogTail();
+    }
+
+    public void pauseNode(String nodeId) {
+        cluster.getProcess(nodeId).pause();
+    }
+
+    public void resumeNode(String nodeId) {
+        cluster.getProcess(nodeId).resume();
+    }
+
+    /** Drops all peer messages between {@code nodeIds} and the other nodes. Clients still reach every node. */
+    public void isolateNodes(List<String> nodeIds) {
+        List<String> others = admin.listNodeIds().stream()
+                .filter(nodeId -> !nodeIds.contains(nodeId))
+                .toList();
+        runOnRunningNodes(
+                admin.listNodeIds(), nodeId -> admin.blockPeers(nodeId, nodeIds.contains(nodeId) ? others : nodeIds));
+    }
+
+    /** Drops the peer messages from {@code senders} to {@code receivers}, in that direction only. */
+    public void dropMessages(List<String> senders, List<String> receivers) {
+        runOnRunningNodes(receivers, nodeId -> admin.blockPeers(nodeId, senders));
+    }
+
+    public void healNetwork() {
+        dropMessages(List.of(), admin.listNodeIds());
+    }
+
+    /** Copies the data directory of a running node, which is paused meanwhile, as a disk snapshot would. */
+    public void saveDisk(String nodeId) {
+        Path source = getDataDirectory(nodeId);
+        Path copy = getSavedDirectory(nodeId);
+        pauseNode(nodeId);
+        try {
+            // A thread that is inside a system call may still rename or delete a file after SIGSTOP has been sent.
+            Timing.sleep(Duration.ofMillis(100));
+            Directories.deleteTree(copy);
+            for (Path path : listTree(source)) {
+                Files.copy(path, copy.resolve(source.relativize(path)));
+            }
+        } catch (IOException e) {
+            throw OperationException.ofFailure("cannot copy " + source, e);
+        } finally {
+            resumeNode(nodeId);
+        }
+    }
+
+    /** Kills the node and gives it the data directory that {@link #saveDisk} copied. */
+    public void restoreDisk(String nodeId) {
+        eraseDisk(nodeId);
+        try {
+            Files.move(getSavedDirectory(nodeId), getDataDirectory(nodeId));
+        } catch (IOException e) {
+            throw OperationException.ofFailure("cannot restore the data directory of " + nodeId, e);
+        }
+    }
+
+    /** Kills the node and deletes its data directory. */
+    public void eraseDisk(String nodeId) {
+        killNode(nodeId);
+        Directories.deleteTree(getDataDirectory(nodeId));
+    }
+
+    /** Kills the node and deletes its disk witness, as a reboot does. */
+    public void deleteWitness(String nodeId) {
+        killNode(nodeId);
+        Directories.deleteTree(cluster.getWitnessDirectory(nodeId));
+    }
+
+    /** Ignores later starts, so that none can race with the destruction of the cluster. */
+    synchronized void close() {
+        closed = true;
+    }
+
+    private static List<Path> listTree(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.toList();
+        }
+    }
+
+    private void runOnRunningNodes(List<String> nodeIds, Consumer<String> action) {
+        Parallel.runAll(nodeIds.stream().filter(this::isRunning).toList(), nodeIds.size(), action);
+    }
+
+    private Path getDataDirectory(String nodeId) {
+        return admin.getNode(nodeId).dataDirectory();
+    }
+
+    private Path getSavedDirectory(String nodeId) {
+        return getDataDirectory(nodeId).resolveSibling("saved-data");
+    }
+}

@@ -1,0 +1,117 @@
+package io.quorate.workload.group;
+
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.Endpoint;
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.NodeApi;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationRequest;
+import io.quorate.workload.table.TableLayout;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The operator commands that workloads send to one group. Thread-safe. */
+public record GroupAdmin(ClusterClient client, GroupConfig config) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    /** Runs a command that a fault may cause to fail, and returns whether it reported success. */
+    public static boolean tryCommand(Runnable command) {
+        try {
+            command.run();
+            return true;
+        } catch (OperationException e) {
+            return false;
+        }
+    }
+
+    public GroupView readGroup() {
+        return client.readGroup(config);
+    }
+
+    public String waitForPrimary() {
+        return client.waitForPrimary(config, Deadline.after(TIMEOUT)).id();
+    }
+
+    public long readEpoch() {
+        return readGroup()
+                .findEpoch()
+                .orElseThrow(() ->
+                        OperationException.ofFailure("no node of group %s is reachable".formatted(config.name())));
+    }
+
+    public NodeConfig getNode(String nodeId) {
+        return config.nodes().stream()
+                .filter(node -> node.id().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public List<String> listNodeIds() {
+        return config.nodes().stream().map(NodeConfig::id).toList();
+    }
+
+    /** Makes {@code successor} the primary; with null, the primary chooses. */
+    public void switchOver(@Nullable String successor) {
+        client.callPrimary(
+                config,
+                NodeApi.SWITCHOVER,
+                new NodeApi.SwitchoverRequest(null, successor, TIMEOUT.toMillis()),
+                TIMEOUT);
+    }
+
+    public void requestFailover(String nodeId) {
+        callNode(nodeId, NodeApi.FAILOVER, new NodeApi.FailoverRequest(TIMEOUT.toMillis()));
+    }
+
+    public void delayApply(String nodeId, Duration delay) {
+        callNode(nodeId, NodeApi.DELAY_APPLY, new NodeApi.DelayApplyRequest(delay.toMillis()));
+    }
+
+    /** Makes the node discard the messages of exactly {@code peers}. */
+    public void blockPeers(String nodeId, List<String> peers) {
+        callNode(nodeId, NodeApi.BLOCK_PEERS, new NodeApi.BlockPeersRequest(peers));
+    }
+
+    /** Starts a migration whose cut-over waits for the control {@code COMPLETE}. */
+    public GroupMigration startPostponedMigration(String id, String statement, long maxRowsPerSecond) {
+        MigrationRequest request = new MigrationRequest(
+                id, TableLayout.DATABASE, statement, true, maxRowsPerSecond, MigrationRequest.OnConflict.ROLLBACK);
+        return client.callPrimary(config, MigrationApi.START, request, TIMEOUT);
+    }
+
+    public GroupMigration readMigration(String id) {
+        return client.callPrimary(config, MigrationApi.SHOW, new MigrationApi.ShowRequest(id), TIMEOUT);
+    }
+
+    public GroupMigration controlMigration(String id, MigrationApi.Action action) {
+        return client.callPrimary(
+                config, MigrationApi.CONTROL, new MigrationApi.ControlRequest(id, action, 0), TIMEOUT);
+    }
+
+    /** Returns the group's most recent migration, or nothing if there is none or no primary answers. */
+    public Optional<GroupMigration> findLatestMigration() {
+        try {
+            return client
+                    .callPrimary(
+                            config, MigrationApi.LIST, Empty.INSTANCE, ClusterClient.STATUS_TIMEOUT.multipliedBy(5))
+                    .migrations()
+                    .reversed()
+                    .stream()
+                    .findFirst();
+        } catch (OperationException e) {
+            return Optional.empty();
+        }
+    }
+
+    private <Q> void callNode(String nodeId, Endpoint<Q, ?> endpoint, Q request) {
+        client.getAdminClient().call(getNode(nodeId).httpAddress(), endpoint, request, TIMEOUT);
+    }
+}

@@ -1,0 +1,46 @@
+package io.quorate.workload.group;
+
+import io.quorate.cluster.OperationException;
+import io.quorate.workload.client.GroupEndpoints;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a workload runs against: a temporary group, a group of a running cluster, or servers known only by address. */
+public sealed interface TargetGroup extends AutoCloseable permits TargetGroup.Servers, RunningGroup, TemporaryGroup {
+    /** Servers that are addressed over SQL only, such as a MySQL primary and its replicas. */
+    record Servers(GroupEndpoints endpoints) implements TargetGroup {
+        @Override
+        public GroupEndpoints getEndpoints() {
+            return endpoints;
+        }
+
+        @Override
+        public Optional<GroupAdmin> findAdmin() {
+            return Optional.empty();
+        }
+    }
+
+    GroupEndpoints getEndpoints();
+
+    Optional<GroupAdmin> findAdmin();
+
+    default GroupAdmin getAdmin() {
+        return findAdmin()
+                .orElseThrow(
+                        () -> OperationException.ofInvalidInput("this benchmark needs the admin API; omit --servers"));
+    }
+
+    default FaultInjector getFaultInjector() {
+        throw OperationException.ofInvalidInput(
+                "faults are injected only into a temporary group; omit --cluster and --servers");
+    }
+
+    /** Returns the CPU time that each server process has used so far, if the processes are local. */
+    default Map<String, Duration> readCpuTimes() {
+        return Map.of();
+    }
+
+    @Override
+    default void close() {}
+}

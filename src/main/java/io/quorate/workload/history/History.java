@@ -1,0 +1,82 @@
+package io.quorate.workload.history;
+
+import io.quorate.workload.TimeRange;
+import io.quorate.workload.client.WriteOutcome;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What clients sent and received. Each row of the table is a list, and each write appends a unique token to one or two
+ * lists or deletes one, so the final lists give the order of all writes to a row and every read names the writes it saw.
+ *
+ * @param initialRowCount the rows 1 to {@code initialRowCount} existed, with empty lists, before the first write
+ * @param finalTables the table on each node, after all faults had ended and the node had caught up
+ */
+public record History(
+        int initialRowCount,
+        List<Write> writes,
+        List<Read> reads,
+        List<FailedRead> failedReads,
+        List<IndexAudit> indexAudits,
+        List<Migration> migrations,
+        List<Minority> minorities,
+        List<FinalTable> finalTables) {
+    /** The generation of a result whose columns and values belong to no single layout. */
+    public static final int MIXED_GENERATION = -1;
+
+    /**
+     * An append of {@code token} to the rows {@code keys} in one transaction, or a delete of those rows.
+     *
+     * @param epoch the epoch that {@code node} reported both before and after the write, or null if they differed
+     */
+    public record Write(
+            String node,
+            TimeRange time,
+            @Nullable Long epoch,
+            long token,
+            boolean delete,
+            List<Long> keys,
+            WriteOutcome outcome) {
+        public boolean isAcknowledged() {
+            return outcome == WriteOutcome.ACKNOWLEDGED;
+        }
+    }
+
+    /**
+     * One statement's result. An absent row is an empty list.
+     *
+     * @param onPrimary whether {@code node} reported itself as primary of one epoch both before and after the read
+     * @param generation the number of migrations that the result's layout has been through
+     */
+    public record Read(String node, TimeRange time, boolean onPrimary, int generation, Map<Long, List<Long>> lists) {}
+
+    /** A read with an error; {@code unavailable} is true if the node was unreachable or said that it serves no reads. */
+    public record FailedRead(String node, TimeRange time, boolean unavailable, String error) {}
+
+    /** The count and sums of the table's rows and of its index entries, read in one snapshot. */
+    public record IndexAudit(String node, TimeRange time, List<Long> rowTotals, List<Long> indexTotals) {}
+
+    /** A migration that reached a final state. */
+    public record Migration(
+            String id,
+            TimeRange time,
+            boolean cancelRequested,
+            boolean completed,
+            @Nullable String error) {}
+
+    /**
+     * A time throughout which {@code nodes} could not reach a majority.
+     *
+     * @param failoverSucceeded whether a failover requested from one of them in that time reported success
+     */
+    public record Minority(List<String> nodes, TimeRange time, boolean failoverSucceeded) {}
+
+    /** All rows of one node; {@code rowCount} also counts rows whose key was returned more than once. */
+    public record FinalTable(String node, int generation, long rowCount, Map<Long, List<Long>> lists) {}
+
+    /** Returns the row's final list on the first node, which is empty if the row is absent. */
+    List<Long> getFinalList(long key) {
+        return finalTables.getFirst().lists().getOrDefault(key, List.of());
+    }
+}

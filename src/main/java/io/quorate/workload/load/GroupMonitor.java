@@ -1,0 +1,219 @@
+package io.quorate.workload.load;
+
+import io.quorate.workload.Tasks;
+import io.quorate.workload.TimeRange;
+import io.quorate.workload.Timing;
+import io.quorate.workload.client.GroupEndpoints;
+import io.quorate.workload.client.PrimaryLocator;
+import io.quorate.workload.client.SqlEndpoint;
+import io.quorate.workload.client.SqlSession;
+import io.quorate.workload.table.TableLayout;
+import io.quorate.workload.table.TableModel;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Probes every node over SQL for its role, its apply lag and its layout, and routes the load. Thread-safe. */
+public final class GroupMonitor implements AutoCloseable {
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(10);
+
+    private final GroupEndpoints.@Nullable Router router;
+    private final List<NodeObservation> nodes;
+    private final TableModel model;
+    private final LayoutClassifier classifier;
+    private final List<String> newIndexQueries;
+    private final Heartbeat heartbeat;
+    private final Queue<SqlSession> primarySessions = new ConcurrentLinkedQueue<>();
+    private final PrimaryLocator locator;
+    private final Tasks tasks = new Tasks();
+
+    GroupMonitor(GroupEndpoints endpoints, TableModel model, Duration probeInterval) {
+        SqlEndpoint primary = PrimaryLocator.findPrimary(endpoints.nodes());
+        this.router = endpoints.router();
+        this.nodes = endpoints.nodes().stream().map(NodeObservation::new).toList();
+        this.model = model;
+        this.classifier = LayoutClassifier.create(primary, model);
+        this.newIndexQueries = model.getTargetLayout().indexes().stream()
+                .filter(index -> !model.getSourceLayout().indexes().contains(index))
+                .map(index -> model.getTargetLayout().formatIndexScan(index) + " LIMIT 1")
+                .toList();
+        this.heartbeat = new Heartbeat(primary);
+        this.locator = new PrimaryLocator(
+                endpoints.nodes(),
+                probeInterval,
+                promoted -> primarySessions.forEach(session -> session.abortUnless(promoted)));
+        tasks.start("heartbeat", () -> writeHeartbeats(probeInterval));
+        nodes.forEach(node -> tasks.start("probe-" + node.getEndpoint(), () -> probeNode(node, probeInterval)));
+    }
+
+    public List<NodeObservation> getNodes() {
+        return nodes;
+    }
+
+    public NodeObservation waitForPrimary() {
+        SqlEndpoint primary = locator.waitForPrimary();
+        return nodes.stream()
+                .filter(node -> node.getEndpoint().equals(primary))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public List<NodeObservation> listReplicas() {
+        return nodes.stream().filter(node -> !isPrimary(node)).toList();
+    }
+
+    /** Returns whether a client can tell from reads that the change has taken effect. */
+    public boolean isChangeObservable() {
+        return classifier.distinguishesLayouts() || !newIndexQueries.isEmpty();
+    }
+
+    /** Returns when any node first showed the change, or {@link Timing#NEVER}. */
+    public long getCutOverNanos() {
+        return nodes.stream()
+                .mapToLong(node -> Math.min(node.getTargetLayoutNanos(), node.getMigratedNanos()))
+                .min()
+                .orElseThrow();
+    }
+
+    /** Returns when a majority first served the new layout and indexes, or {@link Timing#NEVER}. */
+    public long getMajorityMigratedNanos() {
+        return nodes.stream()
+                .mapToLong(NodeObservation::getMigratedNanos)
+                .sorted()
+                .toArray()[nodes.size() / 2];
+    }
+
+    /** Returns the apply lag over the replicas that have no injected fault or delay. */
+    public double computeApplyLagP99Millis(TimeRange range) {
+        return heartbeat.computeLagP99Millis(range);
+    }
+
+    @Override
+    public void close() {
+        try (locator) {
+            tasks.close();
+        }
+    }
+
+    /** Waits until every node with no fault in force has applied all that is committed now, and returns those nodes. */
+    List<NodeObservation> waitForCatchUp() {
+        long barrier = Timing.getNanos();
+        List<NodeObservation> liveNodes =
+                nodes.stream().filter(node -> !node.isFaulted()).toList();
+        for (NodeObservation node : liveNodes) {
+            Timing.waitUntil(
+                    "node %s has applied every write".formatted(node.getEndpoint()),
+                    CATCH_UP_TIMEOUT,
+                    () -> node.getHeartbeat() > barrier);
+        }
+        return liveNodes;
+    }
+
+    LayoutClassifier getClassifier() {
+        return classifier;
+    }
+
+    /** Returns a session whose request is abandoned when the node that it addresses is replaced as primary. */
+    SqlSession createWriteSession() {
+        return router == null ? createPrimarySession() : new SqlSession(Duration.ZERO);
+    }
+
+    SqlEndpoint waitForWriteEndpoint() {
+        return router == null ? locator.waitForPrimary() : router.writeEndpoint();
+    }
+
+    @Nullable
+    SqlEndpoint getRouterReadEndpoint() {
+        return router == null ? null : router.readEndpoint();
+    }
+
+    /** Each reader stays on one replica while that replica serves, so that a fault moves few connections. */
+    NodeObservation chooseReadNode(int readerIndex) {
+        NodeObservation preferred = nodes.get(readerIndex % nodes.size());
+        if (preferred.isServing() && !isPrimary(preferred)) {
+            return preferred;
+        }
+        List<NodeObservation> replicas = nodes.stream()
+                .filter(node -> node.isServing() && !isPrimary(node))
+                .toList();
+        return replicas.isEmpty() ? waitForPrimary() : replicas.get(readerIndex / nodes.size() % replicas.size());
+    }
+
+    private SqlSession createPrimarySession() {
+        SqlSession session = new SqlSession(Duration.ZERO);
+        primarySessions.add(session);
+        return session;
+    }
+
+    private boolean isPrimary(NodeObservation node) {
+        return node.getEndpoint().equals(locator.getPrimary());
+    }
+
+    private void writeHeartbeats(Duration interval) {
+        try (SqlSession session = createPrimarySession()) {
+            while (tasks.isRunning()) {
+                try {
+                    heartbeat.writeValue(session, locator.waitForPrimary());
+                } catch (SQLException e) {
+                    session.close();
+                }
+                Timing.sleep(interval);
+            }
+        }
+    }
+
+    private void probeNode(NodeObservation node, Duration interval) {
+        try (SqlSession session = new SqlSession(RESPONSE_TIMEOUT)) {
+            while (tasks.isRunning()) {
+                try {
+                    long queryNanos = Timing.getNanos();
+                    long value = session.execute(node.getEndpoint(), () -> session.queryLong(Heartbeat.QUERY));
+                    // The layout is probed first, so that it is up to date for whoever waits for the heartbeat.
+                    probeLayout(session, node);
+                    node.recordHeartbeat(value);
+                    if (node.isHealthy() && !node.isApplyDelayed() && !isPrimary(node)) {
+                        heartbeat.recordLag(value, queryNanos);
+                    }
+                } catch (SQLException e) {
+                    node.recordFailedRead();
+                }
+                Timing.sleep(interval);
+            }
+        }
+    }
+
+    private void probeLayout(SqlSession session, NodeObservation node) {
+        try {
+            if (node.getMigratedNanos() == Timing.NEVER
+                    && isChangeObservable()
+                    && session.execute(node.getEndpoint(), () -> servesTargetLayout(session))) {
+                node.recordMigrated();
+            }
+        } catch (SQLException expected) {
+            // A query on an index that does not exist yet fails.
+        }
+    }
+
+    private boolean servesTargetLayout(SqlSession session) throws SQLException {
+        if (classifier.distinguishesLayouts()) {
+            TableLayout layout = model.getSourceLayout();
+            PreparedStatement statement = session.prepareStatement(layout.formatPointRead());
+            model.bindValues(statement, 1, layout.getKeyColumns(), 0, 0);
+            try (ResultSet rows = statement.executeQuery()) {
+                if (classifier.classifyResult(rows) != LayoutClassifier.Layout.TARGET) {
+                    return false;
+                }
+            }
+        }
+        for (String query : newIndexQueries) {
+            session.prepareStatement(query).executeQuery().close();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,63 @@
+package io.quorate.workload.load;
+
+import java.time.Duration;
+
+/**
+ * The offered load.
+ *
+ * @param writesPerSecond counts statements, also when they are grouped into transactions
+ * @param writeConnectionCount the most writes in flight, or 0 to derive it from {@code writesPerSecond}
+ * @param readConnectionCount the most reads in flight, or 0 to derive it from {@code readsPerSecond}
+ * @param writesPerTransaction 1 for autocommit
+ */
+public record LoadSettings(
+        int writesPerSecond,
+        int readsPerSecond,
+        int writeConnectionCount,
+        int readConnectionCount,
+        WriteMix writeMix,
+        int writesPerTransaction,
+        boolean textProtocol) {
+    public static final int PEAK_WRITES_PER_SECOND = 30_000;
+    public static final int PEAK_READS_PER_SECOND = 50_000;
+    public static final LoadSettings PEAK =
+            new LoadSettings(PEAK_WRITES_PER_SECOND, PEAK_READS_PER_SECOND, 0, 0, WriteMix.STANDARD, 1, false);
+
+    private static final int WRITES_PER_CONNECTION_SECOND = 120;
+    private static final int READS_PER_CONNECTION_SECOND = 500;
+    private static final int MIN_CONNECTION_COUNT = 5;
+    private static final int MAX_CONNECTION_COUNT = 1000;
+
+    public LoadSettings withRates(int newWritesPerSecond, int newReadsPerSecond) {
+        return new LoadSettings(
+                newWritesPerSecond,
+                newReadsPerSecond,
+                writeConnectionCount,
+                readConnectionCount,
+                writeMix,
+                writesPerTransaction,
+                textProtocol);
+    }
+
+    int countWriters() {
+        return countConnections(writeConnectionCount, writesPerSecond, WRITES_PER_CONNECTION_SECOND);
+    }
+
+    int countReaders() {
+        return countConnections(readConnectionCount, readsPerSecond, READS_PER_CONNECTION_SECOND);
+    }
+
+    /** Returns the interval of the role and lag probes, which must stay a small part of a light load. */
+    Duration getProbeInterval() {
+        return Duration.ofMillis(Math.clamp(50_000 / Math.max(1, writesPerSecond + readsPerSecond), 10, 200));
+    }
+
+    private static int countConnections(int configuredCount, int rate, int ratePerConnection) {
+        if (rate == 0) {
+            return 0;
+        }
+        return configuredCount > 0
+                ? configuredCount
+                : Math.clamp(rate / ratePerConnection, MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT);
+    }
+}
