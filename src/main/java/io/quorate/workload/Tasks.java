@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Tasks implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Tasks.class);
-private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(100);
+    private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(100);
 
     private final Queue<Thread> threads = new ConcurrentLinkedQueue<>();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
@@ -61,10 +61,10 @@ private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(100);
                 task.run();
             } catch (RuntimeException e) {
                 if (!running && Thread.currentThread().isInterrupted()) {
-    return;
-}
-if (failure.compareAndSet(null, OperationException.ofFailure("task " + name + " failed", e))) {
-    LOGGER.error("task {} failed", name, e);
+                    return;
+                }
+                if (failure.compareAndSet(null, OperationException.ofFailure("task " + name + " failed", e))) {
+                    LOGGER.error("task {} failed", name, e);
                 }
             }
         }));

@@ -25,7 +25,7 @@ public final class PrimaryLocator implements AutoCloseable {
     private final Consumer<SqlEndpoint> primaryListener;
     private final LinkedHashSet<SqlEndpoint> writableNodes = new LinkedHashSet<>();
     private volatile @Nullable SqlEndpoint primary;
-private volatile String lastFailure = "none";
+    private volatile String lastFailure = "none";
 
     /** @param primaryListener called with each new primary */
     public PrimaryLocator(List<SqlEndpoint> nodes, Duration pollInterval, Consumer<SqlEndpoint> primaryListener) {
@@ -61,8 +61,8 @@ private volatile String lastFailure = "none";
             while (writableNodes.isEmpty()) {
                 long remainingNanos = deadlineNanos - Timing.getNanos();
                 if (remainingNanos <= 0) {
-                    throw OperationException.ofFailure(
-                            "no node reported read_only=0 within %d s; last failure: %s".formatted(PRIMARY_TIMEOUT.toSeconds(), lastFailure));
+                    throw OperationException.ofFailure("no node reported read_only=0 within %d s; last failure: %s"
+                            .formatted(PRIMARY_TIMEOUT.toSeconds(), lastFailure));
                 }
                 TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
             }
@@ -80,7 +80,7 @@ private volatile String lastFailure = "none";
                     Timing.sleep(primary == null ? pollInterval.dividedBy(SEARCH_SPEEDUP) : pollInterval);
                 } catch (SQLException e) {
                     lastFailure = node + ": " + e.getMessage();
-setWritable(node, false);
+                    setWritable(node, false);
                     Timing.sleep(pollInterval.multipliedBy(SEARCH_SPEEDUP));
                 }
             }

@@ -1,13 +1,13 @@
 package io.quorate.workload.client;
 
 import io.quorate.cluster.Address;
-import java.sql.Connection;
-import java.time.Duration;
-import java.util.List;
 import io.quorate.cluster.OperationException;
-import java.util.Properties;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Properties;
 import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.Driver;
 
@@ -71,7 +71,8 @@ public final class SqlEndpoint {
         properties.setProperty("allowPublicKeyRetrieval", Boolean.toString(address.isLoopback()));
         properties.setProperty("sslMode", address.isLoopback() ? "disable" : "verify-full");
         if (account.certificateAuthorityFile() != null) {
-            properties.setProperty("serverSslCert", account.certificateAuthorityFile().toString());
+            properties.setProperty(
+                    "serverSslCert", account.certificateAuthorityFile().toString());
         }
         try {
             return Configuration.parse("jdbc:mariadb://" + address + "/", properties);
