@@ -123,7 +123,7 @@ final class LocalUpCommand extends LocalCommand.DirectoryCommand {
     private ClusterConfig createConfig(int totalGroupCount, int firstPort, MemoryBudget memory) {
         return new LocalTopology(
                         totalGroupCount,
-                        0,
+                        1,
                         0,
                         memory.selectProfile(totalGroupCount),
                         PortLayout.fromBasePort(firstPort))

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One migration in one group.
  *
+ * @param attempt 1 at the start, and one more after each retry
  * @param error why the migration rolled back
  * @param waitReason why it is queued, blocked or not cutting over
  * @param progress the fraction from 0 to 1 that a majority has reached
@@ -20,6 +21,7 @@ public record GroupMigration(
         String table,
         String statement,
         State state,
+        int attempt,
         @Nullable String error,
         @Nullable String waitReason,
         Instant startedAt,

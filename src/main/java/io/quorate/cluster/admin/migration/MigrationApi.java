@@ -49,6 +49,15 @@ public final class MigrationApi {
     /** Oldest first. */
     public record MigrationList(List<GroupMigration> migrations) {}
 
-    /** {@code maxRowsPerSecond} applies to {@code THROTTLE} only; 0 removes the limit. */
-    public record ControlRequest(String id, Action action, long maxRowsPerSecond) {}
+    /**
+     * One control of migration {@code id}.
+     *
+     * @param maxRowsPerSecond applies to {@code THROTTLE} only; 0 removes the limit
+     * @param expectedAttempt if not 0, the request has no effect on any other attempt
+     */
+    public record ControlRequest(String id, Action action, long maxRowsPerSecond, int expectedAttempt) {
+        public ControlRequest(String id, Action action, long maxRowsPerSecond) {
+            this(id, action, maxRowsPerSecond, 0);
+        }
+    }
 }
