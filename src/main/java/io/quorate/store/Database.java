@@ -3,6 +3,7 @@ package io.quorate.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.platform.Directories;
 import io.quorate.schema.ByteReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -71,6 +73,10 @@ final class Database extends ReferenceCounted {
 
     private static List<KeyspaceName> listKeyspaceNames(Path directory, RocksOptions options) throws RocksDBException {
         if (!Files.exists(directory.resolve("CURRENT"))) {
+            if (requireNonNull(directory.toFile().list((_, name) -> name.endsWith(".sst"))).length > 0) {
+                String problem = "there are table files, but no file CURRENT";
+                throw new RocksDBException(problem, new Status(Status.Code.Corruption, Status.SubCode.None, problem));
+            }
             return List.of();
         }
         return RocksDB.listColumnFamilies(options.getSstOptions(), directory.toString()).stream()
@@ -162,6 +168,15 @@ final class Database extends ReferenceCounted {
         }
     }
 
+    /** Reads every file and throws if a block is damaged. */
+    void verifyChecksums() {
+        try {
+            rocksDb.verifyChecksum();
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot verify " + this, e);
+        }
+    }
+
     byte @Nullable [] readMetadata(String key) {
         try {
             return rocksDb.get(key.getBytes(UTF_8));
@@ -228,7 +243,7 @@ final class Database extends ReferenceCounted {
             // The last reference can belong to a reader on an event loop.
             Thread.ofPlatform().name("store-delete").daemon().start(() -> {
                 closeRocksDb();
-                StoreDirectory.deleteRecursively(directory);
+                Directories.deleteRecursively(directory);
             });
         } else {
             closeRocksDb();

@@ -99,6 +99,15 @@ public final class Store implements AutoCloseable {
         return callDatabase(database -> database.openKeyspaces(names));
     }
 
+    /** Returns the size of the files of all tables. */
+    public long estimateTableBytes() {
+        try (ReadView view = openReadView()) {
+            return KeyspaceSet.listNames(view.getCatalog().listTables()).stream()
+                    .mapToLong(name -> view.getKeyspace(name.keyspaceId()).getFileBytes())
+                    .sum();
+        }
+    }
+
     /** Makes every written batch durable, and returns the flushed index. Blocks the caller, but not apply. */
     public long flush() {
         return callDatabase(database -> {
@@ -130,6 +139,7 @@ public final class Store implements AutoCloseable {
         Generation snapshot = Generation.open(source, options, cache);
         try {
             snapshot.removeLocalState();
+            snapshot.database().verifyChecksums();
         } finally {
             snapshot.close();
         }

@@ -1,24 +1,19 @@
 package io.quorate.store;
 
+import io.quorate.platform.Directories;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The directory of a store. It holds one RocksDB directory for each generation, and the highest one is current, so
  * that a single rename installs a snapshot while readers finish on the previous generation.
  */
 final class StoreDirectory {
-    private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
+
     private static final String GENERATION_PREFIX = "generation-";
 
     private final Path root;
@@ -32,10 +27,10 @@ final class StoreDirectory {
             List<Long> generations = listGenerations();
             generation = generations.stream().reduce(1L, Math::max);
             Files.createDirectories(getCurrentPath());
-            syncRoot();
+            Directories.syncDirectory(root);
             generations.stream()
                     .filter(number -> number < generation)
-                    .forEach(number -> deleteRecursively(resolveGeneration(number)));
+                    .forEach(number -> Directories.deleteRecursively(resolveGeneration(number)));
         } catch (IOException e) {
             throw new StoreException("cannot prepare the store directory " + root, e);
         }
@@ -49,21 +44,10 @@ final class StoreDirectory {
     void installGeneration(Path source) {
         try {
             Files.move(source, resolveGeneration(generation + 1), StandardCopyOption.ATOMIC_MOVE);
-            syncRoot();
+            Directories.syncDirectory(root);
             generation++;
         } catch (IOException e) {
             throw new StoreException("cannot move the snapshot " + source + " into " + root, e);
-        }
-    }
-
-    /** Logs a failure instead of throwing, because the next start deletes what remains. */
-    static void deleteRecursively(Path directory) {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.deleteIfExists(path);
-            }
-        } catch (IOException | UncheckedIOException e) {
-            LOG.warn("cannot delete the superseded store directory {}: {}", directory, e.toString());
         }
     }
 
@@ -78,11 +62,5 @@ final class StoreDirectory {
 
     private Path resolveGeneration(long number) {
         return root.resolve(GENERATION_PREFIX + number);
-    }
-
-    private void syncRoot() throws IOException {
-        try (FileChannel channel = FileChannel.open(root, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
     }
 }

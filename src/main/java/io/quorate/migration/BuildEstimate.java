@@ -1,0 +1,68 @@
+package io.quorate.migration;
+
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.codec.IndexKeyEncoder;
+import io.quorate.schema.codec.RowConverter;
+import io.quorate.store.Cursor;
+import io.quorate.store.Keyspace;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
+import java.time.ZoneId;
+
+/**
+ * The size of a build on one node.
+ *
+ * @param builtBytes the size of the keyspaces to build
+ */
+public record BuildEstimate(long rowCount, long builtBytes) {
+    private static final int SAMPLE_ROW_COUNT = 64;
+
+    /** Estimates from the size of the source table and from the conversion of its first rows. */
+    public static BuildEstimate estimateBuild(Store store, MigrationPlan plan, ZoneId zone) {
+        try (ReadView view = store.openReadView()) {
+            if (!view.canRead(plan.source())) {
+                return new BuildEstimate(0, 0);
+            }
+            Keyspace rows = view.getKeyspace(plan.source().primaryKey().keyspaceId());
+            double sizeRatio =
+                    plan.getMethod() == MigrationPlan.Method.METADATA ? 0 : sampleSizeRatio(view, rows, plan, zone);
+            return new BuildEstimate(rows.estimateKeyCount(), (long) (rows.estimateBytes() * sizeRatio));
+        }
+    }
+
+    /** Returns the peak additional space: sorted runs and the files that are merged from them exist together. */
+    public long getRequiredBytes() {
+        return 2 * builtBytes;
+    }
+
+    private static double sampleSizeRatio(ReadView view, Keyspace rows, MigrationPlan plan, ZoneId zone) {
+        RowConverter converter = new RowConverter(plan.source(), plan.target(), zone);
+        IndexKeyEncoder keyEncoder = new IndexKeyEncoder(plan.target());
+        long sourceBytes = 1;
+        long builtBytes = 0;
+        try (Cursor cursor = view.openCursor(rows, null, null, false)) {
+            for (int i = 0; i < SAMPLE_ROW_COUNT && cursor.next(); i++) {
+                byte[] row = cursor.getValue();
+                sourceBytes += cursor.getKey().length + row.length;
+                builtBytes += measureBuiltBytes(row, plan, converter, keyEncoder);
+            }
+        }
+        return (double) builtBytes / sourceBytes;
+    }
+
+    private static int measureBuiltBytes(
+            byte[] row, MigrationPlan plan, RowConverter converter, IndexKeyEncoder keyEncoder) {
+        ByteWriter converted = new ByteWriter();
+        try {
+            converter.convertRow(row, 0, row.length, converted);
+        } catch (SqlException conflict) {
+            return row.length;
+        }
+        keyEncoder.setRow(converted.array(), 0, converted.length());
+        ByteWriter keys = new ByteWriter();
+        plan.listBuiltIndexes()
+                .forEach(index -> keyEncoder.appendKey(plan.target().indexes().indexOf(index), keys));
+        return keys.length() + (plan.getMethod() == MigrationPlan.Method.REWRITE ? converted.length() : 0);
+    }
+}

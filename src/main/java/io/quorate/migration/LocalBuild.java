@@ -1,0 +1,92 @@
+package io.quorate.migration;
+
+import io.quorate.migration.shadow.ShadowBuilder;
+import io.quorate.migration.shadow.ShadowPlan;
+import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.store.Store;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's build of one running migration. While the disk is too full, the build is suspended: it has no shadow
+ * table and uses no space. Only the apply thread changes it.
+ */
+final class LocalBuild {
+    private static final ShadowProgress SUSPENDED_PROGRESS = new ShadowProgress(
+            ShadowProgress.Phase.BACKFILL, 0, 0, 0, "low disk space; the build restarts when it fits", 0, null);
+
+    private final Stage.Running stage;
+    private final ZoneId zone;
+    private final Function<ShadowPlan, ShadowBuilder> builderFactory;
+    private final RemainingTimeEstimator estimator = new RemainingTimeEstimator();
+    private Controls controls;
+    private volatile @Nullable ShadowBuilder builder;
+    private volatile long cutOverIndex;
+
+    LocalBuild(Migration migration, Stage.Running stage, Function<ShadowPlan, ShadowBuilder> builderFactory) {
+        this.stage = stage;
+        this.zone = migration.spec().zone();
+        this.controls = migration.controls();
+        this.builderFactory = builderFactory;
+    }
+
+    void openBuilder() {
+        builder = builderFactory.apply(new ShadowPlan(
+                stage.buildId(), stage.plan().source(), stage.plan().target(), zone));
+        setControls(controls);
+    }
+
+    /** Returns the builder unless the build is suspended. Thread-safe. */
+    Optional<ShadowBuilder> findBuilder() {
+        return Optional.ofNullable(builder);
+    }
+
+    /** Suspends the build, and returns the builder for the caller to end. */
+    Optional<ShadowBuilder> detachBuilder() {
+        Optional<ShadowBuilder> detached = findBuilder();
+        builder = null;
+        return detached;
+    }
+
+    /** A committed cut-over blocks apply, so it cancels the pause, the rate limit and pacing. */
+    void setControls(Controls newControls) {
+        controls = newControls;
+        boolean urgent = cutOverIndex != 0;
+        Controls effective = urgent ? Controls.DEFAULT : controls;
+        findBuilder()
+                .ifPresent(current -> current.setControls(effective.paused(), effective.maxRowsPerSecond(), urgent));
+    }
+
+    boolean confirmReady() {
+        return findBuilder().filter(ShadowBuilder::confirmReady).isPresent();
+    }
+
+    void recordCommittedCutOver(long index) {
+        if (cutOverIndex == 0) {
+            cutOverIndex = index;
+            setControls(controls);
+        }
+    }
+
+    /** Returns the index of the committed cut-over at which apply waits for this build, or 0. Thread-safe. */
+    long getCutOverIndex() {
+        return cutOverIndex;
+    }
+
+    /** Thread-safe. */
+    long estimateRequiredBytes(Store store) {
+        return BuildEstimate.estimateBuild(store, stage.plan(), zone).getRequiredBytes();
+    }
+
+    /** Thread-safe. */
+    synchronized BuildReport createReport() {
+        ShadowProgress progress = findBuilder().map(ShadowBuilder::getProgress).orElse(SUSPENDED_PROGRESS);
+        Duration remainingTime = progress.phase() == ShadowProgress.Phase.READY
+                ? Duration.ZERO
+                : estimator.estimateRemainingTime(progress.fraction(), System.nanoTime());
+        return new BuildReport(stage.buildId(), progress, remainingTime);
+    }
+}

@@ -1,0 +1,212 @@
+package io.quorate.migration;
+
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.migration.shadow.Conflict;
+import io.quorate.migration.shadow.ShadowBuilder;
+import io.quorate.platform.Directories;
+import io.quorate.store.ApplyExecutor;
+import io.quorate.store.Batch;
+import io.quorate.store.KeyspaceName;
+import io.quorate.store.Store;
+import io.quorate.store.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The shadow table builds of this node, one for each running migration that is not metadata-only. The public methods
+ * are thread-safe; the others run on the apply thread.
+ */
+public final class LocalBuilds implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalBuilds.class);
+
+    /** A committed cut-over at {@code logIndex} that waits for this node's build. */
+    public record BlockedCutOver(long logIndex, BuildReport report) {}
+
+    private final Store store;
+    private final ApplyExecutor applyExecutor;
+    private final Pacer pacer;
+    private final Path directory;
+    private final Runnable changeListener;
+    private final Map<Long, LocalBuild> builds = new ConcurrentHashMap<>();
+    // These delete their data in the background.
+    private final List<ShadowBuilder> endedBuilders = new ArrayList<>();
+
+    /** {@code changeListener} runs, on any thread, when the phase or the conflicts of a build change. */
+    public LocalBuilds(Store store, ApplyExecutor applyExecutor, Pacer pacer, Path directory, Runnable changeListener) {
+        this.store = store;
+        this.applyExecutor = applyExecutor;
+        this.pacer = pacer;
+        this.directory = directory;
+        this.changeListener = changeListener;
+    }
+
+    public List<BuildReport> listReports() {
+        return builds.values().stream().map(LocalBuild::createReport).toList();
+    }
+
+    public Optional<BlockedCutOver> findBlockedCutOver() {
+        return builds.values().stream()
+                .filter(build -> build.getCutOverIndex() != 0)
+                .map(build -> new BlockedCutOver(build.getCutOverIndex(), build.createReport()))
+                .findAny();
+    }
+
+    /** Completes with whether the shadow table is verified and has no conflict at the current applied index. */
+    public CompletableFuture<Boolean> confirmReady(Stage.Running stage) {
+        return stage.plan().getMethod() == MigrationPlan.Method.METADATA
+                ? CompletableFuture.completedFuture(true)
+                : applyExecutor.submit(
+                        _ -> findBuild(stage).filter(LocalBuild::confirmReady).isPresent());
+    }
+
+    /** Completes with up to {@code limit} conflicts that hold on the current data. */
+    public CompletableFuture<List<Conflict>> findConflicts(Stage.Running stage, int limit) {
+        return applyExecutor.submit(_ -> findBuild(stage)
+                .flatMap(LocalBuild::findBuilder)
+                .map(builder -> builder.findConflicts(limit))
+                .orElse(List.of()));
+    }
+
+    /**
+     * Suspends the unfinished builds if {@code availableBytes} is negative, so that their space goes to the log, and
+     * restarts a suspended build once it fits. A ready build is kept, because the cut-over may already count on it.
+     */
+    public void adaptToDiskSpace(long availableBytes) {
+        for (LocalBuild build : builds.values()) {
+            if (build.findBuilder().isPresent() && availableBytes < 0) {
+                var _ = applyExecutor.submit(batch -> suspendBuild(build, batch));
+            } else if (build.findBuilder().isEmpty() && availableBytes > build.estimateRequiredBytes(store)) {
+                var _ = applyExecutor.submit(_ -> restartBuild(build));
+            }
+        }
+    }
+
+    private boolean suspendBuild(LocalBuild build, Batch batch) {
+        BuildReport report = build.createReport();
+        if (!builds.containsValue(build) || build.findBuilder().isEmpty() || report.isReady()) {
+            return false;
+        }
+        LOG.warn("suspending migration build {} and deleting its files: the disk is almost full", report.buildId());
+        endBuilder(build, builder -> builder.discard(batch));
+        return true;
+    }
+
+    private boolean restartBuild(LocalBuild build) {
+        long buildId = build.createReport().buildId();
+        boolean cleanupPending = !endedBuilders.stream().allMatch(ShadowBuilder::isCleanedUp);
+        if (!builds.containsValue(build) || build.findBuilder().isPresent() || cleanupPending) {
+            return false;
+        }
+        LOG.info("restarting migration build {}: the disk has space again", buildId);
+        build.openBuilder();
+        return true;
+    }
+
+    /** Opens the builds of {@code migrations}, after reclaiming the keyspaces and files of all others. */
+    void resumeBuilds(List<Migration> migrations) {
+        Map<Migration, Stage.Running> stages = new LinkedHashMap<>();
+        for (Migration migration : migrations) {
+            if (migration.stage() instanceof Stage.Running running) {
+                stages.put(migration, running);
+            }
+        }
+        store.getApplier()
+                .dropUnclaimedKeyspaces(name -> stages.values().stream().anyMatch(stage -> ownsKeyspace(stage, name)));
+        deleteDirectoriesExcept(stages.values().stream()
+                .map(stage -> resolveDirectory(stage.buildId()))
+                .toList());
+        stages.forEach(this::openBuild);
+    }
+
+    private static boolean ownsKeyspace(Stage.Running stage, KeyspaceName name) {
+        return switch (name) {
+            case KeyspaceName.Local local -> local.ownerId() == stage.buildId();
+            case KeyspaceName.Index(long keyspaceId) ->
+                stage.plan().listBuiltIndexes().stream().anyMatch(index -> index.keyspaceId() == keyspaceId);
+        };
+    }
+
+    /** Stops all builds and deletes their files, because a snapshot replaces the data that they were built from. */
+    void abandonBuilds() {
+        close();
+        deleteDirectoriesExcept(List.of());
+    }
+
+    void openBuild(Migration migration, Stage.Running stage) {
+        if (stage.plan().getMethod() != MigrationPlan.Method.METADATA) {
+            Path buildDirectory = resolveDirectory(stage.buildId());
+            LocalBuild build = new LocalBuild(
+                    migration,
+                    stage,
+                    plan -> ShadowBuilder.open(store, applyExecutor, pacer, buildDirectory, plan, changeListener));
+            build.openBuilder();
+            builds.put(stage.buildId(), build);
+        }
+    }
+
+    void setControls(Stage.Running stage, Controls controls) {
+        findBuild(stage).ifPresent(build -> build.setControls(controls));
+    }
+
+    /** Returns whether the committed cut-over at {@code index} can be applied now. */
+    boolean prepareCutOver(Stage.Running stage, long index) {
+        LocalBuild build = findBuild(stage).orElseThrow();
+        if (build.confirmReady()) {
+            return true;
+        }
+        build.recordCommittedCutOver(index);
+        return false;
+    }
+
+    void finishBuild(Stage.Running stage, Batch batch) {
+        findBuild(stage).ifPresent(build -> endBuilder(build, builder -> builder.finishCutOver(batch)));
+        builds.remove(stage.buildId());
+    }
+
+    void discardBuild(Stage.Running stage, Batch batch) {
+        findBuild(stage).ifPresent(build -> endBuilder(build, builder -> builder.discard(batch)));
+        builds.remove(stage.buildId());
+    }
+
+    private void endBuilder(LocalBuild build, Consumer<ShadowBuilder> endAction) {
+        endedBuilders.removeIf(ShadowBuilder::isCleanedUp);
+        build.detachBuilder().ifPresent(endAction.andThen(endedBuilders::add));
+    }
+
+    private Optional<LocalBuild> findBuild(Stage.Running stage) {
+        return Optional.ofNullable(builds.get(stage.buildId()));
+    }
+
+    private Path resolveDirectory(long buildId) {
+        return directory.resolve(Long.toString(buildId));
+    }
+
+    private void deleteDirectoriesExcept(List<Path> retained) {
+        try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
+            paths.filter(path -> !retained.contains(path)).forEach(Directories::deleteRecursively);
+        } catch (IOException e) {
+            throw new StoreException("cannot clean the migration directory " + directory, e);
+        }
+    }
+
+    /** Stops the builds, which resume at the next start. */
+    @Override
+    public void close() {
+        builds.values().forEach(build -> build.findBuilder().ifPresent(ShadowBuilder::close));
+        builds.clear();
+        endedBuilders.forEach(ShadowBuilder::close);
+        endedBuilders.clear();
+    }
+}

@@ -1,0 +1,163 @@
+package io.quorate.migration;
+
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.DefinitionCodec;
+import io.quorate.schema.ErrorCode;
+import io.quorate.store.StoreException;
+import java.time.Instant;
+import java.time.ZoneId;
+
+/** The binary form of a migration's metadata record and of the parts that log entries share with it. */
+final class MigrationCodec {
+    private static final int FORMAT_VERSION = 1;
+    private static final int QUEUED = 1;
+    private static final int RUNNING = 2;
+    private static final int COMPLETED = 3;
+    private static final int ROLLED_BACK = 4;
+
+    private MigrationCodec() {}
+
+    static byte[] encodeMigration(Migration migration) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(FORMAT_VERSION);
+        writeSpec(migration.spec(), writer);
+        writer.writeVarInt(migration.attempt());
+        writer.writeVarLong(migration.attemptIndex());
+        writeTime(migration.submittedAt(), writer);
+        writeControls(migration.controls(), writer);
+        writeStage(migration.stage(), writer);
+        return writer.toByteArray();
+    }
+
+    static Migration decodeMigration(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        reader.checkFormatVersion("migration record", FORMAT_VERSION);
+        return new Migration(
+                readSpec(reader),
+                reader.readVarInt(),
+                reader.readVarLong(),
+                readTime(reader),
+                readControls(reader),
+                readStage(reader));
+    }
+
+    private static void writeStage(Stage stage, ByteWriter writer) {
+        switch (stage) {
+            case Stage.Queued _ -> writer.writeByte(QUEUED);
+            case Stage.Running running -> {
+                writer.writeByte(RUNNING);
+                writeRunning(running, writer);
+            }
+            case Stage.Completed completed -> {
+                writeFinished(COMPLETED, completed, writer);
+                writeRunning(completed.build(), writer);
+                writer.writeVarLong(completed.schemaVersion());
+                writer.writeList(completed.leftOutNodes(), writer::writeString);
+            }
+            case Stage.RolledBack rolledBack -> {
+                writeFinished(ROLLED_BACK, rolledBack, writer);
+                writer.writeVarInt(rolledBack.code().getNumber());
+                writer.writeString(rolledBack.reason());
+            }
+        }
+    }
+
+    private static void writeFinished(int tag, Stage.Finished stage, ByteWriter writer) {
+        writer.writeByte(tag);
+        writer.writeVarLong(stage.logIndex());
+        writeTime(stage.time(), writer);
+    }
+
+    private static Stage readStage(ByteReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case QUEUED -> new Stage.Queued();
+            case RUNNING -> readRunning(reader);
+            case COMPLETED ->
+                new Stage.Completed(
+                        reader.readVarLong(),
+                        readTime(reader),
+                        readRunning(reader),
+                        reader.readVarLong(),
+                        reader.readList(reader::readString));
+            case ROLLED_BACK ->
+                new Stage.RolledBack(
+                        reader.readVarLong(),
+                        readTime(reader),
+                        ErrorCode.fromNumber(reader.readVarInt()),
+                        reader.readString());
+            default -> throw new StoreException("unknown migration stage " + tag);
+        };
+    }
+
+    private static void writeRunning(Stage.Running running, ByteWriter writer) {
+        writer.writeVarLong(running.buildId());
+        writePlan(running.plan(), writer);
+    }
+
+    private static Stage.Running readRunning(ByteReader reader) {
+        return new Stage.Running(reader.readVarLong(), readPlan(reader));
+    }
+
+    static void writeSpec(MigrationSpec spec, ByteWriter writer) {
+        writer.writeString(spec.id());
+        writer.writeVarLong(spec.tableId());
+        writer.writeString(spec.database());
+        writer.writeString(spec.table());
+        writer.writeString(spec.statement());
+        writer.writeString(spec.defaultDatabase());
+        writer.writeString(spec.zone().getId());
+        writer.writeBoolean(spec.revertedId() != null);
+        if (spec.revertedId() != null) {
+            writer.writeString(spec.revertedId());
+        }
+        writer.writeBoolean(spec.waitOnConflict());
+    }
+
+    static MigrationSpec readSpec(ByteReader reader) {
+        return new MigrationSpec(
+                reader.readString(),
+                reader.readVarLong(),
+                reader.readString(),
+                reader.readString(),
+                reader.readString(),
+                reader.readString(),
+                ZoneId.of(reader.readString()),
+                reader.readBoolean() ? reader.readString() : null,
+                reader.readBoolean());
+    }
+
+    static void writeControls(Controls controls, ByteWriter writer) {
+        writer.writeBoolean(controls.paused());
+        writer.writeVarLong(controls.maxRowsPerSecond());
+        writer.writeBoolean(controls.postponeCutOver());
+    }
+
+    static Controls readControls(ByteReader reader) {
+        return new Controls(reader.readBoolean(), reader.readVarLong(), reader.readBoolean());
+    }
+
+    static void writePlan(MigrationPlan plan, ByteWriter writer) {
+        writer.writeVarLong(plan.layoutVersion());
+        DefinitionCodec.writeTable(plan.source(), writer);
+        DefinitionCodec.writeTable(plan.target(), writer);
+        writer.writeVarLong(plan.autoIncrement());
+    }
+
+    static MigrationPlan readPlan(ByteReader reader) {
+        return new MigrationPlan(
+                reader.readVarLong(),
+                DefinitionCodec.readTable(reader),
+                DefinitionCodec.readTable(reader),
+                reader.readVarLong());
+    }
+
+    static void writeTime(Instant time, ByteWriter writer) {
+        writer.writeVarLong(time.toEpochMilli());
+    }
+
+    static Instant readTime(ByteReader reader) {
+        return Instant.ofEpochMilli(reader.readVarLong());
+    }
+}

@@ -1,0 +1,47 @@
+package io.quorate.migration;
+
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ErrorCode;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A decision about a migration, as the log carries it. Times come from the primary, so that apply is deterministic. */
+public sealed interface MigrationEntry {
+    /**
+     * Queues a migration, and starts it if {@code plan} is current and the table has no other unfinished migration.
+     * Repeating an id with the same change has no effect.
+     */
+    record Submit(
+            MigrationSpec spec,
+            Controls controls,
+            Instant time,
+            @Nullable MigrationPlan plan) implements MigrationEntry {
+        /** Returns whether the entry also cuts over if it starts the migration, so that writes must be held. */
+        public boolean includesCutOver() {
+            return plan != null && plan.getMethod() == MigrationPlan.Method.METADATA && controls.allowsCutOver();
+        }
+    }
+
+    /** Starts a migration that is first in its table's queue. */
+    record Start(String id, MigrationPlan plan) implements MigrationEntry {}
+
+    record Control(String id, Controls.Action action, long maxRowsPerSecond) implements MigrationEntry {}
+
+    /** Queues a rolled-back migration again, unless {@code attempt} has already been retried. */
+    record Retry(String id, int attempt, Instant time) implements MigrationEntry {}
+
+    /** The primary appends it only while it holds the table's writes and its own shadow table is ready. */
+    record CutOver(String id, long buildId, Instant time, List<String> leftOutNodes) implements MigrationEntry {}
+
+    record Rollback(String id, int attempt, Instant time, ErrorCode code, String reason) implements MigrationEntry {}
+
+    /** Decodes a payload after its header. */
+    static MigrationEntry decode(ByteReader body) {
+        return MigrationEntryCodec.decodeEntry(body);
+    }
+
+    default byte[] encode() {
+        return MigrationEntryCodec.encodeEntry(this);
+    }
+}

@@ -1,0 +1,108 @@
+package io.quorate.migration;
+
+import static io.quorate.migration.MigrationCodec.readControls;
+import static io.quorate.migration.MigrationCodec.readPlan;
+import static io.quorate.migration.MigrationCodec.readSpec;
+import static io.quorate.migration.MigrationCodec.readTime;
+import static io.quorate.migration.MigrationCodec.writeControls;
+import static io.quorate.migration.MigrationCodec.writePlan;
+import static io.quorate.migration.MigrationCodec.writeSpec;
+import static io.quorate.migration.MigrationCodec.writeTime;
+
+import io.quorate.migration.MigrationEntry.Control;
+import io.quorate.migration.MigrationEntry.CutOver;
+import io.quorate.migration.MigrationEntry.Retry;
+import io.quorate.migration.MigrationEntry.Rollback;
+import io.quorate.migration.MigrationEntry.Start;
+import io.quorate.migration.MigrationEntry.Submit;
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.ErrorCode;
+import io.quorate.store.PayloadKind;
+import io.quorate.store.StoreException;
+
+/** The log payload of a {@link MigrationEntry}. */
+final class MigrationEntryCodec {
+    private static final int SUBMIT = 1;
+    private static final int START = 2;
+    private static final int CONTROL = 3;
+    private static final int RETRY = 4;
+    private static final int CUT_OVER = 5;
+    private static final int ROLLBACK = 6;
+
+    private MigrationEntryCodec() {}
+
+    static byte[] encodeEntry(MigrationEntry entry) {
+        ByteWriter writer = PayloadKind.MIGRATION.startPayload();
+        switch (entry) {
+            case Submit submit -> writeSubmit(submit, writer);
+            case Start start -> {
+                writeHeader(START, start.id(), writer);
+                writePlan(start.plan(), writer);
+            }
+            case Control control -> {
+                writeHeader(CONTROL, control.id(), writer);
+                writer.writeString(control.action().name());
+                writer.writeVarLong(control.maxRowsPerSecond());
+            }
+            case Retry retry -> {
+                writeHeader(RETRY, retry.id(), writer);
+                writer.writeVarInt(retry.attempt());
+                writeTime(retry.time(), writer);
+            }
+            case CutOver cutOver -> {
+                writeHeader(CUT_OVER, cutOver.id(), writer);
+                writer.writeVarLong(cutOver.buildId());
+                writeTime(cutOver.time(), writer);
+                writer.writeList(cutOver.leftOutNodes(), writer::writeString);
+            }
+            case Rollback rollback -> {
+                writeHeader(ROLLBACK, rollback.id(), writer);
+                writer.writeVarInt(rollback.attempt());
+                writeTime(rollback.time(), writer);
+                writer.writeVarInt(rollback.code().getNumber());
+                writer.writeString(rollback.reason());
+            }
+        }
+        return writer.toByteArray();
+    }
+
+    private static void writeHeader(int tag, String id, ByteWriter writer) {
+        writer.writeByte(tag);
+        writer.writeString(id);
+    }
+
+    private static void writeSubmit(Submit submit, ByteWriter writer) {
+        writer.writeByte(SUBMIT);
+        writeSpec(submit.spec(), writer);
+        writeControls(submit.controls(), writer);
+        writeTime(submit.time(), writer);
+        writer.writeBoolean(submit.plan() != null);
+        if (submit.plan() != null) {
+            writePlan(submit.plan(), writer);
+        }
+    }
+
+    static MigrationEntry decodeEntry(ByteReader body) {
+        int tag = body.readByte();
+        return switch (tag) {
+            case SUBMIT ->
+                new Submit(
+                        readSpec(body), readControls(body), readTime(body), body.readBoolean() ? readPlan(body) : null);
+            case START -> new Start(body.readString(), readPlan(body));
+            case CONTROL ->
+                new Control(body.readString(), Controls.Action.valueOf(body.readString()), body.readVarLong());
+            case RETRY -> new Retry(body.readString(), body.readVarInt(), readTime(body));
+            case CUT_OVER ->
+                new CutOver(body.readString(), body.readVarLong(), readTime(body), body.readList(body::readString));
+            case ROLLBACK ->
+                new Rollback(
+                        body.readString(),
+                        body.readVarInt(),
+                        readTime(body),
+                        ErrorCode.fromNumber(body.readVarInt()),
+                        body.readString());
+            default -> throw new StoreException("unknown migration entry " + tag + "; upgrade this node");
+        };
+    }
+}

@@ -1,0 +1,28 @@
+package io.quorate.migration;
+
+/** The node on which a {@link MigrationStateMachine} runs. The changes for one entry take effect atomically. */
+public interface MigrationEnvironment {
+    /** Returns the layout version of a table, or 0 if it does not exist. */
+    long getLayoutVersion(long tableId);
+
+    long allocateKeyspaceId();
+
+    void saveMigration(Migration migration);
+
+    void deleteMigration(String id);
+
+    void openBuild(Migration migration, Stage.Running stage);
+
+    void setControls(Stage.Running stage, Controls controls);
+
+    /** Returns whether this node's build allows it to apply the committed cut-over at {@code index} now. */
+    boolean prepareCutOver(Stage.Running stage, long index);
+
+    /**
+     * Makes the target the table's definition, ends the build, and returns the new schema version. Throws
+     * {@code SqlException}, on every node alike and without changes, if the catalog cannot hold the target.
+     */
+    long cutOver(Stage.Running stage);
+
+    void discardBuild(Stage.Running stage);
+}

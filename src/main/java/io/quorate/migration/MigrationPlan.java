@@ -1,0 +1,44 @@
+package io.quorate.migration;
+
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableDefinition;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * The change from one layout of a table to the next.
+ *
+ * @param layoutVersion the layout version of {@code source}
+ * @param target has the keyspace id of each source index that it reuses
+ * @param autoIncrement the value to which the cut-over raises the table's counter, or 0
+ */
+public record MigrationPlan(long layoutVersion, TableDefinition source, TableDefinition target, long autoIncrement) {
+    /** How much work a change needs. */
+    public enum Method {
+        /** Only the catalog changes. */
+        METADATA,
+        /** The rows stay, and some secondary indexes are built. */
+        INDEX_BUILD,
+        /** The rows and all indexes are built. */
+        REWRITE
+    }
+
+    public Method getMethod() {
+        List<IndexDefinition> builtIndexes = listBuiltIndexes();
+        if (builtIndexes.isEmpty()) {
+            return Method.METADATA;
+        }
+        return builtIndexes.getFirst().isPrimary() ? Method.REWRITE : Method.INDEX_BUILD;
+    }
+
+    public List<IndexDefinition> listBuiltIndexes() {
+        return target.indexes().stream()
+                .filter(index ->
+                        source.indexes().stream().noneMatch(existing -> existing.keyspaceId() == index.keyspaceId()))
+                .toList();
+    }
+
+    MigrationPlan assignKeyspaceIds(LongSupplier allocator) {
+        return new MigrationPlan(layoutVersion, source, target.assignKeyspaceIds(allocator), autoIncrement);
+    }
+}

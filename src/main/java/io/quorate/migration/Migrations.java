@@ -1,0 +1,60 @@
+package io.quorate.migration;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The migrations of a group at one applied index. Immutable. */
+public final class Migrations {
+
+    private final List<Migration> all;
+    private final List<Migration> unfinished;
+
+    Migrations(Collection<Migration> migrations) {
+        all = migrations.stream()
+                .sorted(Comparator.comparingLong(Migration::attemptIndex))
+                .toList();
+        unfinished = all.stream().filter(migration -> !migration.isFinished()).toList();
+    }
+
+    /** Returns the migrations in submission order. */
+    public List<Migration> listAll() {
+        return all;
+    }
+
+    public List<Migration> listUnfinished() {
+        return unfinished;
+    }
+
+    public Optional<Migration> findById(String id) {
+        return all.stream().filter(migration -> migration.getId().equals(id)).findFirst();
+    }
+
+    /** Returns the only migration of the table that may run: the unfinished one that was submitted first. */
+    public Optional<Migration> findQueueHead(long tableId) {
+        return unfinished.stream()
+                .filter(migration -> migration.spec().tableId() == tableId)
+                .findFirst();
+    }
+
+    public boolean isQueueHead(Migration migration) {
+        return findQueueHead(migration.spec().tableId())
+                .filter(head -> head.getId().equals(migration.getId()))
+                .isPresent();
+    }
+
+    Migrations withMigration(Migration migration) {
+        return new Migrations(Stream.concat(streamExcept(migration.getId()), Stream.of(migration))
+                .toList());
+    }
+
+    Migrations withoutMigration(String id) {
+        return new Migrations(streamExcept(id).toList());
+    }
+
+    private Stream<Migration> streamExcept(String id) {
+        return all.stream().filter(migration -> !migration.getId().equals(id));
+    }
+}

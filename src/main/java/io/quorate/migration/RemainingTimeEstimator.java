@@ -1,0 +1,33 @@
+package io.quorate.migration;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates the remaining time of a build from its recent rate of progress. Not thread-safe. */
+final class RemainingTimeEstimator {
+    private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long SAMPLE_INTERVAL_NANOS = WINDOW_NANOS / 100;
+
+    private record Sample(long timeNanos, double fraction) {}
+
+    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+    /** Records that {@code fraction} is complete; returns null if it has not increased within the window. */
+    @Nullable
+    Duration estimateRemainingTime(double fraction, long nowNanos) {
+        if (!samples.isEmpty() && fraction < samples.getLast().fraction()) {
+            samples.clear();
+        }
+        if (samples.isEmpty() || nowNanos - samples.getLast().timeNanos() >= SAMPLE_INTERVAL_NANOS) {
+            samples.addLast(new Sample(nowNanos, fraction));
+        }
+        while (nowNanos - samples.getFirst().timeNanos() > WINDOW_NANOS) {
+            samples.removeFirst();
+        }
+        Sample oldest = samples.getFirst();
+        double gain = fraction - oldest.fraction();
+        return gain <= 0 ? null : Duration.ofNanos((long) ((1 - fraction) / gain * (nowNanos - oldest.timeNanos())));
+    }
+}

@@ -1,0 +1,123 @@
+package io.quorate.migration;
+
+import io.quorate.schema.ByteReader;
+import io.quorate.store.Applier;
+import io.quorate.store.ApplyResult;
+import io.quorate.store.Batch;
+import io.quorate.store.EntryHandler;
+import io.quorate.store.PayloadKind;
+import io.quorate.store.Store;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Runs a {@link MigrationStateMachine} on a store's apply thread, with its state in metadata records. */
+public final class StoredMigrations implements EntryHandler, MigrationEnvironment {
+    private static final String KEY_PREFIX = "migration/";
+
+    private final Store store;
+    private final Applier applier;
+    private final LocalBuilds builds;
+    private final Consumer<Migration> listener;
+    private MigrationStateMachine stateMachine = new MigrationStateMachine(this, List.of());
+    private volatile Migrations visibleMigrations = stateMachine.getMigrations();
+
+    private StoredMigrations(Store store, LocalBuilds builds, Consumer<Migration> listener) {
+        this.store = store;
+        this.applier = store.getApplier();
+        this.builds = builds;
+        this.listener = listener;
+    }
+
+    /**
+     * Loads the migrations of {@code store} and resumes their builds; call it before apply starts. The apply thread
+     * passes each changed migration to {@code listener} once the change is visible.
+     */
+    public static StoredMigrations register(Store store, LocalBuilds builds, Consumer<Migration> listener) {
+        StoredMigrations stored = new StoredMigrations(store, builds, listener);
+        store.getApplier().setTableGuard(tableId -> stored.stateMachine.checkTableIsNotMigrating(tableId));
+        store.getApplier().registerHandler(PayloadKind.MIGRATION, stored);
+        return stored;
+    }
+
+    /** Returns the migrations as of the last written batch. Thread-safe. */
+    public Migrations getMigrations() {
+        return visibleMigrations;
+    }
+
+    @Override
+    public void loadState() {
+        stateMachine = new MigrationStateMachine(
+                this,
+                store.listMetadata(KEY_PREFIX).values().stream()
+                        .map(MigrationCodec::decodeMigration)
+                        .toList());
+        builds.resumeBuilds(stateMachine.getMigrations().listUnfinished());
+        visibleMigrations = stateMachine.getMigrations();
+    }
+
+    @Override
+    public void unloadState() {
+        builds.abandonBuilds();
+    }
+
+    @Override
+    public ApplyResult applyEntry(long index, ByteReader body, Batch batch) {
+        return stateMachine.applyEntry(index, MigrationEntry.decode(body));
+    }
+
+    @Override
+    public long getLayoutVersion(long tableId) {
+        return applier.getCatalog().getLayoutVersion(tableId);
+    }
+
+    @Override
+    public long allocateKeyspaceId() {
+        return applier.allocateKeyspaceId();
+    }
+
+    @Override
+    public void saveMigration(Migration migration) {
+        applier.getBatch().putMetadata(KEY_PREFIX + migration.getId(), MigrationCodec.encodeMigration(migration));
+        applier.getBatch().runAfterWrite(() -> {
+            visibleMigrations = stateMachine.getMigrations();
+            listener.accept(migration);
+        });
+    }
+
+    @Override
+    public void deleteMigration(String id) {
+        applier.getBatch().deleteMetadata(KEY_PREFIX + id);
+    }
+
+    @Override
+    public void openBuild(Migration migration, Stage.Running stage) {
+        builds.openBuild(migration, stage);
+    }
+
+    @Override
+    public void setControls(Stage.Running stage, Controls controls) {
+        builds.setControls(stage, controls);
+    }
+
+    @Override
+    public boolean prepareCutOver(Stage.Running stage, long index) {
+        if (stage.plan().getMethod() == MigrationPlan.Method.METADATA) {
+            return true;
+        }
+        // The shadow table is checked against the written state, which must include every earlier entry.
+        applier.writeBatch();
+        return builds.prepareCutOver(stage, index);
+    }
+
+    @Override
+    public long cutOver(Stage.Running stage) {
+        applier.replaceTable(stage.plan().target(), stage.plan().autoIncrement());
+        builds.finishBuild(stage, applier.getBatch());
+        return applier.getCatalog().getSchemaVersion();
+    }
+
+    @Override
+    public void discardBuild(Stage.Running stage) {
+        builds.discardBuild(stage, applier.getBatch());
+    }
+}

@@ -1,0 +1,150 @@
+package io.quorate.migration.cutover;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.migration.Controls;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the cut-over of one build, on the primary of one epoch. Not thread-safe.
+ *
+ * <p>A cut-over needs a majority, the primary included, to be ready in reports that answer a confirmation round.
+ * Time only decides how long to wait for the other voters.
+ */
+public final class CutOverDecider {
+    static final Duration MIN_GRACE_PERIOD = Duration.ofSeconds(2);
+    static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(1);
+    /** The cut-over does not wait to spare a node a shorter block of its apply than this. */
+    static final Duration TOLERATED_APPLY_BLOCK = Duration.ofMillis(100);
+    /** A switchover closes client connections, so the primary must both be and stay this far behind a ready majority. */
+    static final Duration SWITCHOVER_THRESHOLD = Duration.ofSeconds(15);
+
+    static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final int GRACE_PERIOD_DIVISOR = 20;
+
+    private record Round(long number, long startNanos) {}
+
+    private final String primaryNode;
+    private final LongSupplier roundNumbers;
+    private OptionalLong majorityReadyNanos = OptionalLong.empty();
+    private @Nullable Round round;
+
+    /** {@code roundNumbers} gives increasing positive numbers; all deciders of one epoch share it. */
+    public CutOverDecider(String primaryNode, LongSupplier roundNumbers) {
+        this.primaryNode = primaryNode;
+        this.roundNumbers = roundNumbers;
+    }
+
+    /**
+     * Returns the next step. Call it after each report and periodically.
+     *
+     * @param voters all voters, the primary included
+     * @param elapsedTime the time since the migration was submitted
+     */
+    public Decision decideNextStep(List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {
+        Decision obstacle = findObstacle(voters, controls, elapsedTime, nowNanos);
+        if (obstacle != null) {
+            round = null;
+            return obstacle;
+        }
+        return reconfirmMajority(voters, nowNanos);
+    }
+
+    private @Nullable Decision findObstacle(
+            List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {
+        List<VoterState> failed = voters.stream().filter(VoterState::isFailed).toList();
+        if (!isMajority(voters.size() - failed.size(), voters)) {
+            return new Decision.Rollback(describeFailures(failed));
+        }
+        List<VoterState> ready = voters.stream().filter(VoterState::isReady).toList();
+        if (!isMajority(ready.size(), voters) || !controls.allowsCutOver()) {
+            majorityReadyNanos = OptionalLong.empty();
+            return new Decision.Wait("%d of %d nodes are ready".formatted(ready.size(), voters.size()));
+        }
+        majorityReadyNanos = OptionalLong.of(majorityReadyNanos.orElse(nowNanos));
+        Duration waitedTime = Duration.ofNanos(nowNanos - majorityReadyNanos.orElseThrow());
+        Duration gracePeriod = computeGracePeriod(elapsedTime);
+        VoterState primary = voters.stream()
+                .filter(voter -> voter.node().equals(primaryNode))
+                .findAny()
+                .orElseThrow();
+        if (!primary.isReady()) {
+            return decideForUnreadyPrimary(primary, ready, waitedTime, gracePeriod);
+        }
+        List<String> awaited = listNodes(voters, voter -> needsGrace(voter, gracePeriod.minus(waitedTime)));
+        return awaited.isEmpty() ? null : new Decision.Wait("grace period for " + String.join(", ", awaited));
+    }
+
+    private Decision decideForUnreadyPrimary(
+            VoterState primary, List<VoterState> ready, Duration waitedTime, Duration gracePeriod) {
+        Duration threshold = Collections.max(List.of(SWITCHOVER_THRESHOLD, gracePeriod));
+        Duration remainingTime = primary.getRemainingTime();
+        boolean farBehind = waitedTime.compareTo(SWITCHOVER_THRESHOLD) >= 0
+                && (remainingTime == null || remainingTime.compareTo(threshold) > 0);
+        if (!primary.isFailed() && !farBehind) {
+            return new Decision.Wait("a majority is ready, but the primary " + primaryNode + " is not");
+        }
+        majorityReadyNanos = OptionalLong.empty();
+        return new Decision.Switchover(Collections.min(ready, Comparator.comparing(VoterState::applyLag))
+                .node());
+    }
+
+    /** A node reaches the cut-over entry only after its apply lag, and continues its build until then. */
+    private static boolean needsGrace(VoterState voter, Duration remainingGrace) {
+        Duration remainingTime = voter.getRemainingTime();
+        if (voter.isReady() || voter.isFailed() || remainingTime == null) {
+            return false;
+        }
+        Duration requiredWait = remainingTime.minus(voter.applyLag()).minus(TOLERATED_APPLY_BLOCK);
+        return requiredWait.isPositive() && requiredWait.compareTo(remainingGrace) <= 0;
+    }
+
+    private Decision reconfirmMajority(List<VoterState> voters, long nowNanos) {
+        if (round != null) {
+            long number = round.number();
+            List<String> confirmed = listNodes(
+                    voters,
+                    voter -> voter.isReady() && (voter.node().equals(primaryNode) || voter.confirmedRound() >= number));
+            if (isMajority(confirmed.size(), voters)) {
+                round = null;
+                return new Decision.CutOver(listNodes(voters, voter -> !voter.isReady()));
+            }
+            if (nowNanos - round.startNanos() < ROUND_TIMEOUT.toNanos()) {
+                return new Decision.Wait("reconfirming that a majority is ready");
+            }
+        }
+        round = new Round(roundNumbers.getAsLong(), nowNanos);
+        return new Decision.Reconfirm(round.number());
+    }
+
+    private static Duration computeGracePeriod(Duration elapsedTime) {
+        return Duration.ofMillis(Math.clamp(
+                elapsedTime.toMillis() / GRACE_PERIOD_DIVISOR,
+                MIN_GRACE_PERIOD.toMillis(),
+                MAX_GRACE_PERIOD.toMillis()));
+    }
+
+    private static boolean isMajority(int count, List<VoterState> voters) {
+        return count > voters.size() / 2;
+    }
+
+    private static List<String> listNodes(List<VoterState> voters, Predicate<VoterState> filter) {
+        return voters.stream().filter(filter).map(VoterState::node).toList();
+    }
+
+    private static String describeFailures(List<VoterState> failed) {
+        return failed.stream()
+                .map(voter -> voter.node() + ": "
+                        + requireNonNull(voter.report()).progress().failure())
+                .collect(Collectors.joining("; ", "no majority can build the shadow table (", ")"));
+    }
+}

@@ -1,0 +1,26 @@
+package io.quorate.migration.cutover;
+
+import io.quorate.migration.BuildReport;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the primary knows about one voter's build.
+ *
+ * @param report null unless a recent report has come from the voter's current incarnation and contains the build
+ * @param confirmedRound the last confirmation round that the voter had received when it made that report
+ */
+public record VoterState(String node, @Nullable BuildReport report, long confirmedRound, Duration applyLag) {
+    boolean isReady() {
+        return report != null && report.isReady();
+    }
+
+    boolean isFailed() {
+        return report != null && report.isFailed();
+    }
+
+    @Nullable
+    Duration getRemainingTime() {
+        return report == null ? null : report.remainingTime();
+    }
+}

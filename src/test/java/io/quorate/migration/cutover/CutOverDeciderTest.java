@@ -1,0 +1,132 @@
+package io.quorate.migration.cutover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.migration.BuildReport;
+import io.quorate.migration.Controls;
+import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.migration.shadow.ShadowProgress.Phase;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CutOverDeciderTest {
+    private final CutOverDecider decider = new CutOverDecider("n1", new AtomicLong()::incrementAndGet);
+    private final Map<String, VoterState> voters = new TreeMap<>();
+    private Controls controls = Controls.DEFAULT;
+    private Duration elapsedTime = Duration.ZERO;
+
+    @BeforeEach
+    void addVoters() {
+        Stream.of("n1", "n2", "n3", "n4", "n5").forEach(this::expireReport);
+    }
+
+    @Test
+    void cutsOverWithoutUnreachableNodesOnceAMajorityReconfirms() {
+        reportReady(0, "n1", "n2");
+        assertThat(decideAfter(0)).isEqualTo(new Decision.Wait("2 of 5 nodes are ready"));
+        reportReady(0, "n3");
+        assertThat(decideAfter(0)).isEqualTo(new Decision.Reconfirm(1));
+        reportReady(1, "n2");
+        assertThat(decideAfter(0)).isInstanceOf(Decision.Wait.class);
+        reportReady(1, "n3");
+        assertThat(decideAfter(0)).isEqualTo(new Decision.CutOver(List.of("n4", "n5")));
+    }
+
+    @Test
+    void startsNewRoundAfterLostMajorityOrTimeout() {
+        reportReady(0, "n1", "n2", "n3");
+        assertThat(decideAfter(0)).isEqualTo(new Decision.Reconfirm(1));
+        expireReport("n3");
+        assertThat(decideAfter(0)).isInstanceOf(Decision.Wait.class);
+        reportReady(1, "n2", "n3");
+        assertThat(decideAfter(0)).isEqualTo(new Decision.Reconfirm(2));
+        assertThat(decideAfter(1000)).isEqualTo(new Decision.Reconfirm(3));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1,1500,0,true",
+        "1,3000,0,false",
+        "1,50,0,false",
+        "1,1500,2000,false",
+        "200,9000,0,true",
+        "200,11000,0,false",
+        "9000,59000,0,true",
+        "9000,61000,0,false"
+    })
+    void grantsGraceOnlyWhereItPreventsABlock(
+            long elapsedSeconds, long remainingMillis, long lagMillis, boolean expectedGrace) {
+        reportReady(0, "n1", "n2", "n3");
+        report("n4", Phase.VERIFY, Duration.ofMillis(remainingMillis), 0, Duration.ofMillis(lagMillis));
+
+        assertThat(decideAfter(elapsedSeconds * 1000))
+                .isEqualTo(expectedGrace ? new Decision.Wait("grace period for n4") : new Decision.Reconfirm(1));
+    }
+
+    @Test
+    void endsGracePeriodOfNodeThatNeverFinishes() {
+        reportReady(0, "n1", "n2", "n3");
+        report("n4", Phase.VERIFY, Duration.ofMillis(300), 0, Duration.ZERO);
+
+        assertThat(decideAfter(0)).isInstanceOf(Decision.Wait.class);
+        assertThat(decideAfter(2000)).isEqualTo(new Decision.Reconfirm(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5,false", "600,true"})
+    void switchesOverOnlyFromPrimaryThatStaysFarBehind(long remainingSeconds, boolean expectedSwitchover) {
+        report("n1", Phase.BACKFILL, Duration.ofSeconds(remainingSeconds), 0, Duration.ZERO);
+        report("n2", Phase.READY, Duration.ZERO, 0, Duration.ofSeconds(2));
+        reportReady(0, "n3", "n4");
+        Decision first = decideAfter(0);
+
+        assertThat(first).isInstanceOf(Decision.Wait.class);
+        assertThat(decideAfter(15_000)).isEqualTo(expectedSwitchover ? new Decision.Switchover("n3") : first);
+    }
+
+    @Test
+    void switchesOverFromFailedPrimaryAndRollsBackOnceAMajorityHasFailed() {
+        reportReady(0, "n3", "n4", "n5");
+        report("n1", Phase.FAILED, null, 0, Duration.ZERO);
+        report("n2", Phase.FAILED, null, 0, Duration.ZERO);
+        assertThat(decideAfter(0)).isEqualTo(new Decision.Switchover("n3"));
+
+        report("n3", Phase.FAILED, null, 0, Duration.ZERO);
+        assertThat(decideAfter(0)).isInstanceOf(Decision.Rollback.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,false", "false,true"})
+    void waitsWhilePausedOrPostponed(boolean paused, boolean postponed) {
+        controls = new Controls(paused, 0, postponed);
+        reportReady(9, "n1", "n2", "n3", "n4", "n5");
+
+        assertThat(decideAfter(0)).isInstanceOf(Decision.Wait.class);
+    }
+
+    private Decision decideAfter(long millis) {
+        elapsedTime = elapsedTime.plusMillis(millis);
+        return decider.decideNextStep(List.copyOf(voters.values()), controls, elapsedTime, elapsedTime.toNanos());
+    }
+
+    private void expireReport(String node) {
+        voters.put(node, new VoterState(node, null, 0, Duration.ZERO));
+    }
+
+    private void reportReady(long round, String... nodes) {
+        Stream.of(nodes).forEach(node -> report(node, Phase.READY, Duration.ZERO, round, Duration.ZERO));
+    }
+
+    private void report(String node, Phase phase, Duration remainingTime, long round, Duration applyLag) {
+        BuildReport report = new BuildReport(1, new ShadowProgress(phase, 0, 0, 0, null, 0, null), remainingTime);
+        voters.put(node, new VoterState(node, report, round, applyLag));
+    }
+}
