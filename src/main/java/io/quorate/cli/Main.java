@@ -3,12 +3,15 @@ package io.quorate.cli;
 import io.quorate.cli.bench.BenchCommand;
 import io.quorate.cli.bench.DemoCommand;
 import io.quorate.cli.migration.MigrationCommand;
+import io.quorate.cli.operation.DrainCommand;
 import io.quorate.cli.operation.EventsCommand;
 import io.quorate.cli.operation.FailoverCommand;
 import io.quorate.cli.operation.FaultCommand;
 import io.quorate.cli.operation.StatusCommand;
 import io.quorate.cli.operation.SwitchoverCommand;
+import io.quorate.cli.operation.UndrainCommand;
 import io.quorate.cli.setup.CertificateCommand;
+import io.quorate.cli.setup.CoordinatorCommand;
 import io.quorate.cli.setup.GroupCommand;
 import io.quorate.cli.setup.InitCommand;
 import io.quorate.cli.setup.LocalCommand;
@@ -42,8 +45,11 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             RouterCommand.class,
             UserCommand.class,
+            CoordinatorCommand.class,
             StatusCommand.class,
             EventsCommand.class,
+            DrainCommand.class,
+            UndrainCommand.class,
             FailoverCommand.class,
             SwitchoverCommand.class,
             MigrationCommand.class,

@@ -18,7 +18,6 @@ import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import io.quorate.cluster.admin.migration.RolloutApi;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -29,7 +28,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Sends migration requests to a coordinator if they concern a rollout, and to the groups' primaries otherwise. */
 final class MigrationClient {
@@ -116,14 +114,11 @@ final class MigrationClient {
         List<MigrationReport> rollouts = queryCoordinator(RolloutApi.LIST, Empty.INSTANCE)
                 .map(RolloutApi.RolloutList::rollouts)
                 .orElse(List.of());
-        Set<String> rolloutIds = rollouts.stream().map(MigrationReport::id).collect(Collectors.toSet());
-        Stream<MigrationReport> others = queryGroups(groups, MigrationApi.LIST, Empty.INSTANCE).stream()
+        List<GroupMigration> migrations = queryGroups(groups, MigrationApi.LIST, Empty.INSTANCE).stream()
                 .flatMap(list -> list.migrations().stream())
-                .filter(migration -> !rolloutIds.contains(migration.id()))
-                .map(migration -> MigrationReport.fromGroups(List.of(migration)));
-        return Stream.concat(rollouts.stream(), others)
+                .toList();
+        return MigrationReport.mergeReports(rollouts, migrations).stream()
                 .filter(report -> report.groups().stream().anyMatch(group -> names.contains(group.group())))
-                .sorted(Comparator.comparing(MigrationReport::startedAt))
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package io.quorate.cli.setup;
 
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFile;
+import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.Names;
@@ -35,7 +36,8 @@ final class LocalUpCommand extends LocalCommand.DirectoryCommand {
             String clientOptionFile,
             int groupCount,
             MemoryProfile memoryProfile,
-            List<RouterConfig> routers) {}
+            List<RouterConfig> routers,
+            List<String> dashboardUrls) {}
 
     @Option(
             names = "--groups",
@@ -76,7 +78,7 @@ final class LocalUpCommand extends LocalCommand.DirectoryCommand {
                     stopped.stream().filter(NodeConfig.class::isInstance).count());
             LocalCluster.requireFreePorts(stopped);
             cluster.startAll(getTimeout(Duration.ofMinutes(2).plusSeconds(2L * stopped.size())));
-            printSummary(cluster.getConfig());
+            printSummary(cluster.getConfig(), cluster.getCredentials());
         }
     }
 
@@ -124,7 +126,7 @@ final class LocalUpCommand extends LocalCommand.DirectoryCommand {
         return new LocalTopology(
                         totalGroupCount,
                         1,
-                        0,
+                        1,
                         memory.selectProfile(totalGroupCount),
                         PortLayout.fromBasePort(firstPort))
                 .createConfig(directory);
@@ -148,13 +150,16 @@ final class LocalUpCommand extends LocalCommand.DirectoryCommand {
         }
     }
 
-    private void printSummary(ClusterConfig config) {
+    private void printSummary(ClusterConfig config, Credentials credentials) {
         String optionFile = ClientOptionFile.getPath(config).toString();
         StringBuilder text = new StringBuilder("all groups are writable: groups=%d nodes=%d memory_profile=%s\n"
                 .formatted(
                         config.groups().size(),
                         config.listNodes().size(),
                         Names.formatConstant(config.memoryProfile())));
+        for (CoordinatorConfig coordinator : config.coordinators()) {
+            text.append("dashboard: %s\n".formatted(credentials.describeDashboard(coordinator)));
+        }
         for (RouterConfig router : config.routers()) {
             text.append("router: write_address=%s read_address=%s\n"
                     .formatted(router.writeAddress(), router.readAddress()));
@@ -170,7 +175,10 @@ final class LocalUpCommand extends LocalCommand.DirectoryCommand {
                         optionFile,
                         config.groups().size(),
                         config.memoryProfile(),
-                        config.routers()),
+                        config.routers(),
+                        config.coordinators().stream()
+                                .map(CoordinatorConfig::getDashboardUrl)
+                                .toList()),
                 text.toString());
     }
 

@@ -22,6 +22,14 @@ public record GroupView(String name, List<NodeView> nodes) {
             return status == null ? "unreachable" : Names.formatConstant(status.state());
         }
 
+        /** Returns whether the group can rely on this node: it is verified, serves and is not drained. */
+        public boolean isAvailable() {
+            return status != null
+                    && status.isServing()
+                    && status.trust() == NodeStatus.Trust.VERIFIED
+                    && !status.drained();
+        }
+
         public boolean hasState(NodeStatus.State state) {
             return status != null && status.state() == state;
         }
@@ -50,6 +58,14 @@ public record GroupView(String name, List<NodeView> nodes) {
                         && node.status().epoch() >= newestEpoch)
                 .map(NodeView::member)
                 .findFirst();
+    }
+
+    public boolean isPrimaryDrained() {
+        return findPrimary()
+                .flatMap(primary -> findNode(primary.id()))
+                .map(NodeView::status)
+                .filter(NodeStatus::drained)
+                .isPresent();
     }
 
     public Optional<NodeView> findNode(String id) {

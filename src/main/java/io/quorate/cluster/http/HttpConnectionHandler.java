@@ -82,7 +82,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<FullHttpRe
                 .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
                 .set("x-content-type-options", "nosniff");
         if (message.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
-            message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Quorate\"");
         }
         return message;
     }

@@ -14,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,17 +30,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class HttpRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(HttpRoutes.class);
-    private static final String BEARER_PREFIX = "Bearer ";
 
-    /** A route without {@code tokens} is public. */
-    private record Route(String method, List<String> tokens, Function<WebRequest, WebResponse> handler) {}
+    /** {@code authorizations} holds the accepted Authorization headers; a route without any is public. */
+    private record Route(String method, List<String> authorizations, Function<WebRequest, WebResponse> handler) {}
 
-    private final String adminToken;
+    private final String adminAuthorization;
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
 
     /** Creates the routes that every process has: {@code /health} and {@code /metrics}. */
     public HttpRoutes(Credentials credentials, PrometheusRegistry registry) {
-        adminToken = credentials.adminToken();
+        adminAuthorization = "Bearer " + credentials.adminToken();
         addPublicPage("/health", _ -> WebResponse.ofText(200, "ok"));
         addPublicPage("/metrics", _ -> scrapeMetrics(registry));
         addEndpoint(
@@ -53,7 +53,7 @@ public final class HttpRoutes {
                 endpoint.path(),
                 new Route(
                         endpoint.getMethod(),
-                        List.of(adminToken),
+                        List.of(adminAuthorization),
                         request -> WebResponse.ofJson(
                                 200,
                                 handler.apply(RequestDecoder.decodeBody(request.body(), endpoint.requestType())))));
@@ -72,9 +72,13 @@ public final class HttpRoutes {
         routes.put(path, new Route("GET", List.of(), handler));
     }
 
-    /** Adds a GET route that needs {@code readToken} or the admin token. */
-    public void addProtectedPage(String path, String readToken, Function<WebRequest, WebResponse> handler) {
-        routes.put(path, new Route("GET", List.of(adminToken, readToken), handler));
+    /**
+     * Adds a GET route for browsers, which sign in with {@code password}. Endpoints never accept this scheme, so another site
+     * cannot use a browser's cached credentials to change anything.
+     */
+    public void addProtectedPage(String path, String password, Function<WebRequest, WebResponse> handler) {
+        String basic = Base64.getEncoder().encodeToString((Credentials.ADMIN_USER + ":" + password).getBytes(UTF_8));
+        routes.put(path, new Route("GET", List.of(adminAuthorization, "Basic " + basic), handler));
     }
 
     /** Handles {@code request}; {@code confidential} says that it arrived over TLS or from a loopback address. */
@@ -92,9 +96,9 @@ public final class HttpRoutes {
 
     private Route selectRoute(WebRequest request, boolean confidential) {
         Route route = routes.get(request.path());
-        List<String> tokens = route == null ? List.of(adminToken) : route.tokens();
-        if (!tokens.isEmpty()) {
-            authenticateRequest(request, confidential, tokens);
+        List<String> authorizations = route == null ? List.of(adminAuthorization) : route.authorizations();
+        if (!authorizations.isEmpty()) {
+            authenticateRequest(request, confidential, authorizations);
         }
         if (route == null) {
             throw OperationException.ofInvalidInput("unknown path %s; this release serves the admin API under %s"
@@ -110,19 +114,16 @@ public final class HttpRoutes {
         return route;
     }
 
-    private static void authenticateRequest(WebRequest request, boolean confidential, List<String> tokens) {
+    private static void authenticateRequest(WebRequest request, boolean confidential, List<String> authorizations) {
         if (!confidential) {
             throw new OperationException(
                     Kind.UNAUTHENTICATED, "requests from a non-loopback address need TLS; use https");
         }
-        String header = request.authorization();
-        byte[] presented = header.startsWith(BEARER_PREFIX)
-                ? header.substring(BEARER_PREFIX.length()).getBytes(UTF_8)
-                : new byte[0];
-        if (tokens.stream().noneMatch(token -> MessageDigest.isEqual(presented, token.getBytes(UTF_8)))) {
+        byte[] presented = request.authorization().getBytes(UTF_8);
+        if (authorizations.stream().noneMatch(expected -> MessageDigest.isEqual(presented, expected.getBytes(UTF_8)))) {
             throw new OperationException(
                     Kind.UNAUTHENTICATED,
-                    "missing or wrong credentials, expected 'Authorization: Bearer' with this cluster's credentials/admin-token");
+                    "missing or wrong credentials: the admin API needs this cluster's admin-token as a bearer token, and the dashboard needs user admin with its dashboard-password");
         }
     }
 

@@ -2,6 +2,7 @@ package io.quorate.cluster.security;
 
 import io.quorate.cluster.AtomicFiles;
 import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.ProcessConfig;
 import java.io.IOException;
@@ -55,6 +56,7 @@ public record Credentials(Path directory, UUID clusterId, String adminToken, Str
             CertificateAuthority.create(generated);
             AtomicFiles.writePrivateFile(directory.resolve(ADMIN_TOKEN_FILE), generated.adminToken + "\n");
             AtomicFiles.writePrivateFile(directory.resolve(ADMIN_PASSWORD_FILE), generated.adminPassword + "\n");
+            AtomicFiles.writePrivateFile(generated.getDashboardPasswordFile(), generateSecret() + "\n");
             // Written last, because its presence marks the directory as initialized.
             AtomicFiles.writePublicFile(directory.resolve(CLUSTER_ID_FILE), generated.clusterId + "\n");
         }
@@ -81,8 +83,19 @@ public record Credentials(Path directory, UUID clusterId, String adminToken, Str
         return directory.resolve("ca.pem");
     }
 
-    public Path getAdminTokenFile() {
-        return directory.resolve(ADMIN_TOKEN_FILE);
+    /** Returns the file with the password of the dashboard, which grants no other access. */
+    public Path getDashboardPasswordFile() {
+        return directory.resolve("dashboard-password");
+    }
+
+    public String readDashboardPassword() {
+        return readValue(getDashboardPasswordFile());
+    }
+
+    /** Returns the dashboard's URL and how to sign in, without the password itself. */
+    public String describeDashboard(CoordinatorConfig coordinator) {
+        return "%s (user %s, password in %s)"
+                .formatted(coordinator.getDashboardUrl(), ADMIN_USER, getDashboardPasswordFile());
     }
 
     /** Returns the PEM file with the certificate and private key of a process; one file, so that rotation is atomic. */

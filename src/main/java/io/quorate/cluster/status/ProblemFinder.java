@@ -112,13 +112,7 @@ final class ProblemFinder {
             addNodeProblem(id, "has no vote: a node replacement is unfinished", null);
         }
         if (status.drained()) {
-            addNodeProblem(
-                    id,
-                    "drained",
-                    "quorate undrain --zone %s --host %s"
-                            .formatted(
-                                    node.member().zone(),
-                                    node.member().peerAddress().host()));
+            addNodeProblem(id, "drained", "quorate undrain --node " + id);
         }
         status.alerts().forEach(alert -> addNodeProblem(id, alert, null));
         checkResources(id, status.resources());

@@ -18,7 +18,7 @@ public record GroupMigration(
         String id,
         String group,
         String database,
-        String table,
+        @Nullable String table,
         String statement,
         State state,
         int attempt,

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +78,21 @@ public record MigrationReport(
                 groups);
     }
 
-    public static State combineStates(List<State> states) {
+    /** Returns {@code rollouts} and one report for each of the other {@code migrations}, oldest first. */
+    public static List<MigrationReport> mergeReports(List<MigrationReport> rollouts, List<GroupMigration> migrations) {
+        Set<String> rolloutIds = rollouts.stream().map(MigrationReport::id).collect(Collectors.toSet());
+        Stream<MigrationReport> others = migrations.stream()
+                .filter(migration -> !rolloutIds.contains(migration.id()))
+                .collect(Collectors.groupingBy(migration -> List.of(migration.id(), migration.statement())))
+                .values()
+                .stream()
+                .map(MigrationReport::fromGroups);
+        return Stream.concat(rollouts.stream(), others)
+                .sorted(Comparator.comparing(MigrationReport::startedAt))
+                .toList();
+    }
+
+    private static State combineStates(List<State> states) {
         return Collections.min(states, Comparator.comparingInt(STATE_PRECEDENCE::indexOf));
     }
 

@@ -1,0 +1,86 @@
+package io.quorate.cli.operation;
+
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.Parallel;
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.GroupView.NodeView;
+import io.quorate.cluster.placement.PrimaryPlacement;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/** {@code quorate drain}. */
+@Command(
+        name = "drain",
+        description =
+                "Move primaries and reads off a zone or host, so that its nodes can be stopped. Refused if a group would lose its majority.")
+public final class DrainCommand extends NodeSelectionCommand {
+    private static final int MAX_CONCURRENT_SWITCHOVERS = 8;
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+    @Override
+    protected void runCommand() {
+        List<GroupView> groups = readAllGroups();
+        List<NodeView> selected = listSelectedNodes(groups);
+        requireRemainingMajorities(groups);
+        List<NodeView> changed = selected.stream()
+                .filter(node -> node.status() != null && !node.status().drained())
+                .toList();
+        setDrained(changed, true);
+        try {
+            // Checked again with the markers set, so that two concurrent drains cannot both pass.
+            requireRemainingMajorities(readAllGroups());
+        } catch (OperationException e) {
+            setDrained(changed, false);
+            throw e;
+        }
+        movePrimaries();
+        printNodes("drained", selected);
+    }
+
+    private void requireRemainingMajorities(List<GroupView> groups) {
+        for (GroupView group : groups) {
+            List<String> remaining = group.listVoters().stream()
+                    .filter(node -> node.isAvailable() && !isSelected(node.member()))
+                    .map(NodeView::id)
+                    .toList();
+            if (remaining.size() < group.getMajoritySize()
+                    && group.nodes().stream().anyMatch(node -> isSelected(node.member()))) {
+                throw OperationException.ofRefusal(
+                        "cannot drain: group %s would lose its majority: remaining_nodes=%s, majority=%d; run 'quorate status --problems' for the nodes to undrain or start first"
+                                .formatted(group.name(), remaining, group.getMajoritySize()));
+            }
+        }
+    }
+
+    private void movePrimaries() {
+        Deadline deadline = Deadline.after(getTimeout(Duration.ofMinutes(2)));
+        for (List<GroupView> groups = readAllGroups();
+                groups.stream().anyMatch(this::isUnsettled);
+                groups = readAllGroups()) {
+            if (deadline.isExpired()) {
+                throw new OperationException(
+                        OperationException.Kind.OUTCOME_UNKNOWN,
+                        "the nodes are marked as drained, but groups %s have no primary elsewhere yet; repeat the command"
+                                .formatted(groups.stream()
+                                        .filter(this::isUnsettled)
+                                        .map(GroupView::name)
+                                        .toList()));
+            }
+            Parallel.runAll(PrimaryPlacement.planMoves(groups, _ -> false), MAX_CONCURRENT_SWITCHOVERS, move -> {
+                try {
+                    move.execute(getClient().getAdminClient(), deadline.getRemaining());
+                } catch (OperationException e) {
+                    printDiagnostic("warning: " + e.getMessage());
+                }
+            });
+            deadline.sleepAtMost(RETRY_INTERVAL);
+        }
+    }
+
+    private boolean isUnsettled(GroupView group) {
+        return group.nodes().stream().anyMatch(node -> isSelected(node.member()))
+                && group.findPrimary().map(this::isSelected).orElse(true);
+    }
+}

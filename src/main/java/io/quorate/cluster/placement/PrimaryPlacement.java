@@ -1,0 +1,72 @@
+package io.quorate.cluster.placement;
+
+import io.quorate.cluster.admin.GroupMember;
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.GroupView.NodeView;
+import io.quorate.cluster.admin.NodeStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Plans switchovers from one view of the groups. The plan is deterministic, so coordinators with the same view agree. */
+public final class PrimaryPlacement {
+    private final List<GroupView> groups;
+    /** The primary of each group after the moves planned so far. */
+    private final Map<String, GroupMember> primaries = new HashMap<>();
+
+    private PrimaryPlacement(List<GroupView> groups) {
+        this.groups = groups;
+        groups.forEach(group -> group.findPrimary().ifPresent(primary -> primaries.put(group.name(), primary)));
+    }
+
+    /**
+     * Returns moves that take the primary role off drained nodes, then moves of {@code rebalanceable} groups that each
+     * reduce the difference between two zones' primary counts.
+     */
+    public static List<PrimaryMove> planMoves(List<GroupView> groups, Predicate<GroupView> rebalanceable) {
+        PrimaryPlacement placement = new PrimaryPlacement(groups);
+        List<PrimaryMove> moves = placement.planGroups(GroupView::isPrimaryDrained);
+        moves.addAll(placement.planGroups(group -> !group.isPrimaryDrained() && rebalanceable.test(group)));
+        return moves;
+    }
+
+    private List<PrimaryMove> planGroups(Predicate<GroupView> selection) {
+        List<PrimaryMove> moves = new ArrayList<>();
+        for (GroupView group : groups) {
+            GroupMember source = primaries.get(group.name());
+            if (source != null && selection.test(group)) {
+                selectTarget(group)
+                        .filter(target -> group.isPrimaryDrained() || countInZone(source) - countInZone(target) >= 2)
+                        .ifPresent(target -> {
+                            primaries.put(group.name(), target);
+                            moves.add(new PrimaryMove(group.name(), source, target));
+                        });
+            }
+        }
+        return moves;
+    }
+
+    private Optional<GroupMember> selectTarget(GroupView group) {
+        return group.listVoters().stream()
+                .filter(node -> node.isAvailable() && node.hasState(NodeStatus.State.STREAMING))
+                .map(NodeView::member)
+                .min(Comparator.comparingLong(this::countInZone).thenComparingLong(this::countOnHost));
+    }
+
+    private long countInZone(GroupMember member) {
+        return primaries.values().stream()
+                .filter(primary -> primary.zone().equals(member.zone()))
+                .count();
+    }
+
+    private long countOnHost(GroupMember member) {
+        return primaries.values().stream()
+                .filter(primary ->
+                        primary.peerAddress().host().equals(member.peerAddress().host()))
+                .count();
+    }
+}

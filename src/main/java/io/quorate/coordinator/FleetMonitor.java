@@ -1,0 +1,70 @@
+package io.quorate.coordinator;
+
+import io.quorate.cluster.ClusterFileWatcher;
+import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.GroupMember;
+import io.quorate.cluster.admin.GroupView;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The most recent view of every group, and a short history of its traffic. One thread refreshes it; any thread may read it. */
+public final class FleetMonitor {
+    private static final int HISTORY_LENGTH = 300;
+
+    private final ClusterFileWatcher clusterFile;
+    private final ClusterClient client;
+    private final Map<String, Deque<TrafficSample>> groupHistories = new HashMap<>();
+    private final Deque<TrafficSample> fleetHistory = new ArrayDeque<>();
+    private volatile List<GroupView> groups = List.of();
+
+    FleetMonitor(ClusterFileWatcher clusterFile, ClusterClient client) {
+        this.clusterFile = clusterFile;
+        this.client = client;
+    }
+
+    public List<GroupView> listGroups() {
+        return groups;
+    }
+
+    public Optional<GroupView> findGroup(String name) {
+        return groups.stream().filter(group -> group.name().equals(name)).findFirst();
+    }
+
+    public Optional<GroupMember> findPrimary(String group) {
+        return findGroup(group).flatMap(GroupView::findPrimary);
+    }
+
+    /** Returns the samples of {@code group}, or of the whole cluster if it is null, oldest first. */
+    public synchronized List<TrafficSample> listTraffic(@Nullable String group) {
+        return List.copyOf(group == null ? fleetHistory : groupHistories.getOrDefault(group, new ArrayDeque<>()));
+    }
+
+    void refreshGroups() {
+        List<GroupView> views = client.readGroups(clusterFile.readConfig().groups());
+        groups = views;
+        recordTraffic(views);
+    }
+
+    private synchronized void recordTraffic(List<GroupView> views) {
+        Instant now = Instant.now();
+        appendSample(fleetHistory, TrafficSample.summarizeGroups(now, views));
+        for (GroupView view : views) {
+            appendSample(
+                    groupHistories.computeIfAbsent(view.name(), _ -> new ArrayDeque<>()),
+                    TrafficSample.summarizeGroups(now, List.of(view)));
+        }
+    }
+
+    private static void appendSample(Deque<TrafficSample> history, TrafficSample sample) {
+        if (history.size() == HISTORY_LENGTH) {
+            history.removeFirst();
+        }
+        history.addLast(sample);
+    }
+}

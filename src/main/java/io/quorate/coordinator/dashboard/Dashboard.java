@@ -1,0 +1,136 @@
+package io.quorate.coordinator.dashboard;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.Parallel;
+import io.quorate.cluster.admin.AdminClient;
+import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.Endpoint;
+import io.quorate.cluster.admin.GroupEvent;
+import io.quorate.cluster.admin.GroupMember;
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationReport;
+import io.quorate.cluster.http.HttpRoutes;
+import io.quorate.cluster.http.WebResponse;
+import io.quorate.cluster.status.EventReader;
+import io.quorate.cluster.status.GroupReport;
+import io.quorate.coordinator.FleetMonitor;
+import io.quorate.coordinator.TrafficSample;
+import io.quorate.coordinator.rollout.RolloutService;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the dashboard's files and its data. The groups are asked for events and migrations only while a browser is watching. */
+public final class Dashboard {
+    private static final Duration HISTORY_REFRESH_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration HISTORY_EXPIRY = Duration.ofSeconds(15);
+    private static final int MAX_EVENT_COUNT = 50;
+    private static final int MAX_MIGRATION_COUNT = 5;
+
+    /** The traffic, migrations and events are those of the selected group, or of the whole cluster. */
+    record Page(
+            List<GroupReport> groups,
+            List<TrafficSample> traffic,
+            List<MigrationReport> migrations,
+            List<GroupEvent> events) {}
+
+    private record GroupHistory(List<GroupMigration> migrations, List<GroupEvent> events) {}
+
+    private final FleetMonitor monitor;
+    private final RolloutService rollouts;
+    private final AdminClient client;
+    private final LoadingCache<String, GroupHistory> histories = Caffeine.newBuilder()
+            .refreshAfterWrite(HISTORY_REFRESH_INTERVAL)
+            .expireAfterWrite(HISTORY_EXPIRY)
+            .executor(Thread::startVirtualThread)
+            .build(this::readHistory);
+
+    public Dashboard(FleetMonitor monitor, RolloutService rollouts, AdminClient client) {
+        this.monitor = monitor;
+        this.rollouts = rollouts;
+        this.client = client;
+    }
+
+    public void registerRoutes(HttpRoutes routes, String password) {
+        routes.addProtectedPage("/", password, _ -> readResource("index.html", "text/html"));
+        routes.addProtectedPage("/dashboard.css", password, _ -> readResource("dashboard.css", "text/css"));
+        routes.addProtectedPage("/icon.svg", password, _ -> readResource("icon.svg", "image/svg+xml"));
+        for (String script : List.of("dashboard.js", "elements.js", "plot.js")) {
+            routes.addProtectedPage("/" + script, password, _ -> readResource(script, "text/javascript"));
+        }
+        routes.addProtectedPage(
+                Endpoint.PATH_PREFIX + "dashboard",
+                password,
+                request -> WebResponse.ofJson(
+                        200, buildPage(request.findParameter("group").orElse(null))));
+    }
+
+    private Page buildPage(@Nullable String selectedGroup) {
+        List<GroupView> groups = monitor.listGroups();
+        List<String> shownGroups = groups.stream()
+                .map(GroupView::name)
+                .filter(name -> selectedGroup == null || name.equals(selectedGroup))
+                .toList();
+        List<GroupHistory> shown = Parallel.mapAll(shownGroups, histories::get);
+        List<GroupEvent> events = shown.stream()
+                .flatMap(history -> history.events().stream())
+                .sorted(Comparator.comparing(GroupEvent::time).reversed())
+                .limit(MAX_EVENT_COUNT)
+                .toList();
+        return new Page(
+                groups.stream().map(GroupReport::fromView).toList(),
+                monitor.listTraffic(selectedGroup),
+                selectMigrations(selectedGroup == null ? rollouts.listRecentRollouts() : List.of(), shown),
+                events);
+    }
+
+    /** Returns unfinished migrations first, then the newest. */
+    private static List<MigrationReport> selectMigrations(
+            List<MigrationReport> rolloutReports, List<GroupHistory> shown) {
+        return MigrationReport.mergeReports(
+                        rolloutReports,
+                        shown.stream()
+                                .flatMap(history -> history.migrations().stream())
+                                .toList())
+                .reversed()
+                .stream()
+                .sorted(Comparator.comparing(report -> report.state().isFinished()))
+                .limit(MAX_MIGRATION_COUNT)
+                .toList();
+    }
+
+    private GroupHistory readHistory(String group) {
+        List<GroupEvent> events =
+                EventReader.readEvents(client, monitor.findGroup(group).stream().toList());
+        return new GroupHistory(
+                monitor.findPrimary(group).map(this::readMigrations).orElse(List.of()), events);
+    }
+
+    private List<GroupMigration> readMigrations(GroupMember primary) {
+        try {
+            return client.call(primary.httpAddress(), MigrationApi.LIST, Empty.INSTANCE, ClusterClient.STATUS_TIMEOUT)
+                    .migrations();
+        } catch (OperationException e) {
+            // The group's problems on the same page report the unavailable primary.
+            return List.of();
+        }
+    }
+
+    private static WebResponse readResource(String name, String mediaType) {
+        try (InputStream input = Objects.requireNonNull(Dashboard.class.getResourceAsStream(name), name)) {
+            return new WebResponse(200, mediaType + "; charset=utf-8", input.readAllBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+import { createElement, formatClockTime } from './elements.js';
+
+const AREA = { left: 40, right: 415, top: 8, bottom: 108 };
+const AXIS_FORMAT = new Intl.NumberFormat('en-US', { notation: 'compact', maximumSignificantDigits: 3 });
+const LEGEND_MARKS = ['\u2500\u2500', '- -'];
+
+function roundUpAxisMaximum(value) {
+  const magnitude = 10 ** Math.floor(Math.log10(value));
+  return [1, 2, 5, 10].map((factor) => factor * magnitude).find((limit) => limit >= value);
+}
+
+// A null value interrupts the line instead of being drawn as zero.
+function buildPathData(samples, field, toX, toY) {
+  return samples
+    .map((sample, index) => {
+      if (sample[field] === null) return '';
+      const command = index > 0 && samples[index - 1][field] !== null ? 'L' : 'M';
+      return `${command}${toX(sample.time).toFixed(1)} ${toY(sample[field]).toFixed(1)}h0`;
+    })
+    .join('');
+}
+
+/** Plots one or two fields of the non-empty array `samples` over time; `labels` maps each field to its legend text. */
+export function createPlot(title, samples, labels) {
+  const fields = Object.keys(labels);
+  const maximum = roundUpAxisMaximum(Math.max(1, ...samples.flatMap((sample) => fields.map((field) => sample[field]))));
+  const [start, end] = [samples[0], samples.at(-1)].map((sample) => Date.parse(sample.time));
+  const toX = (time) => AREA.left + ((AREA.right - AREA.left) * (Date.parse(time) - start)) / Math.max(1, end - start);
+  const toY = (value) => AREA.bottom - ((AREA.bottom - AREA.top) * value) / maximum;
+  const gridLines = [0, maximum / 2, maximum].flatMap((value) => [
+    createElement('line', { x1: AREA.left, x2: AREA.right, y1: toY(value), y2: toY(value) }),
+    createElement('text', { x: AREA.left - 6, y: toY(value) + 4, 'text-anchor': 'end' }, AXIS_FORMAT.format(value)),
+  ]);
+  const legend = fields.map((field, index) =>
+    createElement('span', { class: `series-${index}` }, `${LEGEND_MARKS[index]} ${labels[field]}`));
+  const paths = fields.map((field, index) =>
+    createElement('path', { class: `series-${index}`, d: buildPathData(samples, field, toX, toY) }));
+  return createElement('div', {},
+    createElement('h3', { class: 'line' }, title, legend),
+    createElement('svg', { class: 'plot', viewBox: '0 0 420 128', role: 'img', 'aria-label': title },
+      gridLines,
+      createElement('text', { x: AREA.left, y: 124 }, formatClockTime(start)),
+      createElement('text', { x: AREA.right, y: 124, 'text-anchor': 'end' }, `${formatClockTime(end)} UTC`),
+      paths));
+}
