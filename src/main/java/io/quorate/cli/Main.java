@@ -21,6 +21,8 @@ import io.quorate.cli.setup.UserCommand;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.ErrorResponse;
 import io.quorate.cluster.admin.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -89,9 +91,11 @@ public final class Main implements IVersionProvider {
 
     private static int reportFailure(Exception exception, CommandLine commandLine, ParseResult parseResult)
             throws Exception {
-        if (!(exception instanceof OperationException failure)) {
-            throw exception;
-        }
+        OperationException failure = switch (exception) {
+            case OperationException expected -> expected;
+            case IOException _, UncheckedIOException _ -> OperationException.ofFailure("I/O error", exception);
+            default -> throw exception;
+        };
         if (commandLine.getCommand() instanceof BaseCommand command && command.isJsonFormat()) {
             commandLine
                     .getOut()

@@ -1,7 +1,7 @@
 package io.quorate.cluster;
 
+import io.quorate.platform.Directories;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -32,9 +32,7 @@ public final class AtomicFiles {
             Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
             Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            try (FileChannel channel = FileChannel.open(directory)) {
-                channel.force(true);
-            }
+            Directories.syncDirectory(directory);
         } catch (IOException e) {
             throw OperationException.ofFailure("cannot write " + file, e);
         }

@@ -33,7 +33,7 @@ final class ClusterFileParser {
     }
 
     ClusterConfig parseCluster(Node document) {
-        YamlMapping root = new YamlMapping(file, document, ROOT_KEYS);
+        YamlMapping root = new YamlMapping(file, document);
         String version = root.findValue("version", String::strip).orElse(ClusterFile.FORMAT_VERSION);
         if (!version.equals(ClusterFile.FORMAT_VERSION)) {
             throw root.createError(
@@ -41,6 +41,7 @@ final class ClusterFileParser {
                     "version=%s is not supported, expected version=%s; a newer file needs a newer release"
                             .formatted(version, ClusterFile.FORMAT_VERSION));
         }
+        root.rejectUnknownKeys(ROOT_KEYS);
         List<GroupConfig> groups = root.getItems("groups", GROUP_KEYS).stream()
                 .map(this::parseGroup)
                 .toList();

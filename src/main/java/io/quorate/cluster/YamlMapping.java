@@ -1,6 +1,7 @@
 package io.quorate.cluster;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,23 +20,32 @@ final class YamlMapping {
     private final Path file;
     private final Node node;
     private final Map<String, Node> values = new HashMap<>();
+    private final List<Node> keys = new ArrayList<>();
 
-    YamlMapping(Path file, Node node, List<String> allowedKeys) {
+    YamlMapping(Path file, Node node) {
         this.file = file;
         this.node = node;
-        String keyList = String.join(", ", allowedKeys);
         if (!(node instanceof MappingNode mapping)) {
-            throw createError(node, "expected 'key: value' pairs with the keys " + keyList);
+            throw createError(node, "expected 'key: value' pairs");
         }
         for (NodeTuple entry : mapping.getValue()) {
             String key = getScalar("a key", entry.getKeyNode());
-            if (!allowedKeys.contains(key)) {
-                throw createError(entry.getKeyNode(), "unknown key '" + key + "', expected one of " + keyList);
-            }
+            keys.add(entry.getKeyNode());
             if (values.put(key, entry.getValueNode()) != null) {
                 throw createError(entry.getKeyNode(), "duplicate key '" + key + "'; a new list item starts with '- '");
             }
         }
+    }
+
+    YamlMapping rejectUnknownKeys(List<String> allowedKeys) {
+        for (Node keyNode : keys) {
+            String key = getScalar("a key", keyNode);
+            if (!allowedKeys.contains(key)) {
+                throw createError(
+                        keyNode, "unknown key '" + key + "', expected one of " + String.join(", ", allowedKeys));
+            }
+        }
+        return this;
     }
 
     /** Returns the value of {@code key}; {@code parser} rejects it with an IllegalArgumentException. */
@@ -65,7 +75,7 @@ final class YamlMapping {
             throw createError(value, key + " must be a list whose items start with '- '");
         }
         return sequence.getValue().stream()
-                .map(item -> new YamlMapping(file, item, allowedKeys))
+                .map(item -> new YamlMapping(file, item).rejectUnknownKeys(allowedKeys))
                 .toList();
     }
 

@@ -5,7 +5,6 @@ import io.quorate.cluster.AtomicFiles;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.Deadline;
-import io.quorate.cluster.Directories;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.Parallel;
@@ -17,6 +16,7 @@ import io.quorate.cluster.admin.GroupCreator;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.ProcessApi;
 import io.quorate.cluster.security.Credentials;
+import io.quorate.platform.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -142,8 +142,8 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills every process, and deletes the cluster's directory and disk witnesses. Repeating it has no effect. */
     public synchronized void destroy() {
         Parallel.runAll(processes.values(), processes.size(), LocalProcess::kill);
-        Directories.deleteTree(getDirectory());
-        Directories.deleteTree(WitnessDirectory.getClusterDirectory(credentials.clusterId()));
+        Directories.deleteRecursively(getDirectory());
+        Directories.deleteRecursively(WitnessDirectory.getClusterDirectory(credentials.clusterId()));
         close();
     }
 

@@ -1,7 +1,7 @@
 package io.quorate.node.admin;
 
 import io.quorate.cluster.AtomicFiles;
-import io.quorate.cluster.Directories;
+import io.quorate.platform.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -23,7 +23,7 @@ final class DrainMarker {
         if (newValue) {
             AtomicFiles.writePublicFile(file, "");
         } else {
-            Directories.deleteTree(file);
+            Directories.deleteRecursively(file);
         }
         drained = newValue;
     }

@@ -1,9 +1,9 @@
 package io.quorate.workload.group;
 
-import io.quorate.cluster.Directories;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.Parallel;
 import io.quorate.cluster.local.LocalCluster;
+import io.quorate.platform.Directories;
 import io.quorate.workload.Timing;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,7 +78,7 @@ public final class FaultInjector {
         try {
             // A thread that is inside a system call may still rename or delete a file after SIGSTOP has been sent.
             Timing.sleep(Duration.ofMillis(100));
-            Directories.deleteTree(copy);
+            Directories.deleteRecursively(copy);
             for (Path path : listTree(source)) {
                 Files.copy(path, copy.resolve(source.relativize(path)));
             }
@@ -102,13 +102,13 @@ public final class FaultInjector {
     /** Kills the node and deletes its data directory. */
     public void eraseDisk(String nodeId) {
         killNode(nodeId);
-        Directories.deleteTree(getDataDirectory(nodeId));
+        Directories.deleteRecursively(getDataDirectory(nodeId));
     }
 
     /** Kills the node and deletes its disk witness, as a reboot does. */
     public void deleteWitness(String nodeId) {
         killNode(nodeId);
-        Directories.deleteTree(cluster.getWitnessDirectory(nodeId));
+        Directories.deleteRecursively(cluster.getWitnessDirectory(nodeId));
     }
 
     /** Ignores later starts, so that none can race with the destruction of the cluster. */

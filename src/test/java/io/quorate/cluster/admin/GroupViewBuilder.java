@@ -1,0 +1,80 @@
+package io.quorate.cluster.admin;
+
+import io.quorate.cluster.Address;
+import io.quorate.cluster.admin.NodeStatus.State;
+import io.quorate.cluster.admin.NodeStatus.Trust;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Builds the view of a group whose nodes 1 to 5 are in zones a, a, b, b and c. Node 1 is the primary unless changed. */
+public final class GroupViewBuilder {
+    private final String name;
+    private final Map<Integer, State> states = new HashMap<>(Map.of(1, State.RUNNING));
+    private final Map<Integer, Trust> trusts = new HashMap<>();
+    private final Set<Integer> unreachable = new HashSet<>();
+    private final Set<Integer> drained = new HashSet<>();
+
+    public GroupViewBuilder(String name) {
+        this.name = name;
+    }
+
+    public GroupViewBuilder setState(State state, Integer... nodeNumbers) {
+        List.of(nodeNumbers).forEach(number -> states.put(number, state));
+        return this;
+    }
+
+    public GroupViewBuilder setTrust(Trust trust, Integer... nodeNumbers) {
+        List.of(nodeNumbers).forEach(number -> trusts.put(number, trust));
+        return this;
+    }
+
+    public GroupViewBuilder setUnreachable(Integer... nodeNumbers) {
+        unreachable.addAll(List.of(nodeNumbers));
+        return this;
+    }
+
+    public GroupViewBuilder setDrained(Integer... nodeNumbers) {
+        drained.addAll(List.of(nodeNumbers));
+        return this;
+    }
+
+    public GroupView build() {
+        return new GroupView(
+                name, IntStream.rangeClosed(1, 5).mapToObj(this::buildNode).toList());
+    }
+
+    private GroupView.NodeView buildNode(int number) {
+        Address address = new Address("host" + number, 1);
+        GroupMember member =
+                new GroupMember("n" + number, "aabbc".substring(number - 1, number), address, address, address, true);
+        if (unreachable.contains(number)) {
+            return new GroupView.NodeView(member, null, "connection refused");
+        }
+        State state = states.getOrDefault(number, State.STREAMING);
+        NodeStatus status = new NodeStatus(
+                member.id(),
+                name,
+                "1",
+                state == State.RUNNING ? NodeStatus.Role.PRIMARY : NodeStatus.Role.REPLICA,
+                state,
+                trusts.getOrDefault(number, Trust.VERIFIED),
+                drained.contains(number),
+                1,
+                state == State.NO_PRIMARY ? null : "n1",
+                10,
+                10,
+                10,
+                1,
+                state == State.LAGGING ? 2.5 : 0,
+                List.of(),
+                List.of(),
+                new NodeStatus.Resources(1, 1, Instant.MAX),
+                new NodeStatus.Traffic(0, 0, null, null));
+        return new GroupView.NodeView(member, status, null);
+    }
+}

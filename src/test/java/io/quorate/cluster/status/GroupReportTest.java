@@ -1,0 +1,76 @@
+package io.quorate.cluster.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.admin.GroupViewBuilder;
+import io.quorate.cluster.admin.Json;
+import io.quorate.cluster.admin.NodeStatus.State;
+import io.quorate.cluster.admin.NodeStatus.Trust;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class GroupReportTest {
+    private final GroupViewBuilder group = new GroupViewBuilder("g1");
+
+    private GroupReport buildReport() {
+        return GroupReport.fromView(group.build());
+    }
+
+    @Test
+    void reportsHealthyGroupWithoutProblems() {
+        assertThat(buildReport().problems()).isEmpty();
+        assertThat(buildReport().failuresTolerated()).isEqualTo(2);
+    }
+
+    @Test
+    void writesUnknownValuesAsNull() {
+        group.setUnreachable(5);
+
+        JsonNode node = Json.MAPPER.valueToTree(buildReport()).at("/nodes/4");
+
+        assertThat(node.get("state").asString()).isEqualTo("unreachable");
+        assertThat(node.get("role").asString()).isEqualTo("replica");
+        assertThat(node.get("sql_address").asString()).isEqualTo("host5:1");
+        assertThat(List.of("log_index", "applied_index", "schema_version"))
+                .allMatch(field -> node.get(field).isNull());
+    }
+
+    @Test
+    void reportsLagInSecondsAndExhaustedFailureTolerance() {
+        group.setUnreachable(4, 5).setState(State.LAGGING, 2);
+
+        List<Problem> problems = buildReport().problems();
+
+        assertThat(problems.getFirst().severity()).isEqualTo(Problem.Severity.CRITICAL);
+        assertThat(problems.getFirst().description()).contains("failures_tolerated=0");
+        assertThat(problems.get(1).description()).contains("apply_lag=2.5s");
+    }
+
+    @Test
+    void offersTrustDiskWhenBareMajorityIncludesRebootedNode() {
+        group.setUnreachable(4, 5).setState(State.NO_PRIMARY, 1, 2, 3).setTrust(Trust.UNVERIFIED, 3);
+
+        assertThat(buildReport().problems().getFirst().command()).isEqualTo("quorate node trust-disk n3");
+    }
+
+    @Test
+    void offersNoTrustDiskWhenItWouldNotRestoreMajority() {
+        group.setUnreachable(4, 5)
+                .setState(State.NO_PRIMARY, 1, 2, 3)
+                .setTrust(Trust.UNVERIFIED, 3)
+                .setTrust(Trust.STALE, 2);
+
+        assertThat(buildReport().problems().getFirst().description()).contains("nodes_with_intact_disks=2");
+        assertThat(buildReport().problems().getFirst().command()).isNull();
+    }
+
+    @Test
+    void mentionsRecoveryWithoutMakingItTheCommand() {
+        group.setUnreachable(1, 2, 3).setState(State.NO_PRIMARY, 4, 5);
+
+        assertThat(buildReport().problems().getFirst().description())
+                .contains("no majority", "quorate group recover g1 --from n4");
+        assertThat(buildReport().problems().getFirst().command()).isNull();
+    }
+}

@@ -1,0 +1,159 @@
+package io.quorate.coordinator.rollout;
+
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.OperationException.Kind;
+import io.quorate.cluster.admin.Endpoint;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationRequest;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** Groups that implement the contract of {@link MigrationApi}, and whose migrations end when the test says so. */
+final class FakeGroups implements GroupGateway {
+    final Set<String> withoutMajority = ConcurrentHashMap.newKeySet();
+    final Set<String> refusingStarts = ConcurrentHashMap.newKeySet();
+
+    private final Map<List<String>, FakeMigration> migrations = new HashMap<>();
+
+    @Override
+    public boolean hasPrimary(String group) {
+        return !withoutMajority.contains(group);
+    }
+
+    @Override
+    public synchronized <Q> GroupMigration callPrimary(String group, Endpoint<Q, GroupMigration> endpoint, Q request) {
+        if (!hasPrimary(group)) {
+            throw new OperationException(Kind.UNREACHABLE, "no primary");
+        }
+        FakeMigration migration = switch (request) {
+            case MigrationRequest start -> startMigration(group, start);
+            case MigrationApi.ShowRequest show -> getMigration(group, show.id());
+            case MigrationApi.ControlRequest control ->
+                getMigration(group, control.id()).applyControl(control);
+            default -> throw new AssertionError(request);
+        };
+        return migration.describeMigration();
+    }
+
+    synchronized List<String> listGroups(State state) {
+        return migrations.values().stream()
+                .filter(migration -> migration.getState() == state)
+                .map(migration -> migration.group)
+                .sorted()
+                .toList();
+    }
+
+    synchronized void finishBackfills(String... groups) {
+        listRunning(groups).forEach(migration -> migration.backfilled = true);
+    }
+
+    synchronized void failBackfills(String... groups) {
+        listRunning(groups).forEach(migration -> migration.error = "duplicate entry");
+    }
+
+    private Stream<FakeMigration> listRunning(String... groups) {
+        return migrations.values().stream()
+                .filter(migration ->
+                        migration.getState() == State.RUNNING && List.of(groups).contains(migration.group));
+    }
+
+    private FakeMigration startMigration(String group, MigrationRequest request) {
+        if (refusingStarts.contains(group)) {
+            throw OperationException.ofRefusal("not enough disk space");
+        }
+        return migrations.computeIfAbsent(List.of(group, request.id()), _ -> new FakeMigration(group, request));
+    }
+
+    private FakeMigration getMigration(String group, String id) {
+        return Optional.ofNullable(migrations.get(List.of(group, id)))
+                .orElseThrow(() -> new OperationException(Kind.NOT_FOUND, id));
+    }
+
+    private final class FakeMigration {
+        private final String group;
+        private final MigrationRequest request;
+        private int attempt = 1;
+        private boolean backfilled;
+        private boolean paused;
+        private boolean postponed;
+        private long maxRowsPerSecond;
+        private String error;
+
+        FakeMigration(String group, MigrationRequest request) {
+            this.group = group;
+            this.request = request;
+            postponed = request.postponeCutOver();
+            maxRowsPerSecond = request.maxRowsPerSecond();
+        }
+
+        State getState() {
+            if (error != null) {
+                return State.ROLLED_BACK;
+            }
+            if (backfilled) {
+                return postponed ? State.READY : State.COMPLETED;
+            }
+            return paused ? State.PAUSED : State.RUNNING;
+        }
+
+        FakeMigration applyControl(MigrationApi.ControlRequest control) {
+            if (control.expectedAttempt() != 0 && control.expectedAttempt() != attempt) {
+                return this;
+            }
+            switch (control.action()) {
+                case PAUSE -> paused = true;
+                case RESUME -> paused = false;
+                case THROTTLE -> maxRowsPerSecond = control.maxRowsPerSecond();
+                case COMPLETE -> postponed = false;
+                case CANCEL -> error = "cancelled";
+                case RETRY -> {
+                    attempt++;
+                    error = null;
+                    backfilled = false;
+                }
+                case REVERT -> {
+                    return startMigration(
+                            group,
+                            new MigrationRequest(
+                                    MigrationApi.getRevertId(request.id()),
+                                    request.database(),
+                                    "inverse",
+                                    false,
+                                    0,
+                                    request.onConflict()));
+                }
+            }
+            return this;
+        }
+
+        GroupMigration describeMigration() {
+            return new GroupMigration(
+                    request.id(),
+                    group,
+                    request.database(),
+                    "t",
+                    request.statement(),
+                    getState(),
+                    attempt,
+                    error,
+                    null,
+                    Instant.EPOCH,
+                    1,
+                    backfilled ? 1 : 0.5,
+                    null,
+                    postponed,
+                    maxRowsPerSecond,
+                    null,
+                    List.of(),
+                    List.of());
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.quorate.coordinator.rollout;
+
+import io.quorate.cluster.admin.Json;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/** Stores the same JSON documents as {@link SqlRolloutStore}. */
+final class InMemoryRolloutStore implements RolloutStore {
+    private final SequencedMap<String, Rollout> rollouts = new LinkedHashMap<>();
+
+    @Override
+    public synchronized Optional<Rollout> findRollout(String id) {
+        return Optional.ofNullable(rollouts.get(id));
+    }
+
+    @Override
+    public synchronized List<Rollout> listActiveRollouts() {
+        return rollouts.values().stream().filter(Rollout::isActive).toList();
+    }
+
+    @Override
+    public synchronized List<Rollout> listNewestRollouts(int limit) {
+        return rollouts.reversed().values().stream().limit(limit).toList();
+    }
+
+    @Override
+    public synchronized boolean compareAndSet(Rollout rollout) {
+        boolean matches = findRollout(rollout.getId()).map(Rollout::revision).orElse(0L) == rollout.revision() - 1;
+        if (matches) {
+            rollouts.put(rollout.getId(), SqlRolloutStore.decodeRollout(1, Json.MAPPER.writeValueAsBytes(rollout)));
+        }
+        return matches;
+    }
+}

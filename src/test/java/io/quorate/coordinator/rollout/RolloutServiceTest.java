@@ -1,0 +1,225 @@
+package io.quorate.coordinator.rollout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.cluster.Parallel;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationApi.Action;
+import io.quorate.cluster.admin.migration.MigrationReport;
+import io.quorate.cluster.admin.migration.MigrationRequest;
+import io.quorate.cluster.admin.migration.RolloutApi;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RolloutServiceTest {
+    private static final List<String> GROUPS = List.of("g1", "g2", "g3", "g4", "g5");
+
+    private final InMemoryRolloutStore store = new InMemoryRolloutStore();
+    private final FakeGroups groups = new FakeGroups();
+    private Instant now = Instant.EPOCH;
+    private RolloutService service = startCoordinator();
+
+    @Test
+    void startsOtherGroupsWithinLimitAfterCanaryCompletes() {
+        startRollout(1, 3, false);
+        assertRunningGroups("g1");
+
+        groups.finishBackfills("g1");
+        assertRunningGroups("g2", "g3", "g4");
+
+        groups.finishBackfills("g3");
+        assertRunningGroups("g2", "g4", "g5");
+
+        groups.finishBackfills("g2", "g4", "g5");
+        assertState(State.COMPLETED);
+        assertThat(store.listActiveRollouts()).isEmpty();
+    }
+
+    @Test
+    void resumesOnAnotherCoordinator() {
+        startRollout(0, 2, false);
+        groups.finishBackfills("g1");
+
+        service = startCoordinator();
+
+        assertRunningGroups("g2", "g3");
+    }
+
+    @Test
+    void keepsLimitWithConcurrentCoordinators() {
+        startRollout(0, 1, false);
+        List<RolloutService> coordinators =
+                Stream.generate(this::startCoordinator).limit(8).toList();
+
+        for (String group : GROUPS) {
+            Parallel.runAll(coordinators, coordinators.size(), RolloutService::advanceRollouts);
+            assertRunningGroups(group);
+            groups.finishBackfills(group);
+        }
+
+        assertState(State.COMPLETED);
+    }
+
+    @Test
+    void ignoresCoordinatorThatResumesWithOutdatedCancel() {
+        startRollout(0, 1, false);
+        groups.withoutMajority.add("g1");
+        applyControl(Action.CANCEL);
+        Rollout outdated = store.findRollout("m1").orElseThrow();
+        groups.withoutMajority.clear();
+        assertState(State.ROLLED_BACK);
+        applyControl(Action.RETRY);
+
+        new RolloutDriver(store, groups, () -> now).advanceRollout(outdated);
+
+        assertRunningGroups("g1");
+    }
+
+    @Test
+    void delaysOnlyGroupsWithoutMajority() {
+        groups.withoutMajority.add("g1");
+        startRollout(0, 1, false);
+        assertRunningGroups("g2");
+
+        groups.withoutMajority.add("g2");
+        assertRunningGroups("g2");
+        now = now.plus(Observation.UNAVAILABILITY_TIMEOUT).plusSeconds(1);
+        for (String group : List.of("g3", "g4", "g5")) {
+            assertRunningGroups("g2", group);
+            groups.finishBackfills(group);
+        }
+        assertState(State.BLOCKED);
+
+        groups.withoutMajority.clear();
+        groups.finishBackfills("g2");
+        assertRunningGroups("g1");
+    }
+
+    @Test
+    void haltsAfterRollbackAndContinuesAfterRetry() {
+        startRollout(0, 2, false);
+        groups.finishBackfills("g1");
+        groups.failBackfills("g2");
+
+        assertRunningGroups();
+        assertState(State.ROLLED_BACK);
+        assertThat(service.showRollout("m1").error())
+                .contains("duplicate entry", "new_layout=[g1], old_layout=[g2,g3,g4,g5]", "retry m1", "revert m1");
+
+        applyControl(Action.RETRY);
+        assertRunningGroups("g2", "g3");
+    }
+
+    @Test
+    void haltsAfterRefusedStartAndDoesNotRetryUnasked() {
+        groups.refusingStarts.add("g1");
+        assertThat(startRollout(1, 5, false).error()).contains("not enough disk space");
+
+        groups.refusingStarts.clear();
+        assertRunningGroups();
+        applyControl(Action.RETRY);
+        groups.failBackfills("g1");
+
+        assertRunningGroups();
+        assertThat(groups.listGroups(State.ROLLED_BACK)).containsExactly("g1");
+    }
+
+    @Test
+    void revertsOnlyGroupsWithNewLayout() {
+        startRollout(0, 3, false);
+        assertThatThrownBy(() -> applyControl(Action.REVERT)).hasMessageContaining("still in progress");
+        groups.finishBackfills("g1", "g3");
+        groups.failBackfills("g2");
+        assertState(State.ROLLED_BACK);
+
+        applyControl(Action.REVERT, "g3");
+        assertRunningGroups("g3");
+        assertThat(applyControl(Action.REVERT).id()).isEqualTo("m1-revert");
+        assertRunningGroups("g1", "g3");
+    }
+
+    @Test
+    void freesSlotsOfPostponedGroupsAndCompletesChosenOnes() {
+        startRollout(0, 3, true);
+        groups.finishBackfills("g1", "g2", "g3");
+        assertRunningGroups("g4", "g5");
+        groups.finishBackfills("g4", "g5");
+        assertState(State.READY);
+
+        applyControl(Action.COMPLETE, "g2");
+        assertThat(groups.listGroups(State.COMPLETED)).containsExactly("g2");
+
+        applyControl(Action.COMPLETE);
+        assertState(State.COMPLETED);
+    }
+
+    @Test
+    void deliversControlsToUnreachableAndLaterGroups() {
+        startRollout(0, 2, false);
+        groups.withoutMajority.add("g2");
+        groups.finishBackfills("g1");
+        applyControl(Action.PAUSE);
+        applyControl(Action.THROTTLE);
+        groups.withoutMajority.clear();
+        service = startCoordinator();
+        assertRunningGroups();
+        assertState(State.PAUSED);
+
+        applyControl(Action.RESUME);
+
+        assertRunningGroups("g2", "g3");
+        assertThat(service.showRollout("m1").groups().subList(1, 3))
+                .extracting(GroupMigration::maxRowsPerSecond)
+                .containsOnly(500L);
+    }
+
+    @Test
+    void acceptsRepeatedStartAndRefusesReusedId() {
+        startRollout(0, 1, false);
+        startRollout(0, 1, false);
+        assertRunningGroups("g1");
+
+        assertThatThrownBy(() -> service.startRollout(
+                        new RolloutApi.StartRequest(createRequest("ALTER TABLE t DROP c", false), GROUPS, 0, 1)))
+                .hasMessageContaining("belongs to another rollout");
+    }
+
+    @Test
+    void refusesNewerStateFormat() {
+        assertThatThrownBy(() -> SqlRolloutStore.decodeRollout(2, new byte[0]))
+                .hasMessageContaining("format_version=2, expected 1");
+    }
+
+    private RolloutService startCoordinator() {
+        return new RolloutService(store, groups, () -> now);
+    }
+
+    private static MigrationRequest createRequest(String statement, boolean postponeCutOver) {
+        return new MigrationRequest("m1", "shop", statement, postponeCutOver, 0, MigrationRequest.OnConflict.ROLLBACK);
+    }
+
+    private MigrationReport startRollout(int canaryCount, int maxConcurrentGroups, boolean postponeCutOver) {
+        return service.startRollout(new RolloutApi.StartRequest(
+                createRequest("ALTER TABLE t ADD c INT", postponeCutOver), GROUPS, canaryCount, maxConcurrentGroups));
+    }
+
+    private MigrationReport applyControl(Action action, String... selectedGroups) {
+        return service.controlRollout(new RolloutApi.ControlRequest(
+                new MigrationApi.ControlRequest("m1", action, 500), List.of(selectedGroups)));
+    }
+
+    private void assertRunningGroups(String... expected) {
+        service.advanceRollouts();
+        assertThat(groups.listGroups(State.RUNNING)).containsExactly(expected);
+    }
+
+    private void assertState(State expected) {
+        service.advanceRollouts();
+        assertThat(service.showRollout("m1").state()).isEqualTo(expected);
+    }
+}
