@@ -2,11 +2,13 @@ package io.quorate.replication.protocol;
 
 import io.quorate.replication.LogEntry;
 import io.quorate.replication.LogPosition;
+import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.replication.TrustState;
 import io.quorate.replication.message.Message.Append;
 import io.quorate.replication.message.Message.AppendReply;
+import io.quorate.replication.message.Message.MarkStale;
 import io.quorate.replication.message.Message.ResetLog;
 import io.quorate.replication.message.NodeReport;
 import java.util.List;
@@ -67,6 +69,10 @@ final class ReplicaStream {
             }
         }
         nextIndex = Math.max(nextIndex, run.getDurableIndex() + 1);
+        Member member = node.getMembership().findMember(id);
+        if (member != null && run.isUndeclaredStale(member)) {
+            node.send(id, new MarkStale(reply.report().nonce()));
+        }
     }
 
     boolean needsTrimmedEntries() {

@@ -1,0 +1,175 @@
+package io.quorate.replication.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.replication.DiskCondition;
+import io.quorate.replication.OperationResult;
+import io.quorate.replication.TrustState;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DiskFaultScenarioTest extends GroupScenario {
+    @Test
+    void keepsReceivedLogAndTrustAcrossRestart() {
+        long lastIndex = getLastIndex(n2);
+        group.scheduler.runFor(10);
+        group.isolate(n2);
+
+        n2.crash();
+        n2.start();
+
+        assertThat(getLastIndex(n2)).isEqualTo(lastIndex);
+        assertThat(n2.getTrust()).isEqualTo(TrustState.VERIFIED);
+    }
+
+    @Test
+    void servesNoReadAfterRestartUntilAConfirmedPrimarySetsTheBarrier() {
+        group.isolate(n3, n4, n5);
+        n2.crash();
+        n2.start();
+        group.scheduler.runFor(500);
+        assertThat(n2.process.roleState.primary()).isEqualTo(n1.id);
+        assertThat(n2.process.clients.isServingReads()).isFalse();
+
+        group.network.healLinks();
+        waitForCatchUp(n2);
+    }
+
+    @Test
+    void recoversFromPowerLossWithTornTailsOnceFourNodesReturn() {
+        submitWrites(n1, 100);
+        group.scheduler.runFor(2);
+        group.machines.forEach(Machine::losePower);
+        assertThat(group.machines).allMatch(machine -> machine.getTrust() == TrustState.UNVERIFIED);
+
+        Stream.of(n3, n4, n5).forEach(Machine::start);
+        assertNoPromotion();
+
+        n2.start();
+        commitWrites(1);
+        waitForCatchUp(n2, n3, n4, n5);
+    }
+
+    @Test
+    void namesTrustDiskCommandWhenBareMajorityIncludesRebootedNode() {
+        n1.crash();
+        n2.crash();
+        n3.losePower();
+        n3.start();
+        assertNoPromotion();
+        assertThat(n4.getStatus().problem()).contains("quorate node trust-disk n3");
+
+        n3.execute(process -> process.protocol.trustDisk());
+
+        commitWrites(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NO_WITNESS", "BEHIND_WITNESS", "DAMAGED"})
+    void promotesNoLogThatLacksAWriteThatOneReporterForgot(DiskCondition condition) {
+        Machine.DiskImage oldDisk = n3.copyDisk();
+        group.isolate(n4, n5);
+        commitWrites(10);
+        n1.crash();
+        n2.crash();
+        n3.restoreDisk(oldDisk, condition);
+        group.scheduler.runFor(10);
+        group.network.healLinks();
+        n3.start();
+        assertNoPromotion();
+
+        n2.start();
+
+        assertThat(group.waitForPrimary()).isEqualTo(n2);
+        waitForCatchUp(n3);
+    }
+
+    @Test
+    void remainsStaleAcrossRestartsUntilDamageIsRepairedFromPeers() {
+        group.isolate(n2);
+        n2.damageLog();
+        n2.start();
+        n2.losePower();
+        n2.start();
+
+        assertThat(n2.process.protocol.trustDisk().outcome()).isEqualTo(OperationResult.Outcome.REFUSED);
+        assertThat(n2.getStatus().trust()).isEqualTo(TrustState.STALE);
+        group.network.healLinks();
+        waitForCatchUp(n2);
+    }
+
+    @Test
+    void readmitsNodeThatIsBehindWhatThePrimaryRecordedEvenIfItsWitnessMatches() {
+        Machine.DiskImage oldDisk = n2.copyDisk();
+        commitWrites(10);
+        group.scheduler.runFor(100);
+
+        n2.restoreDisk(oldDisk, DiskCondition.MATCHES_WITNESS);
+        n2.start();
+
+        group.waitUntil("the stale state", () -> n2.getTrust() == TrustState.STALE);
+        waitForCatchUp(n2);
+        assertThat(n2.getStatus().incarnation()).isPositive();
+    }
+
+    @Test
+    void rebuildsEmptyDiskFromSnapshot() {
+        group.retainedEntryCount = 0;
+        while (n1.getStatus().baseIndex() == 0) {
+            commitWrites(10);
+        }
+
+        n2.eraseDisk();
+        n2.start();
+
+        waitForCatchUp(n2);
+        assertThat(group.checker.coverage).containsKey("snapshots");
+    }
+
+    @Test
+    void acknowledgesNothingWhoseFsyncFailed() {
+        long commitIndex = group.checker.getCommitIndex();
+        n4.crash();
+        n5.crash();
+        n3.setDiskFault(Machine.DiskFault.FAILING_SYNC);
+
+        submitWrites(n1, 1);
+        group.scheduler.runFor(1000);
+
+        assertThat(n3.isRunning()).isFalse();
+        assertThat(group.checker.getCommitIndex()).isEqualTo(commitIndex);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STALLED", "FULL"})
+    void stepsDownWithoutItsDiskAndIsNotNominated(Machine.DiskFault fault) {
+        int promotionCount = group.checker.getPromotionCount();
+        n1.setDiskFault(fault);
+        submitWrites(n1, 10);
+
+        waitForPrimaryOtherThan(n1);
+
+        assertThat(group.checker.getPromotionCount()).isEqualTo(promotionCount + 1);
+    }
+
+    @Test
+    void promotesOnDisksThatAreSlowerThanTheFenceTimeout() {
+        group.machines.forEach(machine -> machine.syncMicros = 600_000);
+        n1.crash();
+        n2.crash();
+
+        assertThat(measureMillis(() -> commitWrites(1))).isLessThan(15_000);
+    }
+
+    @Test
+    void sharesOneFsyncAmongTheWritesOfABatch() {
+        group.scheduler.runFor(10);
+        long syncCount = n1.syncCount;
+
+        commitWrites(100);
+
+        assertThat(n1.syncCount).isEqualTo(syncCount + 1);
+    }
+}

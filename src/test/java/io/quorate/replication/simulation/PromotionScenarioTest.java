@@ -1,0 +1,156 @@
+package io.quorate.replication.simulation;
+
+import static io.quorate.replication.OperationResult.Outcome.COMPLETED;
+import static io.quorate.replication.OperationResult.Outcome.REFUSED;
+import static io.quorate.replication.OperationResult.Outcome.UNNECESSARY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.replication.OperationResult;
+import io.quorate.replication.ReplicationProtocol;
+import io.quorate.replication.Role;
+import io.quorate.replication.RoleState;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PromotionScenarioTest extends GroupScenario {
+    @Test
+    void failsOverWithinFiftyMillisecondsToExactlyThreeNodesOfWhichOneHasRestarted() {
+        n2.crash();
+        commitWrites(50);
+        n2.start();
+        n5.crash();
+        commitWrites(50);
+
+        n1.crash();
+
+        assertThat(measureMillis(() -> commitWrites(1))).isLessThan(50);
+    }
+
+    @Test
+    void replacesFrozenPrimaryWithoutWaitingForFrozenReplica() {
+        n1.process.pause();
+        n2.process.pause();
+
+        assertThat(measureMillis(() -> commitWrites(1))).isLessThan(550);
+    }
+
+    @Test
+    void failsOverAgainAtOnceAfterSecondFailure() {
+        n1.crash();
+        group.waitForPrimary().crash();
+
+        assertThat(measureMillis(() -> commitWrites(1))).isLessThan(50);
+    }
+
+    @Test
+    void promotesMostReceivedLogDespiteApplyLag() {
+        leaveTailOnlyOnLaggingN2(50);
+
+        assertThat(group.waitForPrimary()).isEqualTo(n2);
+    }
+
+    @Test
+    void nominatesAnotherNodeThatCopiesTheTailWhenMostReceivedLogHasDeepBacklog() {
+        leaveTailOnlyOnLaggingN2(SimulatedGroup.SETTINGS.maxPromotionBacklog());
+        long commitIndex = group.checker.getCommitIndex();
+
+        assertThat(group.waitForPrimary()).isIn(n4, n5);
+        assertThat(group.findPrimary().getStatus().appliedIndex()).isGreaterThan(commitIndex);
+    }
+
+    private void leaveTailOnlyOnLaggingN2(int earlierWriteCount) {
+        n2.applyPaused = true;
+        commitWrites(earlierWriteCount);
+        waitForCatchUp(n4, n5);
+        group.isolate(n4, n5);
+        commitWrites(50);
+        group.network.healLinks();
+        n1.crash();
+        n3.crash();
+        group.waitUntil(
+                "a candidate",
+                () -> Stream.of(n2, n4, n5).anyMatch(machine -> machine.process.roleState.role() == Role.CANDIDATE));
+        n2.applyPaused = false;
+    }
+
+    @Test
+    void prefersLaterEpochToLongerLogAndTruncatesTheDivergentTail() {
+        group.isolate(n1);
+        submitWrites(n1, 100);
+        Machine secondPrimary = waitForPrimaryOtherThan(n1);
+        commitWrites(5);
+        group.scheduler.runFor(1000);
+        long divergentLastIndex = getLastIndex(n1);
+
+        group.network.healLinks();
+        secondPrimary.crash();
+
+        assertThat(group.waitForPrimary()).isNotEqualTo(n1);
+        waitForCatchUp(n1);
+        assertThat(getLastIndex(n1)).isLessThan(divergentLastIndex);
+    }
+
+    @Test
+    void commitsInheritedEntriesOnlyWithAnEntryOfTheNewEpoch() {
+        long commitIndex = group.checker.getCommitIndex();
+        group.isolate(n3, n4, n5);
+        submitWrites(n1, 100);
+        group.waitUntil("the entries on n2", () -> getLastIndex(n2) == commitIndex + 100);
+        group.network.healLinks();
+        n1.crash();
+
+        group.waitUntil("a commit", () -> group.checker.getCommitIndex() > commitIndex);
+
+        assertThat(group.checker.getCommitIndex()).isEqualTo(commitIndex + 101);
+    }
+
+    @Test
+    void refusesWritesAndFailoverWithoutMajorityAndRecoversUnaided() {
+        Stream.of(n3, n4, n5).forEach(Machine::crash);
+        group.scheduler.runFor(10);
+
+        assertThat(n1.process.clients.submitWrite(group.createPayload())).isFalse();
+        OperationResult result = group.runOperation(n2, ReplicationProtocol::requestFailover);
+        assertThat(result.outcome()).isEqualTo(REFUSED);
+        assertThat(result.detail()).contains("no majority: 2 of 5");
+        assertNoPromotion();
+
+        n3.start();
+        assertThat(measureMillis(() -> commitWrites(1))).isLessThan(100);
+    }
+
+    @Test
+    void leavesReachablePrimaryInPlaceOnFailoverRequest() {
+        assertThat(group.runOperation(n2, ReplicationProtocol::requestFailover).outcome())
+                .isEqualTo(UNNECESSARY);
+        assertNoPromotion();
+    }
+
+    @Test
+    void switchesOverWithinThirtyMillisecondsAndAcknowledgesEveryAcceptedWrite() {
+        long acknowledgedCount = group.checker.getAcknowledgedCount();
+        submitWrites(n1, 20);
+
+        assertThat(measureMillis(() -> assertThat(switchOver(n1, n4).outcome()).isEqualTo(COMPLETED)))
+                .isLessThan(30);
+
+        assertThat(group.waitForPrimary()).isEqualTo(n4);
+        assertThat(group.checker.getAcknowledgedCount()).isEqualTo(acknowledgedCount + 20);
+    }
+
+    @Test
+    void refusesSwitchoverForOutdatedEpochOrUnfitTargetWithoutStoppingWrites() {
+        long epoch = n1.process.roleState.epoch();
+        n2.crash();
+        n3.applyPaused = true;
+        commitWrites(2 * SimulatedGroup.SETTINGS.maxPromotionBacklog());
+
+        assertThat(group.runOperation(
+                                n1, (protocol, callback) -> protocol.requestSwitchover(epoch - 1, n4.id, callback))
+                        .outcome())
+                .isEqualTo(REFUSED);
+        assertThat(switchOver(n1, n2).detail()).contains("unreachable");
+        assertThat(switchOver(n1, n3).detail()).contains("apply backlog");
+        assertThat(n1.process.roleState).isEqualTo(new RoleState(Role.PRIMARY, epoch, n1.id));
+    }
+}

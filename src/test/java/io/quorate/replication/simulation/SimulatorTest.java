@@ -1,0 +1,125 @@
+package io.quorate.replication.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.testing.SeededDefect;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SimulatorTest {
+    private static final long SEED_COUNT = 3000;
+    private static final String PROTOCOL = "io.quorate.replication.protocol.";
+
+    @Test
+    void keepsEveryPromiseAndRecoversInEverySeed() {
+        Map<String, Long> coverage = Simulator.runSeeds(0, SEED_COUNT);
+
+        assertThat(List.of(
+                        "acknowledged writes",
+                        "confirmed reads",
+                        "promotions",
+                        "snapshots",
+                        "replacements",
+                        "disks with lost state",
+                        "undetectable rollbacks"))
+                .allSatisfy(name -> assertThat(coverage.get(name)).isGreaterThan(SEED_COUNT / 10));
+    }
+
+    @Test
+    void replaysSeedsIdentically() {
+        assertThat(Simulator.runSeeds(0, 50)).isEqualTo(Simulator.runSeeds(0, 50));
+    }
+
+    static Stream<Named<SeededDefect>> listDefects() {
+        return Stream.of(
+                createDefect(
+                        "promotion by applied index",
+                        "io.quorate.replication.message.NodeReport",
+                        "LogPosition.ORIGIN : lastPosition",
+                        "LogPosition.ORIGIN : new LogPosition(lastPosition.epoch(), Math.min(appliedIndex, lastPosition.index()))"),
+                createDefect(
+                        "acknowledgement before fsync",
+                        PROTOCOL + "AppendReceiver",
+                        "Math.min(matchIndex, log.getSyncs().getDurableIndex())",
+                        "matchIndex"),
+                createDefect(
+                        "a stale node votes",
+                        "io.quorate.replication.TrustState",
+                        "case EMPTY, BEHIND_WITNESS, DAMAGED -> STALE;",
+                        "case EMPTY -> STALE; case BEHIND_WITNESS, DAMAGED -> this;"),
+                createDefect(
+                        "an unverified node counts toward a bare majority",
+                        "io.quorate.replication.Membership",
+                        "majority < voterCount ? majority + 1 : majority",
+                        "majority"),
+                createDefect(
+                        "an inherited entry commits by itself",
+                        PROTOCOL + "PrimaryRole",
+                        "if (durableIndex >= startIndex) {",
+                        "{"),
+                createDefect(
+                        "a promise before fsync",
+                        PROTOCOL + "Promise",
+                        "!replied && node.log.getSyncs().isSynced(syncSequence)",
+                        "!replied"),
+                createDefect(
+                        "a node that awaits a snapshot counts toward a commit",
+                        PROTOCOL + "ReplicaRun",
+                        "if (!reply.report().isAwaitingSnapshot()) {",
+                        "if (true) {"),
+                createDefect(
+                        "an earlier readmission verifies a node",
+                        PROTOCOL + "LocalTrust",
+                        "&& member.nonce() == nonce",
+                        ""),
+                createDefect(
+                        "a read without confirmation",
+                        PROTOCOL + "ReadConfirmer",
+                        "ReplicaRun::getRound",
+                        "_ -> rounds.getCurrentRound()"),
+                createDefect(
+                        "no read barrier after a start",
+                        PROTOCOL + "NodeContext",
+                        "listener.onReadBarrier(index)",
+                        "listener.onReadBarrier(0)"),
+                createDefect(
+                        "two promises for one epoch",
+                        PROTOCOL + "ReplicationEngine",
+                        "if (epoch > node.getEpoch()) {",
+                        "if (epoch >= node.getEpoch()) {"),
+                createDefect(
+                        "a commit index beyond the matched log",
+                        PROTOCOL + "AppendReceiver",
+                        "Math.min(append.commitIndex(), matchIndex)",
+                        "Math.min(append.commitIndex(), log.getLastIndex())"));
+    }
+
+    private static Named<SeededDefect> createDefect(
+            String name, String className, String original, String replacement) {
+        return Named.of(name, new SeededDefect(className, original, replacement));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDefects")
+    void reportsViolatedPromiseForSeededDefect(SeededDefect defect, @TempDir Path overlayDirectory) throws Exception {
+        try (URLClassLoader loader = defect.createClassLoader(overlayDirectory)) {
+            Method runSeeds = loader.loadClass(Simulator.class.getName()).getMethod("runSeeds", long.class, long.class);
+
+            assertThatThrownBy(() -> runSeeds.invoke(null, 0L, SEED_COUNT))
+                    .isInstanceOf(InvocationTargetException.class)
+                    .cause()
+                    .hasMessageFindingMatch("^seed=\\d+ failed.*: P[1-5]: ");
+        }
+    }
+}
