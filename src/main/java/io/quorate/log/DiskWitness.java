@@ -3,29 +3,22 @@ package io.quorate.log;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
-import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the durable changes of a data directory in a memory-mapped file on tmpfs. The file survives a process restart,
  * is not restored with a disk and disappears on reboot, so a starting node can tell its own disk from an older copy.
  *
- * <p>It is keyed by the path of the data directory and not by an id on the disk: a restored copy of a replaced disk
+ * <p>It is keyed by the node and not by an id on the disk: a restored copy of a replaced disk
  * would otherwise match the witness that it left behind. Used by one thread at a time.
  */
 public final class DiskWitness {
-    /** The environment variable that overrides the directory of witness files. */
-    public static final String DIRECTORY_VARIABLE = "QUORATE_WITNESS_DIRECTORY";
-
     private static final long FORMAT_VERSION = 1;
     private static final int ID_OFFSET = 8;
     private static final int STATE_COUNTER_OFFSET = 16;
@@ -45,32 +38,19 @@ public final class DiskWitness {
         }
     }
 
-    /** Returns the witness file of {@code dataDirectory} on this host. */
-    public static Path resolvePath(Path dataDirectory) throws IOException {
-        String directory = Objects.requireNonNullElse(
-                System.getenv(DIRECTORY_VARIABLE), "/dev/shm/quorate-" + System.getProperty("user.name"));
-        byte[] key = dataDirectory.toFile().getCanonicalPath().getBytes(StandardCharsets.UTF_8);
-        return Path.of(directory, UUID.nameUUIDFromBytes(key) + ".witness").toAbsolutePath();
-    }
-
-    /** Removes the witness of a stopped node, as a reboot does. */
-    public static void delete(Path dataDirectory) throws IOException {
-        Files.deleteIfExists(resolvePath(dataDirectory));
-    }
-
-    /** Creates the directory of the witness file {@code path}, and checks that it is private and on tmpfs. */
-    public static void prepareDirectory(Path path) throws IOException {
-        Path directory = Files.createDirectories(
-                path.resolveSibling(""),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    /** Creates {@code directory}, checks that it is on tmpfs and belongs to this user, and returns its witness file. */
+    public static Path preparePath(Path directory) throws IOException {
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         String fileSystem = Files.getFileStore(directory).type();
-        UserPrincipal owner = Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS);
+        UserPrincipal owner = Files.getOwner(directory);
         UserPrincipal user = Files.getOwner(Path.of("/proc/self"));
         if (!fileSystem.equals("tmpfs") || !owner.equals(user)) {
             throw new IOException(
-                    "cannot use disk witness directory %s: file system=%s, owner=%s; set %s to a directory on tmpfs that %s owns"
-                            .formatted(directory, fileSystem, owner, DIRECTORY_VARIABLE, user));
+                    "cannot use disk witness directory %s: file system=%s, owner=%s; set QUORATE_WITNESS_DIRECTORY to a directory on tmpfs that %s owns"
+                            .formatted(directory, fileSystem, owner, user));
         }
+        return directory.resolve("witness");
     }
 
     static @Nullable DiskWitness openExisting(Path path) throws IOException {

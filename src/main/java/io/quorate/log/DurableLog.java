@@ -98,6 +98,11 @@ public final class DurableLog implements LogStorage, AutoCloseable {
         return files.getSpaceWaiter().isWaiting();
     }
 
+    /** Returns whether so little space is free that retained entries should give way. Thread-safe; may block. */
+    public boolean isDiskNearlyFull() {
+        return files.getSpaceWaiter().getFreeBytes() < files.getSettings().retentionBytes() / 4;
+    }
+
     /** Returns the index through which to trim so that at most {@code retainedBytes} stay, or 0. Thread-safe. */
     public long findTrimIndex(long retainedBytes) {
         List<Segment> segments = chain.getSegments();

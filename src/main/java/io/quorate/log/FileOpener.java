@@ -6,9 +6,11 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/** Opens the files of a log; {@code FileChannel::open} unless disk faults are simulated. */
+/** Opens the files of a log; replaceable so that disk faults can be simulated. */
 @FunctionalInterface
 public interface FileOpener {
+    FileOpener DEFAULT = FileChannel::open;
+
     FileChannel openFile(Path path, OpenOption... options) throws IOException;
 
     /** Makes the creation, renaming and removal of the files in {@code directory} durable. */

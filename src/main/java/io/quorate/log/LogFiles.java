@@ -55,15 +55,15 @@ public final class LogFiles implements Closeable {
         segmentOpener = DirectIo.wrapOpener(location.opener(), directory);
         spaceWaiter = new SpaceWaiter(directory);
         stateFile = new StateFile(location.opener(), directory);
-        saved = Objects.requireNonNullElse(stateFile.loadState(), new StateFile.SavedState(0, 0, DurableState.EMPTY));
+        saved = Objects.requireNonNullElse(stateFile.loadState(), StateFile.SavedState.INITIAL);
         LogScan scan = new LogScan(segmentOpener, directory, getBaseIndex(), appliedIndex.orElse(0));
-        condition = classifyDisk(saved, scan, appliedIndex.isPresent(), location.witnessPath());
+        boolean hasTables = appliedIndex.orElse(-1) >= saved.trimmedIndex();
+        condition = classifyDisk(saved, scan, hasTables, location.witnessPath());
 
         // A new id keeps any other copy of this disk from matching the witness, whose counters may now be lower.
         long witnessId = condition == DiskCondition.MATCHES_WITNESS ? saved.witnessId() : new SecureRandom().nextLong();
         DurableState state = saved.state().withTrust(saved.state().trust().lowerFor(condition));
-        saved = new StateFile.SavedState(saved.changeCounter() + 1, witnessId, state);
-        stateFile.saveState(saved);
+        writeState(witnessId, saved.trimmedIndex(), state);
         chain = new SegmentChain(segmentOpener, directory, settings.segmentBytes(), scan, spaceWaiter);
         witness = DiskWitness.create(location.witnessPath(), saved, chain.getChangeCounter());
         recoveredState =
@@ -101,7 +101,11 @@ public final class LogFiles implements Closeable {
     /** Replaces the state, after making every earlier change durable. */
     public void saveState(DurableState state) throws IOException {
         chain.syncEntries();
-        saved = new StateFile.SavedState(saved.changeCounter() + 1, saved.witnessId(), state);
+        writeState(saved.witnessId(), saved.trimmedIndex(), state);
+    }
+
+    private void writeState(long witnessId, long trimmedIndex, DurableState state) throws IOException {
+        saved = new StateFile.SavedState(saved.changeCounter() + 1, witnessId, trimmedIndex, state);
         stateFile.saveState(saved);
     }
 
@@ -112,7 +116,8 @@ public final class LogFiles implements Closeable {
     }
 
     /** Entries above the saved base stay, because a restart expects them. */
-    void trimThrough(long index) {
+    void trimThrough(long index) throws IOException {
+        writeState(saved.witnessId(), index, saved.state());
         chain.trimThrough(Math.min(index, getBaseIndex()));
     }
 
@@ -120,7 +125,7 @@ public final class LogFiles implements Closeable {
         return saved.state().base().position().index();
     }
 
-    LogSettings getSettings() {
+    public LogSettings getSettings() {
         return settings;
     }
 

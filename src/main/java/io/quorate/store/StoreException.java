@@ -1,5 +1,8 @@
 package io.quorate.store;
 
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
 /** A storage failure. On the apply thread it is fatal, because the state no longer matches the applied index. */
 public final class StoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -10,5 +13,13 @@ public final class StoreException extends RuntimeException {
 
     public StoreException(String message, Throwable cause) {
         super(message + ": " + cause.getMessage(), cause);
+    }
+
+    /** Returns whether files are corrupt or missing, as opposed to inaccessible or of a newer format. */
+    public boolean isDamage() {
+        return getCause() instanceof RocksDBException cause
+                && cause.getStatus() != null
+                && (cause.getStatus().getCode() == Status.Code.Corruption
+                        || String.valueOf(cause.getMessage()).contains("No such file or directory"));
     }
 }

@@ -1,18 +1,46 @@
 package io.quorate.cli.setup;
 
 import io.quorate.cli.ClusterCommand;
+import io.quorate.cli.ServerCommand;
+import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.NodeApi;
+import io.quorate.cluster.security.Credentials;
+import io.quorate.node.Node;
+import io.quorate.node.NodeOptions;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code quorate node}. */
 @Command(
         name = "node",
         description = "Run or repair one node.",
-        subcommands = {NodeCommand.TrustDisk.class})
+        subcommands = {NodeCommand.Run.class, NodeCommand.TrustDisk.class})
 public final class NodeCommand {
+    @Command(name = "run", description = "Run a node in the foreground.")
+    static final class Run extends ServerCommand<NodeConfig> {
+        @Parameters(paramLabel = "NODE")
+        private String id = "";
+
+        @Option(
+                names = "--enable-fault-injection",
+                description = "Accept 'quorate fault' commands. Not for production.")
+        private boolean faultInjectionEnabled;
+
+        @Override
+        protected NodeConfig selectProcess(ClusterConfig cluster) {
+            return cluster.getNode(id);
+        }
+
+        @Override
+        protected AutoCloseable startServer(ClusterConfig cluster, Credentials credentials, NodeConfig node) {
+            return Node.start(new NodeOptions(node, credentials, cluster.memoryProfile(), faultInjectionEnabled));
+        }
+    }
+
     @Command(
             name = "trust-disk",
             description =

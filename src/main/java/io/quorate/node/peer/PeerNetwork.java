@@ -75,7 +75,7 @@ public final class PeerNetwork {
         return channel;
     }
 
-    EventLoop getEventLoop() {
+    public EventLoop getEventLoop() {
         return eventLoop;
     }
 

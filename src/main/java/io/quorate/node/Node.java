@@ -1,0 +1,161 @@
+package io.quorate.node;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.quorate.cluster.NettyTransport;
+import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.PeriodicTask;
+import io.quorate.cluster.WitnessDirectory;
+import io.quorate.cluster.http.HttpRoutes;
+import io.quorate.cluster.http.HttpServer;
+import io.quorate.cluster.security.TlsContexts;
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.node.account.AccountEndpoints;
+import io.quorate.node.account.AccountRegistry;
+import io.quorate.node.admin.AdminService;
+import io.quorate.node.admin.TrafficMonitor;
+import io.quorate.node.peer.PeerNetwork;
+import io.quorate.node.replica.ApplyLoop;
+import io.quorate.node.replica.EventHistory;
+import io.quorate.node.replica.FaultInjection;
+import io.quorate.node.replica.ReplicationDriver;
+import io.quorate.node.snapshot.SnapshotInstaller;
+import io.quorate.node.snapshot.SnapshotServer;
+import io.quorate.replication.MalformedDataException;
+import io.quorate.replication.OperationResult;
+import io.quorate.sql.CommitService;
+import io.quorate.store.Store;
+import io.quorate.store.StoreException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One running member of a group. It owns its process: a failure of its storage or of an invariant halts the JVM, so
+ * that peers see closed connections at once and nothing more is acknowledged.
+ */
+public final class Node implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+    private static final Duration SWITCHOVER_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(1);
+    private static final int FAILURE_EXIT_CODE = 1;
+
+    private final CloseableStack resources = new CloseableStack();
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final TrafficMonitor traffic = new TrafficMonitor(registry);
+    private final Pacer pacer = new Pacer();
+    private final NodeOptions options;
+    private final NodeStorage storage;
+    private final Store store;
+    private final TlsContexts tls;
+    private final EventHistory events;
+    private final PeerNetwork network;
+    private final ApplyLoop applyLoop;
+    private final ReplicationDriver driver;
+
+    private Node(NodeOptions options) throws IOException {
+        this.options = options;
+        NodeConfig config = options.config();
+        DataDirectory directory = options.getDataDirectory();
+        tls = resources.register(TlsContexts.open(options.credentials(), config.id()));
+        Path witnessDirectory =
+                WitnessDirectory.getNodeDirectory(options.credentials().clusterId(), config.id());
+        storage = resources.register(new NodeStorage(directory, witnessDirectory, options.memoryProfile()));
+        store = storage.getStore();
+        events = resources.register(new EventHistory(directory.getEventFile()));
+        network = new PeerNetwork(
+                NettyTransport.createEventLoopGroup("replication", 1).next(), tls, config.group());
+        applyLoop = new ApplyLoop(store, pacer, traffic::recordWrite, this::haltOnFailure);
+        resources.register(new SnapshotServer(store, directory.getOutgoingSnapshotDirectory(), network));
+        SnapshotInstaller snapshots = resources.register(new SnapshotInstaller(
+                store, directory.getIncomingSnapshotDirectory(), network, applyLoop::installSnapshot));
+        driver = new ReplicationDriver(
+                config,
+                new ReplicationDriver.Dependencies(
+                        storage.getLogFiles(),
+                        store,
+                        network,
+                        applyLoop,
+                        snapshots,
+                        events,
+                        pacer,
+                        this::haltOnFailure));
+    }
+
+    /** Returns once the node listens on all of its addresses. */
+    public static Node start(NodeOptions options) {
+        try {
+            Node node = new Node(options);
+            node.startServices();
+            return node;
+        } catch (IOException | StoreException | MalformedDataException e) {
+            throw OperationException.ofFailure(
+                    "cannot open the data directory " + options.config().dataDirectory(), e);
+        }
+    }
+
+    private void startServices() {
+        HttpRoutes routes = new HttpRoutes(options.credentials(), registry);
+        AccountRegistry accounts = AccountRegistry.open(store, options.credentials());
+        new AccountEndpoints(accounts, driver.getCommitService()).registerRoutes(routes);
+
+        startReplication();
+        startAdminServer(routes);
+    }
+
+    private void startReplication() {
+        resources.register(store::flush);
+        resources.register(applyLoop);
+        resources.register(driver);
+        driver.start();
+        resources.register(PeriodicTask.start("trim the log", RETENTION_INTERVAL, driver::enforceLogLimits));
+        network.startListening(options.config().peerAddress());
+    }
+
+    private void startAdminServer(HttpRoutes routes) {
+        FaultInjection faults = options.faultInjectionEnabled() ? driver.getFaultInjection() : null;
+        AdminService.registerRoutes(
+                routes,
+                registry,
+                new AdminService.Dependencies(
+                        options.config(),
+                        driver.getReplica(),
+                        store,
+                        tls,
+                        traffic,
+                        events::listEvents,
+                        List::of,
+                        faults));
+        resources.register(HttpServer.start(options.config().httpAddress(), tls, routes));
+    }
+
+    private void haltOnFailure(Throwable failure) {
+        try {
+            LOGGER.error("stopping node {} after a failure", options.config().id(), failure);
+            if (failure instanceof StoreException storeFailure && storeFailure.isDamage()) {
+                storage.markTablesDamaged();
+            }
+        } finally {
+            Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+        }
+    }
+
+    /** Hands the primary role to a replica if this node has it, then stops every component. */
+    @Override
+    public void close() {
+        long epoch = driver.getCommitService().getWritableEpoch();
+        if (epoch != CommitService.NO_EPOCH) {
+            String outcome = driver.getReplica()
+                    .requestSwitchover(epoch, null)
+                    .thenApply(OperationResult::detail)
+                    .completeOnTimeout("timeout", SWITCHOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+            LOGGER.info("switchover before shutdown: {}", outcome);
+        }
+        resources.close();
+    }
+}

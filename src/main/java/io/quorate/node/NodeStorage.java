@@ -1,0 +1,108 @@
+package io.quorate.node;
+
+import io.quorate.cluster.AtomicFiles;
+import io.quorate.cluster.MemoryProfile;
+import io.quorate.log.DiskWitness;
+import io.quorate.log.FileOpener;
+import io.quorate.log.LogFiles;
+import io.quorate.log.LogSettings;
+import io.quorate.platform.Directories;
+import io.quorate.replication.RecoveredState;
+import io.quorate.store.Store;
+import io.quorate.store.StoreException;
+import io.quorate.store.StoreOptions;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Locks a data directory, and opens its log and tables so that neither claims more than the disk still holds. */
+public final class NodeStorage implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeStorage.class);
+
+    private final DataDirectory directory;
+    private final FileChannel lockFile;
+    private final LogFiles logFiles;
+    private final Store store;
+
+    public NodeStorage(DataDirectory directory, Path witnessDirectory, MemoryProfile profile) throws IOException {
+        this.directory = directory;
+        lockFile = directory.acquireLock();
+        Path witnessPath = DiskWitness.preparePath(witnessDirectory);
+        boolean small = profile == MemoryProfile.SMALL;
+        StoreOptions storeOptions = small ? StoreOptions.SMALL : StoreOptions.STANDARD;
+        LogFiles.Location location = new LogFiles.Location(
+                directory.getLogDirectory(),
+                witnessPath,
+                small ? LogSettings.SMALL : LogSettings.STANDARD,
+                FileOpener.DEFAULT);
+        if (!LogFiles.hasState(location)) {
+            // Nothing says which group the remaining files belong to.
+            directory.quarantine(directory.getTablesDirectory());
+            directory.quarantine(directory.getLogDirectory());
+        }
+        Store intactStore = openIntactStore(directory, storeOptions);
+        logFiles = new LogFiles(
+                location, intactStore == null ? OptionalLong.empty() : OptionalLong.of(intactStore.getAppliedIndex()));
+        if (intactStore == null) {
+            // The log has recorded the loss, so empty tables can no longer be mistaken for intact ones.
+            directory.quarantine(directory.getTablesDirectory());
+            Files.deleteIfExists(directory.getDamageMarker());
+            store = Store.open(directory.getTablesDirectory(), storeOptions);
+        } else {
+            store = intactStore;
+        }
+        RecoveredState recovered = logFiles.getRecoveredState();
+        if (recovered.appliedIndex() >= recovered.state().base().position().index()) {
+            Directories.deleteRecursively(directory.getIncomingSnapshotDirectory());
+        }
+        LOGGER.info(
+                "opened {}: disk={}, trust={}, epoch={}, last index={}, applied index={}",
+                directory.root(),
+                logFiles.getCondition(),
+                recovered.state().trust(),
+                recovered.state().epoch(),
+                recovered.lastIndex(),
+                recovered.appliedIndex());
+    }
+
+    private static @Nullable Store openIntactStore(DataDirectory directory, StoreOptions options) {
+        if (!Files.exists(directory.getTablesDirectory()) || Files.exists(directory.getDamageMarker())) {
+            return null;
+        }
+        try {
+            return Store.open(directory.getTablesDirectory(), options);
+        } catch (StoreException e) {
+            if (!e.isDamage()) {
+                throw e;
+            }
+            LOGGER.error("the tables are damaged and will be rebuilt: {}", e.getMessage());
+            return null;
+        }
+    }
+
+    public LogFiles getLogFiles() {
+        return logFiles;
+    }
+
+    public Store getStore() {
+        return store;
+    }
+
+    /** Makes the next start rebuild the tables, although they may open without an error. */
+    void markTablesDamaged() {
+        AtomicFiles.writePrivateFile(directory.getDamageMarker(), "");
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (lockFile;
+                logFiles) {
+            store.close();
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package io.quorate.node.replica;
+
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.replication.EntryKind;
+import io.quorate.replication.LogEntry;
+import io.quorate.schema.SqlException;
+import io.quorate.store.Applier;
+import io.quorate.store.ApplyExecutor;
+import io.quorate.store.ApplyResult;
+import io.quorate.store.Batch;
+import io.quorate.store.PreparedSnapshot;
+import io.quorate.store.Store;
+import io.quorate.store.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The apply thread: writes committed entries to the store, completes their commits, and runs tasks between batches. */
+public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
+    private static final int MAX_WRITE_BYTES = 256 << 10;
+    private static final long BLOCKED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private record Outcome(PendingCommit commit, @Nullable SqlException error) {}
+
+    private record Task<T extends @Nullable Object>(Supplier<T> action, CompletableFuture<T> result) {
+        void run() {
+            result.complete(action.get());
+        }
+    }
+
+    private final Store store;
+    private final Applier applier;
+    private final Pacer pacer;
+    private final LongConsumer latencyRecorder;
+    private final Consumer<Throwable> failureHandler;
+    private final Queue<CommittedBatch> batches = new ConcurrentLinkedQueue<>();
+    private final Queue<Task<?>> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final List<Outcome> outcomes = new ArrayList<>();
+    private final Thread thread = Thread.ofPlatform().name("apply").daemon().unstarted(this::runLoop);
+    private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+    private Runnable progressListener = () -> {};
+    private volatile long delayNanos;
+    private volatile boolean blocked;
+    private volatile boolean closed;
+
+    /** Passes the nanoseconds that each commit took to {@code latencyRecorder}. */
+    public ApplyLoop(Store store, Pacer pacer, LongConsumer latencyRecorder, Consumer<Throwable> failureHandler) {
+        this.store = store;
+        this.pacer = pacer;
+        this.latencyRecorder = latencyRecorder;
+        this.failureHandler = failureHandler;
+        applier = store.getApplier();
+    }
+
+    /** Starts the thread, which calls {@code listener} after each change of the applied index. */
+    void start(Runnable listener) {
+        progressListener = listener;
+        thread.start();
+    }
+
+    /** A task that throws stops the node, because it may have left part of its changes in the batch. */
+    @Override
+    public <T extends @Nullable Object> CompletableFuture<T> submit(Function<Batch, T> task) {
+        return queueTask(() -> applier.runTask(task));
+    }
+
+    /** Replaces the tables. The result is false if apply has reached the snapshot's index in the meantime. */
+    public CompletableFuture<Boolean> installSnapshot(PreparedSnapshot snapshot) {
+        return queueTask(() -> {
+            boolean installed = applier.installSnapshot(snapshot);
+            progressListener.run();
+            return installed;
+        });
+    }
+
+    void queueBatch(CommittedBatch batch) {
+        queuedBytes.addAndGet(batch.byteCount());
+        batches.add(batch);
+        LockSupport.unpark(thread);
+    }
+
+    long getQueuedBytes() {
+        return queuedBytes.get();
+    }
+
+    long getAppliedIndex() {
+        return store.getAppliedIndex();
+    }
+
+    @Nullable
+    CommittedBatch peekOldestBatch() {
+        return batches.peek();
+    }
+
+    /** Returns whether the next entry is a cut-over for which this node is not ready. */
+    boolean isBlocked() {
+        return blocked;
+    }
+
+    void setDelayNanos(long nanos) {
+        if (delayNanos != nanos) {
+            delayNanos = nanos;
+            LockSupport.unpark(thread);
+        }
+    }
+
+    private <T extends @Nullable Object> CompletableFuture<T> queueTask(Supplier<T> action) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        tasks.add(new Task<>(action, result));
+        LockSupport.unpark(thread);
+        if (termination.isDone()) {
+            cancelTasks();
+        }
+        return result;
+    }
+
+    private void runLoop() {
+        try {
+            while (!closed) {
+                // One task for each write, so that neither tasks nor entries starve.
+                Task<?> task = tasks.peek();
+                if (task != null) {
+                    task.run();
+                    tasks.remove();
+                }
+                long waitNanos = applyDueBatches();
+                if (waitNanos > 0 && tasks.isEmpty()) {
+                    waitForWork(waitNanos);
+                }
+            }
+        } catch (RuntimeException | Error e) {
+            failureHandler.accept(e);
+        } finally {
+            termination.complete(true);
+            cancelTasks();
+        }
+    }
+
+    private void waitForWork(long waitNanos) {
+        if (waitNanos < Long.MAX_VALUE) {
+            LockSupport.parkNanos(this, waitNanos);
+        } else if (batches.isEmpty() && !closed) {
+            LockSupport.park(this);
+        }
+    }
+
+    /** Applies entries with one write, and returns how long to wait before the next call. */
+    private long applyDueBatches() {
+        CommittedBatch oldest = batches.peek();
+        if (oldest == null) {
+            return Long.MAX_VALUE;
+        }
+        long dueNanos = System.nanoTime() - delayNanos;
+        if (!isDue(oldest, dueNanos)) {
+            return oldest.commitNanos() - dueNanos;
+        }
+        long previousIndex = store.getAppliedIndex();
+        long index = previousIndex;
+        long byteCount = 0;
+        for (CommittedBatch batch = oldest;
+                batch != null && byteCount < MAX_WRITE_BYTES && isDue(batch, dueNanos);
+                batch = batches.peek()) {
+            index = applyBatch(batch, index);
+            blocked = index < batch.getLastIndex();
+            if (blocked) {
+                break;
+            }
+            byteCount += batches.remove().byteCount();
+        }
+        applier.writeBatch();
+        queuedBytes.addAndGet(-byteCount);
+        completeCommits();
+        if (index > previousIndex) {
+            pacer.recordApplyLag(Math.max(0, dueNanos - oldest.commitNanos()));
+        }
+        progressListener.run();
+        return blocked ? BLOCKED_RETRY_NANOS : 0;
+    }
+
+    private static boolean isDue(CommittedBatch batch, long dueNanos) {
+        return batch.commitNanos() - dueNanos <= 0 || !batch.commits().isEmpty();
+    }
+
+    /** Adds the entries above {@code appliedIndex} to the store's batch, and returns the index that it has reached. */
+    private long applyBatch(CommittedBatch batch, long appliedIndex) {
+        for (LogEntry entry : batch.entries()) {
+            ApplyResult result = entry.index() <= appliedIndex ? null : applyEntry(entry);
+            if (result instanceof ApplyResult.Blocked) {
+                return entry.index() - 1;
+            }
+            PendingCommit commit = batch.commits().peek();
+            if (commit != null && commit.index() == entry.index()) {
+                outcomes.add(new Outcome(batch.commits().remove(), findError(result)));
+            }
+        }
+        return Math.max(appliedIndex, batch.getLastIndex());
+    }
+
+    private ApplyResult applyEntry(LogEntry entry) {
+        if (entry.kind() == EntryKind.DATA) {
+            return applier.apply(entry.index(), entry.payload());
+        }
+        applier.skipEntry(entry.index());
+        return ApplyResult.APPLIED;
+    }
+
+    private static @Nullable SqlException findError(@Nullable ApplyResult result) {
+        if (result == null) {
+            return CommitPipeline.createUnknownOutcome("the node installed a snapshot");
+        }
+        return result instanceof ApplyResult.Rejected(SqlException error) ? error : null;
+    }
+
+    private void completeCommits() {
+        if (!outcomes.isEmpty()) {
+            outcomes.forEach(outcome -> outcome.commit().callback().complete(outcome.error()));
+            long nowNanos = System.nanoTime();
+            outcomes.forEach(outcome ->
+                    latencyRecorder.accept(nowNanos - outcome.commit().appendNanos()));
+            pacer.recordCommitLatency(nowNanos - outcomes.getFirst().commit().appendNanos());
+            outcomes.clear();
+        }
+    }
+
+    private void cancelTasks() {
+        for (Task<?> task = tasks.poll(); task != null; task = tasks.poll()) {
+            task.result().completeExceptionally(new StoreException("the apply thread has stopped"));
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        LockSupport.unpark(thread);
+        if (!thread.isAlive()) {
+            termination.complete(true);
+        }
+        termination.join();
+        cancelTasks();
+    }
+}

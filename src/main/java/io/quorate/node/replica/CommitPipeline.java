@@ -1,0 +1,188 @@
+package io.quorate.node.replica;
+
+import io.quorate.cluster.admin.GroupMember;
+import io.quorate.replication.Member;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.ReplicationProtocol;
+import io.quorate.replication.Role;
+import io.quorate.replication.RoleState;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.CommitService;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves writes and read confirmations from client threads to the protocol in batches.
+ *
+ * <p>While a batch is uncommitted, new requests only queue up and wake no thread. They form the next batch at its
+ * commit, or after {@link #MAX_HOLD_NANOS}, which keeps several batches in flight on a slow network or disk.
+ */
+final class CommitPipeline implements CommitService {
+    private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** A write, or a read confirmation if {@code payload} is null. */
+    private record Request(long epoch, byte @Nullable [] payload, Callback callback) {}
+
+    /** A read that waits for a ticket to be confirmed, or for an index to be applied. */
+    private record WaitingRead(long threshold, Callback callback) {}
+
+    private final ReplicationProtocol protocol;
+    private final ReplicationExecutor executor;
+    private final ReplicaState state;
+    private final ApplyFeeder feeder;
+    /** Holds at most one request of each client session. */
+    private final Queue<Request> requests = new MpscUnboundedArrayQueue<>(1024);
+
+    private final AtomicBoolean drainExpected = new AtomicBoolean();
+
+    // Confined to the replication thread.
+    private final Queue<WaitingRead> unconfirmedReads = new ArrayDeque<>();
+    private final Queue<WaitingRead> confirmedReads = new ArrayDeque<>();
+    private long lastAppendedIndex;
+    private @Nullable Future<?> holdTimer;
+
+    CommitPipeline(ReplicationProtocol protocol, ReplicationExecutor executor, ReplicaState state, ApplyFeeder feeder) {
+        this.protocol = protocol;
+        this.executor = executor;
+        this.state = state;
+        this.feeder = feeder;
+    }
+
+    static SqlException createUnknownOutcome(String cause) {
+        return new SqlException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "The outcome of the commit is unknown: " + cause
+                        + "; read the data on the primary before repeating the transaction");
+    }
+
+    @Override
+    public long getWritableEpoch() {
+        RoleState roleState = state.getRoleState();
+        return roleState.role() == Role.PRIMARY ? roleState.epoch() : NO_EPOCH;
+    }
+
+    @Override
+    public long getCurrentEpoch() {
+        return state.getRoleState().epoch();
+    }
+
+    @Override
+    public SqlException createWriteRefusal() {
+        RoleState roleState = state.getRoleState();
+        String reason = switch (roleState.role()) {
+            case REPLICA ->
+                roleState.primary() == null
+                        ? "no primary is known, because a failover is in progress or no majority is reachable"
+                        : "the primary is " + describeMember(roleState.primary());
+            case CANDIDATE, STARTING -> "its promotion is in progress; retry";
+            case DRAINING -> "a switchover is in progress; retry on the new primary";
+            case PRIMARY -> "the statement began in an earlier epoch; retry";
+        };
+        return new SqlException(
+                ErrorCode.WRITE_REFUSED,
+                "Node %s is read-only in epoch %d: %s".formatted(state.getNodeId(), roleState.epoch(), reason));
+    }
+
+    private String describeMember(NodeId id) {
+        Member member = state.getMembership().findMember(id);
+        return member == null
+                ? id.name()
+                : id + " at "
+                        + GroupMember.decodeDescriptor(id.name(), member.descriptor(), member.voter())
+                                .sqlAddress();
+    }
+
+    @Override
+    public void checkReadable() {
+        if (!state.isServingReads()) {
+            throw new SqlException(
+                    ErrorCode.WRITE_REFUSED,
+                    "Node %s serves no reads until it has caught up with a primary after its start; use another node"
+                            .formatted(state.getNodeId()));
+        }
+    }
+
+    @Override
+    public void submit(long epoch, byte[] payload, Callback callback) {
+        queueRequest(new Request(epoch, payload, callback));
+    }
+
+    @Override
+    public void confirmRead(long epoch, Callback callback) {
+        queueRequest(new Request(epoch, null, callback));
+    }
+
+    private void queueRequest(Request request) {
+        requests.add(request);
+        if (!drainExpected.get() && drainExpected.compareAndSet(false, true)) {
+            executor.execute(this::drainRequests);
+        }
+    }
+
+    private void drainRequests() {
+        long nowNanos = System.nanoTime();
+        long previousIndex = lastAppendedIndex;
+        for (int remaining = requests.size(); remaining > 0; remaining--) {
+            submitRequest(requests.remove(), nowNanos);
+        }
+        if (lastAppendedIndex != previousIndex) {
+            holdTimer = executor.scheduleInput(this::drainRequests, MAX_HOLD_NANOS);
+            return;
+        }
+        holdTimer = null;
+        drainExpected.set(false);
+        if (!requests.isEmpty() && drainExpected.compareAndSet(false, true)) {
+            executor.execute(this::drainRequests);
+        }
+    }
+
+    private void submitRequest(Request request, long nowNanos) {
+        byte[] payload = request.payload();
+        long result = payload == null
+                ? protocol.requestReadConfirmation(request.epoch())
+                : protocol.submit(request.epoch(), payload);
+        if (result == ReplicationProtocol.REFUSED) {
+            request.callback().complete(createWriteRefusal());
+        } else if (payload == null) {
+            unconfirmedReads.add(new WaitingRead(result, request.callback()));
+        } else {
+            lastAppendedIndex = result;
+            feeder.addPendingCommit(new PendingCommit(result, nowNanos, request.callback()));
+        }
+    }
+
+    /** Starts the next batch if the last one is committed, and completes the reads that {@code appliedIndex} covers. */
+    void completePoll(long appliedIndex) {
+        if (holdTimer != null && feeder.getCommitIndex() >= lastAppendedIndex) {
+            holdTimer.cancel(false);
+            executor.runInput(this::drainRequests);
+        }
+        while (!confirmedReads.isEmpty() && confirmedReads.element().threshold() <= appliedIndex) {
+            confirmedReads.remove().callback().complete(null);
+        }
+    }
+
+    boolean hasReadsAwaitingApply() {
+        return !confirmedReads.isEmpty();
+    }
+
+    void confirmTickets(long ticket, long readIndex) {
+        while (!unconfirmedReads.isEmpty() && unconfirmedReads.element().threshold() <= ticket) {
+            confirmedReads.add(
+                    new WaitingRead(readIndex, unconfirmedReads.remove().callback()));
+        }
+    }
+
+    void failPendingRequests(String cause) {
+        feeder.failUncommitted("the primary stepped down (" + cause + ")");
+        while (!unconfirmedReads.isEmpty()) {
+            unconfirmedReads.remove().callback().complete(createWriteRefusal());
+        }
+    }
+}

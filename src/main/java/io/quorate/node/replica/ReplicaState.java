@@ -1,0 +1,59 @@
+package io.quorate.node.replica;
+
+import io.quorate.replication.Membership;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.Role;
+import io.quorate.replication.RoleState;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The state that the replication thread publishes to all other threads. */
+final class ReplicaState {
+    private final NodeId nodeId;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private volatile RoleState roleState;
+    private volatile Membership membership = Membership.EMPTY;
+    private volatile boolean servingReads;
+
+    ReplicaState(NodeId nodeId, long epoch) {
+        this.nodeId = nodeId;
+        roleState = new RoleState(Role.REPLICA, epoch, null);
+    }
+
+    NodeId getNodeId() {
+        return nodeId;
+    }
+
+    RoleState getRoleState() {
+        return roleState;
+    }
+
+    Membership getMembership() {
+        return membership;
+    }
+
+    boolean isServingReads() {
+        return servingReads;
+    }
+
+    void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    void publishRoleState(RoleState state) {
+        roleState = state;
+        listeners.forEach(Runnable::run);
+    }
+
+    void publishMembership(Membership newMembership) {
+        membership = newMembership;
+        listeners.forEach(Runnable::run);
+    }
+
+    void startServingReads() {
+        if (!servingReads) {
+            servingReads = true;
+            listeners.forEach(Runnable::run);
+        }
+    }
+}

@@ -1,0 +1,234 @@
+package io.quorate.node.replica;
+
+import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.log.DurableLog;
+import io.quorate.log.LogFiles;
+import io.quorate.log.LogListener;
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.node.peer.PeerListener;
+import io.quorate.node.peer.PeerMessenger;
+import io.quorate.node.peer.PeerNetwork;
+import io.quorate.node.peer.PeerTransport;
+import io.quorate.node.snapshot.SnapshotInstaller;
+import io.quorate.replication.Member;
+import io.quorate.replication.Membership;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.Readiness;
+import io.quorate.replication.RecoveredState;
+import io.quorate.replication.ReplicationListener;
+import io.quorate.replication.ReplicationProtocol;
+import io.quorate.replication.ReplicationSettings;
+import io.quorate.replication.Role;
+import io.quorate.replication.RoleState;
+import io.quorate.replication.message.Envelope;
+import io.quorate.replication.protocol.ReplicationEngine;
+import io.quorate.sql.CommitService;
+import io.quorate.store.Store;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Connects the I/O-free protocol to the log, the peers and the apply thread. Its state is confined to the replication thread. */
+public final class ReplicationDriver implements AutoCloseable {
+
+    /** The components that a driver uses and does not own. {@code failureHandler} stops the node. */
+    public record Dependencies(
+            LogFiles logFiles,
+            Store store,
+            PeerNetwork network,
+            ApplyLoop applyLoop,
+            SnapshotInstaller snapshots,
+            EventHistory events,
+            Pacer pacer,
+            Consumer<Throwable> failureHandler) {}
+
+    private final ApplyLoop applyLoop;
+    private final LogRetention retention;
+    private final ReplicationExecutor executor;
+    private final ReplicaState state;
+    private final DurableLog log;
+    private final PeerTransport transport;
+    private final ApplyFeeder feeder;
+    private final PromotionRecorder promotions;
+    private final ReplicationProtocol protocol;
+    private final CommitPipeline commits;
+    private final ReplicaHandle handle;
+    private long readBarrierIndex = Long.MAX_VALUE;
+    private long snapshotIndex;
+    /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
+    private volatile boolean awaitingApply;
+
+    public ReplicationDriver(NodeConfig node, Dependencies dependencies) {
+        NodeId id = new NodeId(node.id());
+        RecoveredState recovered = dependencies.logFiles().getRecoveredState();
+        applyLoop = dependencies.applyLoop();
+
+        executor = new ReplicationExecutor(
+                dependencies.network().getEventLoop(), this::pollProtocol, dependencies.failureHandler());
+        state = new ReplicaState(id, recovered.state().epoch());
+        log = new DurableLog(
+                dependencies.logFiles(), executor, new DiskInputs(), dependencies.pacer()::recordSyncLatency);
+        transport = new PeerTransport(dependencies.network(), new PeerInputs());
+        feeder = new ApplyFeeder(log, applyLoop);
+        promotions = new PromotionRecorder(node, dependencies.events());
+        protocol = new ReplicationEngine(
+                id, ReplicationSettings.DEFAULT, recovered, log, transport, new ProtocolEffects(), new SecureRandom());
+        commits = new CommitPipeline(protocol, executor, state, feeder);
+        handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
+        retention = new LogRetention(
+                log,
+                dependencies.logFiles().getSettings(),
+                dependencies.store(),
+                index -> executor.execute(() -> protocol.trimLog(index)));
+    }
+
+    /** Starts the protocol and the apply thread. Every entry handler must have been registered. */
+    public void start() {
+        applyLoop.start(() -> {
+            if (awaitingApply) {
+                executor.execute(executor::requestPoll);
+            }
+        });
+        executor.start();
+    }
+
+    public Replica getReplica() {
+        return handle;
+    }
+
+    public FaultInjection getFaultInjection() {
+        return handle;
+    }
+
+    public CommitService getCommitService() {
+        return commits;
+    }
+
+    public PeerMessenger getMessenger() {
+        return transport;
+    }
+
+    /** Flushes the tables and trims the log as needed. Must be called periodically, on a thread that may block. */
+    public void enforceLogLimits() {
+        retention.enforceLimits();
+    }
+
+    private int pollProtocol() {
+        long appliedIndex = applyLoop.getAppliedIndex();
+        protocol.onApplied(appliedIndex);
+        protocol.setReadiness(findReadiness());
+        int delayMillis = protocol.poll(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        transport.flushMessages();
+
+        Role role = state.getRoleState().role();
+        applyLoop.setDelayNanos(role == Role.REPLICA ? handle.getApplyDelayNanos() : 0);
+        feeder.queueEntries(snapshotIndex);
+        commits.completePoll(appliedIndex);
+        if (appliedIndex >= readBarrierIndex) {
+            state.startServingReads();
+        }
+        awaitingApply = role == Role.STARTING
+                || !state.isServingReads()
+                || feeder.hasUnqueuedEntries()
+                || commits.hasReadsAwaitingApply();
+        if (awaitingApply && applyLoop.getAppliedIndex() > appliedIndex) {
+            executor.requestPoll();
+        }
+        return delayMillis;
+    }
+
+    private Readiness findReadiness() {
+        if (log.isDiskFull()) {
+            return Readiness.UNABLE;
+        }
+        return applyLoop.isBlocked() ? Readiness.DELAYED : Readiness.READY;
+    }
+
+    /** Ends the replication thread, which closes every peer connection, and the log's threads. */
+    @Override
+    public void close() {
+        executor.shutDown();
+        log.close();
+    }
+
+    private final class ProtocolEffects implements ReplicationListener {
+        @Override
+        public void onCommitIndexAdvanced(long commitIndex) {
+            feeder.advanceCommitIndex(commitIndex);
+        }
+
+        @Override
+        public void onRoleChanged(RoleState roleState, String cause) {
+            state.publishRoleState(roleState);
+            if (roleState.role() != Role.PRIMARY && roleState.role() != Role.DRAINING) {
+                commits.failPendingRequests(cause);
+            }
+            promotions.recordRoleChange(roleState, cause, feeder.getCommitIndex());
+        }
+
+        @Override
+        public void onReadsConfirmed(long ticket, long readIndex) {
+            commits.confirmTickets(ticket, readIndex);
+        }
+
+        @Override
+        public void onReadBarrier(long barrierIndex) {
+            readBarrierIndex = barrierIndex;
+        }
+
+        @Override
+        public void onSnapshotRequired(long minimumIndex, List<NodeId> sources) {
+            snapshotIndex = minimumIndex;
+            handle.requestSnapshot(minimumIndex, sources);
+        }
+
+        @Override
+        public void onMembershipChanged(Membership membership) {
+            state.publishMembership(membership);
+            transport.setPeers(handle.findPeerAddresses(
+                    membership.members().stream().collect(Collectors.toMap(Member::id, Member::descriptor))));
+        }
+    }
+
+    private final class PeerInputs implements PeerListener {
+        @Override
+        public void onMessage(NodeId sender, Envelope envelope) {
+            executor.runInput(() -> protocol.onMessage(sender, envelope));
+        }
+
+        @Override
+        public void onPeerConnected(NodeId peer) {
+            executor.runInput(() -> protocol.onPeerConnected(peer));
+        }
+
+        @Override
+        public void onPeerDown(NodeId peer) {
+            executor.runInput(() -> protocol.onPeerDown(peer));
+        }
+    }
+
+    private final class DiskInputs implements LogListener {
+        @Override
+        public void onSynced(long sequence) {
+            protocol.onSynced(sequence);
+        }
+
+        @Override
+        public void onEntriesLoaded() {
+            executor.requestPoll();
+        }
+
+        @Override
+        public void onEntriesUnreadable(long lastIndex, Exception cause) {
+            retention.discardUnreadableEntries(lastIndex, cause);
+        }
+
+        @Override
+        public void onWriteFailed(Exception cause) {
+            throw OperationException.ofFailure("cannot write or fsync the log", cause);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.quorate.node.replica;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the protocol's inputs on the replication thread, and one poll after each batch of them. After an exception the
+ * protocol's state is undefined, so nothing more is run.
+ */
+final class ReplicationExecutor implements Executor {
+    private final EventLoop eventLoop;
+    private final IntSupplier poller;
+    private final Consumer<Throwable> failureHandler;
+    /** Initially true, so that no poll precedes {@link #start}. */
+    private boolean pollQueued = true;
+
+    private @Nullable ScheduledFuture<?> timer;
+    private volatile boolean stopped;
+
+    /** {@code poller} returns the milliseconds after which it must run again if there is no input. */
+    ReplicationExecutor(EventLoop eventLoop, IntSupplier poller, Consumer<Throwable> failureHandler) {
+        this.eventLoop = eventLoop;
+        this.poller = poller;
+        this.failureHandler = failureHandler;
+    }
+
+    void start() {
+        eventLoop.execute(() -> runGuarded(this::runPoll));
+    }
+
+    void shutDown() {
+        stopped = true;
+        eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    /** Thread-safe. */
+    @Override
+    public void execute(Runnable input) {
+        try {
+            eventLoop.execute(() -> runInput(input));
+        } catch (RejectedExecutionException e) {
+            if (!stopped) {
+                throw e;
+            }
+        }
+    }
+
+    Future<?> scheduleInput(Runnable input, long delayNanos) {
+        return eventLoop.schedule(() -> runInput(input), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Must be called on the replication thread, outside the protocol. */
+    void runInput(Runnable input) {
+        runGuarded(input);
+        requestPoll();
+    }
+
+    /** Must be called on the replication thread. */
+    void requestPoll() {
+        if (!pollQueued && !stopped) {
+            pollQueued = true;
+            eventLoop.execute(() -> runGuarded(this::runPoll));
+        }
+    }
+
+    private void runPoll() {
+        pollQueued = false;
+        int delayMillis = poller.getAsInt();
+        // An early poll is harmless, and cheaper than moving the timer after every input.
+        if (timer != null && timer.getDelay(TimeUnit.MILLISECONDS) > delayMillis) {
+            timer.cancel(false);
+            timer = null;
+        }
+        if (timer == null) {
+            timer = eventLoop.schedule(() -> runInput(() -> timer = null), delayMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void runGuarded(Runnable action) {
+        try {
+            if (!stopped) {
+                action.run();
+            }
+        } catch (RuntimeException | Error e) {
+            stopped = true;
+            failureHandler.accept(e);
+        }
+    }
+}
