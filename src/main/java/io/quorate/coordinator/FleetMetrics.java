@@ -39,9 +39,14 @@ final class FleetMetrics {
                         "quorate_rollout_completed_groups",
                         "Groups that have the new layout",
                         rollout -> rollout.countGroups(GroupMigration.State.COMPLETED))
-                .addGauge(
-                        "quorate_rollout_blocked_groups",
-                        "Groups that wait for an operator or a majority",
-                        rollout -> rollout.countGroups(GroupMigration.State.BLOCKED)));
+                .addFlag(
+                        "quorate_rollout_halted",
+                        "Whether a group is blocked, or groups stay queued after a rollback",
+                        FleetMetrics::isHalted));
+    }
+
+    private static boolean isHalted(MigrationReport rollout) {
+        return rollout.countGroups(GroupMigration.State.BLOCKED) > 0
+                || (rollout.state().isFinished() && rollout.countGroups(GroupMigration.State.QUEUED) > 0);
     }
 }

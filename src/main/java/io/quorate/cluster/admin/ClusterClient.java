@@ -147,7 +147,8 @@ public final class ClusterClient implements AutoCloseable {
                             null,
                             "%s is node %s, expected %s".formatted(member.httpAddress(), status.id(), member.id()));
         } catch (OperationException e) {
-            return new NodeView(member, null, e.getMessage());
+            return new NodeView(
+                    member, null, Objects.requireNonNullElse(e.getCause(), e).getMessage());
         }
     }
 

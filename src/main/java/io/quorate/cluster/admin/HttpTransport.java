@@ -128,12 +128,16 @@ final class HttpTransport implements AutoCloseable {
         if (!result.isSuccess()) {
             var _ = channel.close();
             throw done
-                    ? new IOException(
-                            Objects.requireNonNullElse(result.cause().getMessage(), "connection closed"),
-                            result.cause())
+                    ? new IOException(describeFailure(result.cause()), result.cause())
                     : new SocketTimeoutException(
                             "no reply within " + deadline.timeout().toMillis() + " ms");
         }
+    }
+
+    private static String describeFailure(Throwable cause) {
+        String message = Objects.requireNonNullElse(cause.getMessage(), "connection closed");
+        // The epoll transport puts the system call and error number before the description.
+        return message.replaceFirst(".* failed with error\\(-?\\d+\\): ", "");
     }
 
     private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {

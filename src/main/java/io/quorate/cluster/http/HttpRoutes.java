@@ -35,10 +35,12 @@ public final class HttpRoutes {
     private record Route(String method, List<String> authorizations, Function<WebRequest, WebResponse> handler) {}
 
     private final String adminAuthorization;
+    private final PrometheusRegistry registry;
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
 
     /** Creates the routes that every process has: {@code /health} and {@code /metrics}. */
     public HttpRoutes(Credentials credentials, PrometheusRegistry registry) {
+        this.registry = registry;
         adminAuthorization = "Bearer " + credentials.adminToken();
         addPublicPage("/health", _ -> WebResponse.ofText(200, "ok"));
         addPublicPage("/metrics", _ -> scrapeMetrics(registry));
@@ -79,6 +81,10 @@ public final class HttpRoutes {
     public void addProtectedPage(String path, String password, Function<WebRequest, WebResponse> handler) {
         String basic = Base64.getEncoder().encodeToString((Credentials.ADMIN_USER + ":" + password).getBytes(UTF_8));
         routes.put(path, new Route("GET", List.of(adminAuthorization, "Basic " + basic), handler));
+    }
+
+    PrometheusRegistry getRegistry() {
+        return registry;
     }
 
     /** Handles {@code request}; {@code confidential} says that it arrived over TLS or from a loopback address. */

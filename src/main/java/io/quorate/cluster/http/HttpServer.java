@@ -38,6 +38,7 @@ public final class HttpServer implements AutoCloseable {
     private HttpServer() {}
 
     public static HttpServer start(Address address, TlsContexts tls, HttpRoutes routes) {
+        ProcessMetrics.registerMetrics(routes.getRegistry(), tls);
         HttpServer server = new HttpServer();
         ServerBootstrap bootstrap = new ServerBootstrap()
                 .group(server.eventLoop)

@@ -17,6 +17,7 @@ public final class JvmOptions {
     private static final List<String> COMMON = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
+            "-Djava.library.path=" + Installation.getNativeLibraryDirectory(),
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+PerfDisableSharedMem",
             "-Dio.netty.leakDetection.level=disabled");

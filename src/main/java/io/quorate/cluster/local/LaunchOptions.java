@@ -1,7 +1,5 @@
 package io.quorate.cluster.local;
 
-import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,21 +13,11 @@ import java.util.List;
 public record LaunchOptions(boolean faultInjection, boolean detached, String classPath, List<String> extraJvmOptions) {
     /** Returns the options of a temporary cluster: fault injection is enabled, and Ctrl-C reaches every process. */
     public static LaunchOptions forTemporaryCluster() {
-        return new LaunchOptions(true, false, findClassPath(), List.of());
+        return new LaunchOptions(true, false, Installation.getClassPath(), List.of());
     }
 
     public static LaunchOptions forDetachedCluster(boolean faultInjection) {
-        return new LaunchOptions(faultInjection, true, findClassPath(), List.of());
-    }
-
-    /** Prefers the jar, whose manifest lists the libraries, to the longer class path of a test runner. */
-    private static String findClassPath() {
-        Path location = Path.of(URI.create(LaunchOptions.class
-                .getProtectionDomain()
-                .getCodeSource()
-                .getLocation()
-                .toString()));
-        return Files.isRegularFile(location) ? location.toString() : System.getProperty("java.class.path");
+        return new LaunchOptions(faultInjection, true, Installation.getClassPath(), List.of());
     }
 
     /** Returns the command line that runs {@code quorate ARGUMENTS} in a new JVM. */

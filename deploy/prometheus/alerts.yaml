@@ -1,0 +1,68 @@
+# Alert rules for a scrape job named "quorate" that covers every node, router and coordinator.
+groups:
+  - name: quorate
+    rules:
+      - alert: QuorateGroupNotWritable
+        expr: max by (group) (quorate_node_primary or quorate_group_writable) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Group {{ $labels.group }} has no primary and refuses writes.
+          command: quorate status {{ $labels.group }} --problems
+      - alert: QuorateGroupToleratesNoFailure
+        expr: max by (group) (quorate_group_failures_tolerated) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: One more node failure stops writes in group {{ $labels.group }}.
+          command: quorate status {{ $labels.group }} --problems
+      - alert: QuorateProcessDown
+        expr: up{job="quorate"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The process at {{ $labels.instance }} does not answer.
+      - alert: QuorateNodeNotServing
+        expr: quorate_node_serving == 0 or quorate_node_verified == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} has not rejoined its group.
+          command: quorate status {{ $labels.group }} --problems
+      - alert: QuorateReplicaLagging
+        expr: quorate_apply_lag_seconds > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} applies writes {{ $value | humanizeDuration }} late.
+      - alert: QuorateFrequentPromotions
+        expr: max by (group) (delta(quorate_epoch[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: Group {{ $labels.group }} keeps changing its primary.
+          command: quorate events {{ $labels.group }}
+      - alert: QuorateNodeAlert
+        expr: quorate_node_alerts > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} reports a condition that needs an operator.
+          command: quorate status {{ $labels.group }} --problems
+      - alert: QuorateDiskSpaceLow
+        expr: quorate_disk_free_bytes / quorate_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} has {{ $value | humanizePercentage }} free disk space.
+      - alert: QuorateCertificateExpiring
+        expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires within 30 days.
+          command: quorate certificate rotate
+      - alert: QuorateRolloutNeedsOperator
+        expr: max by (id) (quorate_rollout_halted) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Rollout {{ $labels.id }} has a blocked group, or has stopped after a rollback.
+          command: quorate migration show {{ $labels.id }}

@@ -1,0 +1,26 @@
+package io.quorate.cluster.local;
+
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Locates the files of the running release or build, which are beside its jar. */
+final class Installation {
+    private static final Path CODE_LOCATION = Path.of(URI.create(Installation.class
+            .getProtectionDomain()
+            .getCodeSource()
+            .getLocation()
+            .toString()));
+
+    private Installation() {}
+
+    /** Prefers the jar, whose manifest lists the libraries, to the longer class path of a test runner. */
+    static String getClassPath() {
+        return Files.isRegularFile(CODE_LOCATION) ? CODE_LOCATION.toString() : System.getProperty("java.class.path");
+    }
+
+    /** A library that is not in this directory is extracted from its jar. */
+    static Path getNativeLibraryDirectory() {
+        return CODE_LOCATION.resolveSibling("lib/native");
+    }
+}
