@@ -36,9 +36,7 @@ public interface Session extends AutoCloseable {
     /** Returns the time zone in which TIMESTAMP values are shown. */
     ZoneId getTimeZone();
 
-    /** Returns the session value of a system variable, as {@code Long} or {@code Text}. */
-    @Nullable
-    Object getSystemVariable(String name);
+    
 
     boolean isInTransaction();
 
@@ -69,8 +67,7 @@ public interface Session extends AutoCloseable {
 
     boolean holdsNamedLocks();
 
-    /** Returns an upper bound of the log indexes whose effects the session has seen. */
-    long getObservedIndex();
+    
 
     /** Rolls back, releases named locks and restores all variables; keeps the database. */
     void reset();

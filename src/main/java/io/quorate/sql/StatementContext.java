@@ -1,5 +1,6 @@
 package io.quorate.sql;
 
+import io.quorate.sql.parse.LexicalMode;
 import io.quorate.schema.SqlException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -42,6 +43,11 @@ public interface StatementContext {
 
     /** Waits for {@code future} and rethrows its {@code SqlException}; throws error 1317 on KILL or disconnection. */
     <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future);
+
+    /** Like {@link #awaitResult} for a submitted log entry, whose outcome is awaited even after KILL. */
+    void awaitCommit(CompletableFuture<@Nullable Void> commit);
+
+    LexicalMode getLexicalMode();
 
     /** Returns the system variables as SHOW VARIABLES prints them. */
     SortedMap<String, String> listSystemVariables(boolean global);

@@ -4,6 +4,7 @@ import io.quorate.schema.ByteWriter;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,6 +56,33 @@ public final class KeyCodec {
             parts[i].appendValue(row[positions[i]], output);
         }
         return output.toByteArray();
+    }
+
+    /** Returns the length of the first {@code partCount} parts of a stored key. */
+    public int getPrefixLength(byte[] key, int partCount) {
+        int offset = 0;
+        for (int i = 0; i < partCount; i++) {
+            offset = parts[i].skipPart(key, offset);
+        }
+        return offset;
+    }
+
+    /** Returns whether a key holds the exact value of a column of {@code type}. */
+    public static boolean isDecodable(ColumnType type) {
+        return type.kind().isExactNumeric() || type.kind().isTemporal() || type.kind() == TypeKind.ENUM;
+    }
+
+    /** Returns a row with the {@code selected} columns, all of which must be decodable parts of {@code key}. */
+    public @Nullable Object[] decodeColumns(byte[] key, boolean[] selected) {
+        @Nullable Object[] values = new @Nullable Object[selected.length];
+        int offset = 0;
+        for (int i = 0; i < parts.length; i++) {
+            if (selected[positions[i]]) {
+                values[positions[i]] = parts[i].readValue(key, offset);
+            }
+            offset = parts[i].skipPart(key, offset);
+        }
+        return values;
     }
 
     /** Returns the common prefix of the keys whose first columns equal {@code leadingValues}. */

@@ -54,6 +54,10 @@ final class KeyPart {
         }
     }
 
+    @Nullable Object readValue(byte[] key, int offset) {
+        return ValueCodec.readValue(type, key, offset);
+    }
+
     /** Returns the offset just after the part that starts at {@code offset}. */
     int skipPart(byte[] key, int offset) {
         return collationKeys == null || key[offset] == Fields.NULL

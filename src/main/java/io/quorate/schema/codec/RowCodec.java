@@ -53,11 +53,16 @@ public final class RowCodec {
     }
 
     public @Nullable Object[] decodeRow(byte[] row, int offset, int length) {
+        return decodeColumns(row, offset, length, null);
+    }
+
+    /** Decodes the columns whose positions are {@code selected}, or all if that is null, and leaves the others null. */
+    public @Nullable Object[] decodeColumns(byte[] row, int offset, int length, boolean @Nullable [] selected) {
         @Nullable Object[] values = new @Nullable Object[columns.length];
         int fieldOffset = offset;
         for (int position : positions) {
             boolean isStored = fieldOffset < offset + length;
-            if (position >= 0) {
+            if (position >= 0 && (selected == null || selected[position])) {
                 Column column = columns[position];
                 values[position] =
                         isStored ? ValueCodec.readValue(column.type(), row, fieldOffset) : column.initialValue();

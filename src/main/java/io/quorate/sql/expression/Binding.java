@@ -1,0 +1,77 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Text;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects what a plan assumes of the execution for which it is bound. Parameters and variables take the types of
+ * their current values, so the plan is valid for another execution only if all {@link TypeGuard}s hold.
+ */
+public final class Binding {
+    /** Requires the value of {@code source} to be NULL or to have {@code valueClass} and {@code scale}. */
+    public record TypeGuard(Expression source, @Nullable Class<?> valueClass, int scale) {
+        public boolean isSatisfied(EvaluationContext context) {
+            return acceptsValue(source.evaluate(context));
+        }
+
+        private boolean acceptsValue(@Nullable Object value) {
+            return value == null || (value.getClass() == valueClass && Types.getValueScale(value) == scale);
+        }
+    }
+
+    private final EvaluationContext context;
+    private final List<TypeGuard> guards = new ArrayList<>();
+
+    public Binding(EvaluationContext context) {
+        this.context = context;
+    }
+
+    public Collation getConnectionCollation() {
+        return context.getSessionAccess().getConnectionCollation();
+    }
+
+    public List<TypeGuard> getGuards() {
+        return List.copyOf(guards);
+    }
+
+    Expression bindInput(Coercibility stringCoercibility, Function<EvaluationContext, @Nullable Object> source) {
+        Object value = source.apply(context);
+        ColumnType type = Types.inferParameterType(
+                value,
+                stringCoercibility == Coercibility.SYSCONST ? Collation.UTF8MB3_GENERAL_CI : getConnectionCollation());
+        Expression input = createConstant(
+                        type, value == null, stringCoercibility, (_, execution) -> source.apply(execution))
+                .withNullable(true);
+        guards.add(new TypeGuard(input, value == null ? null : value.getClass(), Types.getValueScale(value)));
+        return value instanceof Text && type.kind().isBinary()
+                ? input.mapValue(type, (text, _) -> new Binary(Conversions.getBytes(text)))
+                : input;
+    }
+
+    /** Binds a user variable that the statement itself can assign, and whose type can therefore change. */
+    Expression bindAssignedVariable(Expression variable) {
+        Class<?> valueClass = guards.getLast().valueClass();
+        return variable.mapValue(variable.type(), (value, _) -> {
+                    if (value.getClass() != valueClass) {
+                        throw SqlException.unsupported(
+                                "changing the type of a user variable in the statement that reads it");
+                    }
+                    return value;
+                })
+                .withCoercibility(variable.coercibility())
+                .markVolatile();
+    }
+
+    static Expression createConstant(
+            ColumnType type, boolean isNull, Coercibility stringCoercibility, Evaluator evaluator) {
+        Coercibility coercibility = Types.isStringLike(type) ? stringCoercibility : Coercibility.NUMERIC;
+        return new Expression(type, isNull, true, isNull ? Coercibility.IGNORABLE : coercibility, evaluator);
+    }
+}

@@ -1,0 +1,148 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Coercion;
+import io.quorate.schema.value.JsonText;
+import io.quorate.schema.value.Temporals;
+import io.quorate.schema.value.Text;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** CAST, CONVERT and COLLATE. */
+final class Casts {
+    private Casts() {}
+
+    static Expression bindCast(Expression operand, ColumnType type) {
+        checkTargetType(type);
+        return switch (type.kind()) {
+            case BIGINT -> bindIntegerCast(operand, type);
+            case DECIMAL ->
+                Conversions.toDecimal(operand)
+                        .mapValue(type, (value, context) -> fitDecimal((BigDecimal) value, type, context));
+            case DOUBLE -> Conversions.toDouble(operand);
+            case FLOAT ->
+                Conversions.toDouble(operand).mapValue(type, (value, _) ->
+                        (float) Arithmetic.checkFinite(((Double) value).floatValue(), "CAST"));
+            case DATE ->
+                Conversions.toDateTime(operand).mapValue(type, (value, _) -> ((LocalDateTime) value).toLocalDate());
+            case DATETIME ->
+                Conversions.toDateTime(operand)
+                        .mapValue(
+                                type,
+                                (value, context) -> Intervals.checkDateRange(
+                                        Temporals.roundDateTime((LocalDateTime) value, type.scale()), context));
+            case TIME ->
+                Conversions.toTime(operand)
+                        .mapValue(type, (value, _) -> Temporals.roundTime((Duration) value, type.scale()));
+            case JSON -> bindJsonCast(operand);
+            default -> bindStringCast(operand, type.length(), type.collation()).withCoercibility(Coercibility.IMPLICIT);
+        };
+    }
+
+    static Expression bindCollate(Expression operand, Collation collation) {
+        CharacterSet characterSet = operand.type().collation().getCharacterSet();
+        if (Types.isStringLike(operand.type()) && characterSet != collation.getCharacterSet()) {
+            throw new SqlException(
+                    ErrorCode.COLLATION_CHARACTER_SET_MISMATCH,
+                    "COLLATION '%s' is not valid for CHARACTER SET '%s'"
+                            .formatted(collation.getSqlName(), characterSet.getSqlName()));
+        }
+        return Conversions.toStringOf(operand, collation).withCoercibility(Coercibility.EXPLICIT);
+    }
+
+    private static void checkTargetType(ColumnType type) {
+        boolean decimal = type.kind() == TypeKind.DECIMAL;
+        if (decimal && type.scale() > type.length()) {
+            throw new SqlException(ErrorCode.SCALE_EXCEEDS_PRECISION, "For decimal(M,D), M must be >= D");
+        }
+        if (decimal && type.scale() > ColumnType.MAX_DECIMAL_SCALE) {
+            throw new SqlException(ErrorCode.SCALE_TOO_BIG, "Too big scale specified for CAST to " + type.toSql());
+        }
+        if (decimal ? type.length() > ColumnType.MAX_DECIMAL_PRECISION : type.scale() > ColumnType.MAX_TEMPORAL_SCALE) {
+            throw new SqlException(
+                    ErrorCode.PRECISION_TOO_BIG, "Too big precision specified for CAST to " + type.toSql());
+        }
+    }
+
+    private static Expression bindIntegerCast(Expression operand, ColumnType type) {
+        boolean saturates = operand.getKind() == TypeKind.DECIMAL;
+        return Conversions.toInteger(operand).mapValue(type, (value, _) -> {
+            long bits = ((Number) value).longValue();
+            return type.unsigned()
+                    ? Conversions.fromUnsigned(bits)
+                    : Long.valueOf(saturates && value instanceof BigInteger ? Long.MAX_VALUE : bits);
+        });
+    }
+
+    private static @Nullable Object fitDecimal(BigDecimal value, ColumnType type, EvaluationContext context) {
+        return Coercion.coerceIgnoringErrors(
+                value, Column.of(0, "CAST", type, true), context.getTimeZone(), 1, context::reportInvalidData);
+    }
+
+    private static Expression bindJsonCast(Expression operand) {
+        if (!operand.getKind().isText() && operand.getKind() != TypeKind.JSON && !operand.isNullLiteral()) {
+            throw SqlException.unsupported("CAST of " + operand.getKind() + " to JSON");
+        }
+        return operand.mapValue(
+                ColumnType.JSON,
+                (value, _) -> JsonText.normalizeDocument(value.toString(), "argument 1 to function cast_as_json"));
+    }
+
+    private static Expression bindStringCast(Expression operand, int length, Collation collation) {
+        Expression string = Conversions.toStringOf(operand, collation);
+        ColumnType type = length < 0 ? string.type() : Types.createStringType(length, collation);
+        boolean fromBytes = operand.getKind().isBinary();
+        return string.mapValue(
+                        type,
+                        (value, context) -> value instanceof Binary binary
+                                ? resizeBytes(binary, length, context)
+                                : resizeText(
+                                        convertCharacters(
+                                                (Text) value, fromBytes, collation.getCharacterSet(), context),
+                                        length,
+                                        context))
+                .withNullable(true);
+    }
+
+    private static @Nullable Object resizeBytes(Binary value, int length, EvaluationContext context) {
+        if (length < 0) {
+            return value;
+        }
+        if (value.bytes().length > length) {
+            context.reportInvalidData(Conversions.createTruncationError("BINARY(" + length + ")", value));
+        }
+        return FunctionCall.checkResultLength(length, context)
+                ? new Binary(Arrays.copyOf(value.bytes(), length))
+                : null;
+    }
+
+    private static @Nullable Text convertCharacters(
+            Text value, boolean fromBytes, CharacterSet characterSet, EvaluationContext context) {
+        Text text = characterSet.decodeText(fromBytes ? value.bytes() : characterSet.encodeText(value));
+        if (fromBytes && !Text.of(text.toString()).equals(text)) {
+            context.reportInvalidData(new SqlException(
+                    ErrorCode.INVALID_CHARACTER_STRING, "Invalid " + characterSet.getSqlName() + " character string"));
+            return null;
+        }
+        return text;
+    }
+
+    private static @Nullable Object resizeText(@Nullable Text value, int length, EvaluationContext context) {
+        if (value == null || length < 0 || value.countCharacters() <= length) {
+            return value;
+        }
+        context.reportInvalidData(Conversions.createTruncationError("CHAR(" + length + ")", value));
+        return Text.of(StringFunctions.getSubstring(value.toString(), 0, length));
+    }
+}

@@ -1,0 +1,14 @@
+package io.quorate.sql.expression;
+
+/** MySQL's precedence of an operand's collation, strongest first. */
+public enum Coercibility {
+    EXPLICIT,
+    IMPLICIT,
+    SYSCONST,
+    COERCIBLE,
+    /** A hexadecimal literal, which is as strong as {@link #COERCIBLE} and is also a number. */
+    HEXADECIMAL,
+    NUMERIC,
+    /** The NULL literal. */
+    IGNORABLE
+}

@@ -1,0 +1,107 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Temporals;
+import io.quorate.schema.value.ValueFormat;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The representation in which MySQL compares a set of operands; {@code collation} applies to strings. */
+public record Comparison(Domain domain, Collation collation) {
+    /** Stands for the zero date, which is lower than every stored date. */
+    private static final LocalDateTime ZERO_DATE = LocalDateTime.of(-1, 1, 1, 0, 0);
+
+    private static final Pattern ZERO_DATE_TEXT = Pattern.compile("0[-0 :.]*");
+
+    /** A set of mutually comparable values. */
+    public enum Domain {
+        EXACT,
+        DOUBLE,
+        STRING,
+        DATETIME,
+        TIME
+    }
+
+    public static Comparison of(List<Expression> allOperands, String operation) {
+        List<Expression> operands =
+                allOperands.stream().filter(operand -> !operand.isNullLiteral()).toList();
+        operands.forEach(operand -> Conversions.refuseJson(operand, "comparing JSON values"));
+        if (operands.stream().allMatch(operand -> Types.isStringLike(operand.type()))) {
+            return new Comparison(Domain.STRING, Types.mergeCollations(operands, Collation.BINARY, operation));
+        }
+        return new Comparison(findDomain(operands), Collation.BINARY);
+    }
+
+    private static Domain findDomain(List<Expression> operands) {
+        List<Expression> temporals = operands.stream()
+                .filter(operand -> operand.getKind().isTemporal())
+                .toList();
+        List<Expression> numbers = operands.stream()
+                .filter(operand -> operand.getKind().isNumeric())
+                .toList();
+        // MySQL converts a numeric constant to the type of the temporal column that it is compared with.
+        boolean convertsNumbers = numbers.stream().allMatch(Expression::constant)
+                && !temporals.stream().allMatch(Expression::constant);
+        if (numbers.isEmpty() || convertsNumbers) {
+            return temporals.stream().allMatch(operand -> operand.getKind() == TypeKind.TIME)
+                    ? Domain.TIME
+                    : Domain.DATETIME;
+        }
+        // Likewise, it reads a string constant exactly if the number is a column.
+        boolean convertsStrings = !numbers.stream().allMatch(Expression::constant);
+        boolean exact = operands.stream()
+                .allMatch(operand -> Conversions.toNumber(operand).getKind().isExactNumeric()
+                        || (convertsStrings
+                                && operand.constant()
+                                && operand.getKind().isString()));
+        return exact ? Domain.EXACT : Domain.DOUBLE;
+    }
+
+    /** Returns whether this comparison orders the values of {@code type} as its index does. */
+    public boolean matchesIndexOrder(ColumnType type) {
+        return switch (domain) {
+            case EXACT, DOUBLE -> type.kind().isNumeric();
+            case STRING -> Types.isStringLike(type) && type.collation() == collation;
+            case DATETIME -> type.kind().isTemporal() && type.kind() != TypeKind.TIME;
+            case TIME -> type.kind() == TypeKind.TIME;
+        };
+    }
+
+    public Expression convertOperand(Expression operand) {
+        return switch (domain) {
+            case EXACT -> operand.getKind().isString() ? Conversions.toDecimal(operand) : Conversions.toNumber(operand);
+            case DOUBLE -> Conversions.toDouble(operand);
+            case STRING -> Conversions.toStringOf(operand, collation);
+            case DATETIME ->
+                operand.constant() && !operand.getKind().isTemporal()
+                        ? operand.mapValue(ColumnType.of(TypeKind.DATETIME), Comparison::convertDateConstant)
+                                .cacheIfConstant()
+                        : Conversions.toDateTime(operand);
+            case TIME -> Conversions.toTime(operand);
+        };
+    }
+
+    /** Returns the operand as a key for {@link SortKeys#compareKeys}. */
+    public Expression createKey(Expression operand) {
+        return SortKeys.createKey(convertOperand(operand));
+    }
+
+    private static Object convertDateConstant(Object value, EvaluationContext context) {
+        LocalDateTime dateTime = Temporals.toDateTime(value, context.getTimeZone());
+        if (dateTime != null) {
+            return Temporals.roundDateTime(dateTime, ColumnType.MAX_TEMPORAL_SCALE);
+        }
+        String text = ValueFormat.describeValue(value, 0);
+        if (ZERO_DATE_TEXT.matcher(text).matches()) {
+            return ZERO_DATE;
+        }
+        throw value instanceof Number
+                ? SqlException.unsupported("comparing a date with the number " + text + ", which is not a date")
+                : new SqlException(ErrorCode.INCORRECT_VALUE, "Incorrect DATETIME value: '" + text + "'");
+    }
+}

@@ -1,0 +1,153 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
+import java.util.List;
+import java.util.function.ToIntBiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that return one of their arguments, in the common type of all alternatives. */
+final class ConditionalFunctions {
+    private ConditionalFunctions() {}
+
+    static void registerAll(FunctionRegistry registry) {
+        registry.define("IF", 3, ConditionalFunctions::bindSearchedCase);
+        registry.define("CASE", 3, FunctionRegistry.UNLIMITED, ConditionalFunctions::bindSearchedCase);
+        registry.define("SIMPLE CASE", 4, FunctionRegistry.UNLIMITED, ConditionalFunctions::bindSimpleCase);
+        registry.define("IFNULL", 2, ConditionalFunctions::bindCoalesce);
+        registry.define("COALESCE", 1, FunctionRegistry.UNLIMITED, ConditionalFunctions::bindCoalesce);
+        registry.define("ANY_VALUE", 1, ConditionalFunctions::bindCoalesce);
+        registry.define("NULLIF", 2, ConditionalFunctions::bindNullIf);
+        registry.define("GREATEST", 2, FunctionRegistry.UNLIMITED, call -> bindExtremum(call, 1));
+        registry.define("LEAST", 2, FunctionRegistry.UNLIMITED, call -> bindExtremum(call, -1));
+    }
+
+    /** Tests a value that has been evaluated once for equality with another expression. */
+    private record EqualityTest(Expression valueKey, Expression candidateKey) {
+        static EqualityTest of(Expression operand, Expression candidate, String operation) {
+            Comparison comparison = Comparison.of(List.of(operand, candidate), operation);
+            return new EqualityTest(
+                    comparison.createKey(
+                            operand.withEvaluator((row, _) -> row[0]).markVolatile()),
+                    comparison.createKey(candidate));
+        }
+
+        boolean matches(@Nullable Object value, @Nullable Object[] row, EvaluationContext context) {
+            Object key = valueKey.evaluate(new @Nullable Object[] {value}, context);
+            return key != null && SortKeys.compareKeys(key, candidateKey.evaluate(row, context)) == 0;
+        }
+    }
+
+    private static Expression bindSearchedCase(FunctionCall call) {
+        List<Expression> conditions =
+                listConditions(call, 0).map(Conversions::toNumber).toList();
+        return bindBranches(call, 0, (row, context) -> {
+            int branch = 0;
+            while (branch < conditions.size() && !conditions.get(branch).isTrue(row, context)) {
+                branch++;
+            }
+            return branch;
+        });
+    }
+
+    private static Expression bindSimpleCase(FunctionCall call) {
+        Expression operand = call.getArgument(0);
+        List<EqualityTest> tests = listConditions(call, 1)
+                .map(candidate -> EqualityTest.of(operand, candidate, "CASE"))
+                .toList();
+        return bindBranches(call, 1, (row, context) -> {
+            Object value = operand.evaluate(row, context);
+            int branch = 0;
+            while (branch < tests.size() && !tests.get(branch).matches(value, row, context)) {
+                branch++;
+            }
+            return branch;
+        });
+    }
+
+    /** Returns every second argument from {@code firstIndex} on, except the last argument. */
+    private static Stream<Expression> listConditions(FunctionCall call, int firstIndex) {
+        return IntStream.iterate(firstIndex, index -> index < call.arguments().size() - 1, index -> index + 2)
+                .mapToObj(call::getArgument);
+    }
+
+    private static Expression bindBranches(
+            FunctionCall call,
+            int firstConditionIndex,
+            ToIntBiFunction<@Nullable Object[], EvaluationContext> selector) {
+        List<Expression> results = Stream.concat(
+                        listConditions(call, firstConditionIndex + 1),
+                        Stream.of(call.arguments().getLast()))
+                .toList();
+        ColumnType type = Types.findCommonType(results, call.connectionCollation(), call.getName());
+        List<Expression> converted = convertAll(results, type);
+        return call.createResult(
+                        type,
+                        (row, context) ->
+                                converted.get(selector.applyAsInt(row, context)).evaluate(row, context))
+                .withCoercibility(Expression.deriveFrom(
+                                results, type, converted.getFirst().evaluator())
+                        .coercibility())
+                .withNullable(results.stream().anyMatch(Expression::nullable));
+    }
+
+    private static Expression bindCoalesce(FunctionCall call) {
+        ColumnType type = Types.findCommonType(call.arguments(), call.connectionCollation(), call.getName());
+        List<Expression> alternatives = convertAll(call.arguments(), type);
+        return call.createResult(type, (row, context) -> {
+                    for (Expression alternative : alternatives) {
+                        Object value = alternative.evaluate(row, context);
+                        if (value != null) {
+                            return value;
+                        }
+                    }
+                    return null;
+                })
+                .withNullable(call.arguments().stream().allMatch(Expression::nullable));
+    }
+
+    private static Expression bindNullIf(FunctionCall call) {
+        Expression operand = call.getArgument(0);
+        EqualityTest test = EqualityTest.of(operand, call.getArgument(1), call.getName());
+        return call.createResult(operand.type(), (row, context) -> {
+                    Object value = operand.evaluate(row, context);
+                    return test.matches(value, row, context) ? null : value;
+                })
+                .withNullable(true);
+    }
+
+    private static Expression bindExtremum(FunctionCall call, int direction) {
+        ColumnType type = Types.findCommonType(call.arguments(), call.connectionCollation(), call.getName());
+        if (!type.kind().isTemporal()
+                && call.arguments().stream()
+                        .anyMatch(argument -> argument.getKind().isTemporal())) {
+            throw SqlException.unsupported(call.getName() + " of temporal and other values without CAST");
+        }
+        List<Expression> alternatives = convertAll(call.arguments(), type);
+        Expression sortKey = SortKeys.createKey(Expression.ofColumn(type, true, 0));
+        return call.createResult(type, (row, context) -> {
+            Object best = null;
+            Object bestKey = null;
+            for (Expression alternative : alternatives) {
+                Object value = alternative.evaluate(row, context);
+                if (value == null) {
+                    return null;
+                }
+                Object key = sortKey.evaluate(new Object[] {value}, context);
+                if (best == null || Integer.signum(SortKeys.compareKeys(key, bestKey)) == direction) {
+                    best = value;
+                    bestKey = key;
+                }
+            }
+            return best;
+        });
+    }
+
+    private static List<Expression> convertAll(List<Expression> alternatives, ColumnType type) {
+        return alternatives.stream()
+                .map(alternative -> Conversions.toCommonType(alternative, type))
+                .toList();
+    }
+}

@@ -1,0 +1,256 @@
+package io.quorate.sql.expression;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.EnumValue;
+import io.quorate.schema.value.Numbers;
+import io.quorate.schema.value.NumericText;
+import io.quorate.schema.value.Temporals;
+import io.quorate.schema.value.Text;
+import io.quorate.schema.value.ValueFormat;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** MySQL's implicit conversions, as expressions of the target type. */
+public final class Conversions {
+    static final Long TRUE = 1L;
+    static final Long FALSE = 0L;
+    private static final BigInteger MIN_LONG = BigInteger.valueOf(Long.MIN_VALUE);
+    private static final BigInteger MAX_UNSIGNED_LONG =
+            BigInteger.ONE.shiftLeft(Long.SIZE).subtract(BigInteger.ONE);
+    private static final Pattern INTEGER_PREFIX = Pattern.compile("\\s*+[-+]?\\d++\\s*+");
+
+    private Conversions() {}
+
+    public static Long fromBoolean(boolean value) {
+        return value ? TRUE : FALSE;
+    }
+
+    public static Number fromUnsigned(long value) {
+        return value >= 0 ? Long.valueOf(value) : BigInteger.valueOf(value).and(MAX_UNSIGNED_LONG);
+    }
+
+    static boolean isNonZero(Object number) {
+        return number instanceof Long integer ? integer != 0 : ((Number) number).doubleValue() != 0;
+    }
+
+    /** Converts to the integer, decimal or floating-point type that arithmetic uses for the operand. */
+    public static Expression toNumber(Expression operand) {
+        ColumnType type = operand.type();
+        if (type.kind().isNumeric()) {
+            return operand;
+        }
+        if (operand.coercibility() == Coercibility.HEXADECIMAL) {
+            return operand.mapValue(
+                    ColumnType.BIGINT_UNSIGNED,
+                    (value, _) -> Numbers.narrowInteger(new BigInteger(1, ((Binary) value).bytes())));
+        }
+        if (type.kind().isTemporal()) {
+            return operand.mapValue(
+                    type.scale() == 0 ? ColumnType.BIGINT : Types.createDecimalType(14, type.scale()),
+                    (value, context) -> {
+                        BigDecimal number = Temporals.toNumber(value, type.scale(), context.getTimeZone());
+                        return type.scale() == 0 ? (Object) number.longValue() : number;
+                    });
+        }
+        refuseJson(operand, "JSON values as numbers");
+        return operand.mapValue(
+                        ColumnType.DOUBLE,
+                        (value, context) -> value instanceof EnumValue member
+                                ? member.index()
+                                : Math.clamp(
+                                        parseNumber(value, "DOUBLE", context).doubleValue(),
+                                        -Double.MAX_VALUE,
+                                        Double.MAX_VALUE))
+                .cacheIfConstant();
+    }
+
+    public static Expression toDouble(Expression operand) {
+        Expression number = toNumber(operand);
+        return number.getKind() == TypeKind.DOUBLE
+                ? number
+                : number.mapValue(ColumnType.DOUBLE, (value, _) -> ((Number) value).doubleValue());
+    }
+
+    static Expression toDecimal(Expression operand) {
+        if (isNumericString(operand)) {
+            return operand.mapValue(
+                            Types.createDecimalType(ColumnType.MAX_DECIMAL_PRECISION, ColumnType.MAX_DECIMAL_SCALE),
+                            (value, context) -> parseNumber(value, "DECIMAL", context))
+                    .cacheIfConstant();
+        }
+        Expression number = toNumber(operand);
+        return number.getKind() == TypeKind.DECIMAL
+                ? number
+                : number.mapValue(
+                        Types.createDecimalType(Types.getIntegerDigits(number.type()), 0),
+                        (value, _) -> Numbers.toDecimal((Number) value));
+    }
+
+    /** Converts to a {@code Long}, or a {@code BigInteger} of at most 64 bits: strings are truncated and numbers rounded. */
+    public static Expression toInteger(Expression operand) {
+        if (isNumericString(operand)) {
+            return operand.mapValue(ColumnType.BIGINT, Conversions::parseInteger)
+                    .cacheIfConstant();
+        }
+        Expression number = toNumber(operand);
+        return number.getKind().isInteger()
+                ? number
+                : number.mapValue(
+                        ColumnType.BIGINT,
+                        (value, _) -> value instanceof BigDecimal decimal
+                                ? clampInteger(decimal.setScale(0, RoundingMode.HALF_UP))
+                                : (Object) (long) Math.rint(((Number) value).doubleValue()));
+    }
+
+    /** Converts to {@code Text}, or to {@code Binary} in the binary collation. */
+    public static Expression toStringOf(Expression operand, Collation collation) {
+        ColumnType type = Types.createStringType(Types.getTextLength(operand.type()), collation);
+        if (operand.getKind().getFamily() == type.kind().getFamily()) {
+            return Expression.deriveFrom(List.of(operand), type, operand.evaluator())
+                    .withNullable(operand.nullable());
+        }
+        int scale = operand.type().scale();
+        CharacterSet characterSet = operand.type().collation().getCharacterSet();
+        return toOutput(operand).mapValue(type, (value, context) -> {
+            Text text = new Text(ValueFormat.toBytes(value, scale, context.getTimeZone()));
+            return collation == Collation.BINARY ? new Binary(characterSet.encodeText(text)) : text;
+        });
+    }
+
+    /** Returns the bytes of a {@code Text} or a {@code Binary}. */
+    public static byte[] getBytes(Object string) {
+        return string instanceof Text text ? text.bytes() : ((Binary) string).bytes();
+    }
+
+    /** Decodes a {@code Text}, or a {@code Binary} to one character a byte. */
+    public static String decodeString(Object string) {
+        return new String(getBytes(string), string instanceof Binary ? ISO_8859_1 : UTF_8);
+    }
+
+    public static Object createString(byte[] bytes, Collation collation) {
+        return collation == Collation.BINARY ? new Binary(bytes) : new Text(bytes);
+    }
+
+    static Expression toDateTime(Expression operand) {
+        return toTemporal(operand, TypeKind.DATETIME, (value, context) -> {
+            LocalDateTime dateTime = Temporals.toDateTime(value, context.getTimeZone());
+            return dateTime == null ? null : Temporals.roundDateTime(dateTime, ColumnType.MAX_TEMPORAL_SCALE);
+        });
+    }
+
+    static Expression toTime(Expression operand) {
+        return toTemporal(operand, TypeKind.TIME, (value, context) -> {
+            Duration time = Temporals.toTime(value, context.getTimeZone());
+            return time == null ? null : clampTime(Temporals.roundTime(time, ColumnType.MAX_TEMPORAL_SCALE), context);
+        });
+    }
+
+    static Duration clampTime(Duration time, EvaluationContext context) {
+        if (time.abs().compareTo(Temporals.MAX_TIME) <= 0) {
+            return time;
+        }
+        context.reportInvalidData(createTruncationError("time", time.toHours() + " hours"));
+        return time.isNegative() ? Temporals.MAX_TIME.negated() : Temporals.MAX_TIME;
+    }
+
+    private static Expression toTemporal(
+            Expression operand, TypeKind kind, BiFunction<Object, EvaluationContext, @Nullable Object> converter) {
+        return operand.getKind() == kind
+                ? operand
+                : operand.mapValue(ColumnType.of(kind, 0, Types.getTemporalScale(operand.type())), (value, context) -> {
+                            Object converted = converter.apply(value, context);
+                            if (converted == null) {
+                                context.reportInvalidData(new SqlException(
+                                        ErrorCode.TRUNCATED_INCORRECT_VALUE,
+                                        "Incorrect " + kind.getSqlName() + " value: '"
+                                                + ValueFormat.describeValue(value, 0) + "'"));
+                            }
+                            return converted;
+                        })
+                        .withNullable(true)
+                        .cacheIfConstant();
+    }
+
+    /** Converts to a result of {@link Types#findCommonType}. */
+    public static Expression toCommonType(Expression operand, ColumnType type) {
+        return switch (type.kind().getFamily()) {
+            case DECIMAL -> toDecimal(operand);
+            case DOUBLE -> toDouble(operand);
+            case TEXT, BINARY -> toStringOf(operand, type.collation());
+            case DATETIME -> toDateTime(operand);
+            default -> operand;
+        };
+    }
+
+    /** Rounds a decimal to the scale of its type, as MySQL does only when it shows the value. */
+    public static Expression toOutput(Expression operand) {
+        int scale = operand.type().scale();
+        return operand.getKind() == TypeKind.DECIMAL
+                ? operand.mapValue(
+                        operand.type(), (value, _) -> ((BigDecimal) value).setScale(scale, RoundingMode.HALF_UP))
+                : operand;
+    }
+
+    /** Converts to one of the types that a user variable can hold. */
+    public static Expression toVariableValue(Expression operand) {
+        if (operand.getKind().isNumeric()) {
+            return operand.getKind().isFloatingPoint() ? toDouble(operand) : operand;
+        }
+        return toStringOf(operand, operand.getKind().isBinary() ? Collation.BINARY : Collation.DEFAULT);
+    }
+
+    static void refuseJson(Expression operand, String feature) {
+        if (operand.getKind() == TypeKind.JSON) {
+            throw SqlException.unsupported(feature);
+        }
+    }
+
+    static SqlException createTruncationError(String typeName, Object value) {
+        return new SqlException(
+                ErrorCode.TRUNCATED_INCORRECT_VALUE,
+                "Truncated incorrect " + typeName + " value: '" + ValueFormat.describeValue(value, 0) + "'");
+    }
+
+    private static boolean isNumericString(Expression operand) {
+        return operand.getKind().isString() && operand.coercibility() != Coercibility.HEXADECIMAL;
+    }
+
+    private static BigDecimal parseNumber(Object value, String typeName, EvaluationContext context) {
+        String text = new String(getBytes(value), ISO_8859_1);
+        NumericText number = NumericText.parse(text);
+        if (number.status() != NumericText.Status.COMPLETE && !text.isBlank()) {
+            context.reportInvalidData(createTruncationError(typeName, value));
+        }
+        return number.value();
+    }
+
+    private static Object parseInteger(Object value, EvaluationContext context) {
+        Matcher integer = INTEGER_PREFIX.matcher(new String(getBytes(value), ISO_8859_1));
+        if (!integer.matches()) {
+            context.reportInvalidData(createTruncationError("INTEGER", value));
+        }
+        return clampInteger(
+                integer.lookingAt() ? NumericText.parse(integer.group()).value() : BigDecimal.ZERO);
+    }
+
+    private static Object clampInteger(BigDecimal integer) {
+        return Numbers.narrowInteger(integer.toBigInteger().max(MIN_LONG).min(MAX_UNSIGNED_LONG));
+    }
+}

@@ -1,0 +1,179 @@
+package io.quorate.sql.expression;
+
+import static io.quorate.sql.expression.ArgumentType.BYTES;
+import static io.quorate.sql.expression.ArgumentType.INTEGER;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.ValueFormat;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** Functions on the bytes of strings: lengths, encodings, checksums and UUIDs. */
+final class EncodingFunctions {
+    private static final HexFormat HEX = HexFormat.of();
+    private static final ColumnType BYTE_STRING = Types.createStringType(Types.MAX_VARCHAR_LENGTH, Collation.BINARY);
+    private static final int UUID_BYTES = 16;
+    private static final Pattern UUID_TEXT = Pattern.compile(
+            "\\{?(\\p{XDigit}{8})-?(\\p{XDigit}{4})-?(\\p{XDigit}{4})-?(\\p{XDigit}{4})-?(\\p{XDigit}{12})}?");
+
+    /** The 100 ns intervals from the start of the Gregorian calendar to 1970. */
+    private static final long UUID_EPOCH_OFFSET = 0x01B21DD213814000L;
+
+    private static final long UUID_NODE = UUID.randomUUID().getLeastSignificantBits();
+    private static final AtomicLong LAST_UUID_TIME = new AtomicLong();
+
+    private EncodingFunctions() {}
+
+    static void registerAll(FunctionRegistry registry) {
+        registry.define(
+                "LENGTH,OCTET_LENGTH",
+                1,
+                call -> call.bindFunction(ColumnType.BIGINT, arguments -> arguments.getBytes(0).length, BYTES));
+        registry.define(
+                "BIT_LENGTH",
+                1,
+                call -> call.bindFunction(
+                        ColumnType.BIGINT, arguments -> (long) Byte.SIZE * arguments.getBytes(0).length, BYTES));
+        registry.define(
+                "ASCII",
+                1,
+                call -> call.bindFunction(
+                        ColumnType.BIGINT,
+                        arguments -> arguments.getString(0).chars().findFirst().orElse(0),
+                        BYTES));
+        registry.define(
+                "HEX",
+                1,
+                call -> call.getArgument(0).getKind().isNumeric()
+                        ? call.bindStringFunction(
+                                arguments ->
+                                        Long.toHexString(arguments.getBits(0)).toUpperCase(Locale.ROOT),
+                                INTEGER)
+                        : bindEncoder(call, HEX.withUpperCase()::formatHex));
+        registry.define("UNHEX", 1, call -> call.bindFunction(BYTE_STRING, EncodingFunctions::parseHex, BYTES));
+        registry.define(
+                "TO_BASE64",
+                1,
+                call -> bindEncoder(call, Base64.getMimeEncoder(76, new byte[] {'\n'})::encodeToString));
+        registry.define(
+                "FROM_BASE64", 1, call -> call.bindFunction(BYTE_STRING, EncodingFunctions::parseBase64, BYTES));
+        registry.define("MD5", 1, call -> bindEncoder(call, bytes -> computeDigest("MD5", bytes)));
+        registry.define("SHA,SHA1", 1, call -> bindEncoder(call, bytes -> computeDigest("SHA-1", bytes)));
+        registry.define(
+                "SHA2",
+                2,
+                call -> call.bindStringFunction(EncodingFunctions::computeSha2, BYTES, INTEGER)
+                        .withCoercibility(Coercibility.COERCIBLE));
+        registry.define(
+                "CRC32",
+                1,
+                call -> call.bindFunction(ColumnType.BIGINT_UNSIGNED, EncodingFunctions::computeCrc32, BYTES));
+        registry.define(
+                "UUID", 0, call -> call.bindStringFunction(_ -> generateUuid()).markVolatile());
+        registry.define(
+                "UUID_TO_BIN",
+                1,
+                2,
+                call -> call.bindFunction(BYTE_STRING, EncodingFunctions::parseUuid, BYTES, INTEGER));
+        registry.define(
+                "BIN_TO_UUID",
+                1,
+                2,
+                call -> call.bindStringFunction(EncodingFunctions::formatUuid, BYTES, INTEGER)
+                        .withCoercibility(Coercibility.COERCIBLE));
+    }
+
+    private static Expression bindEncoder(FunctionCall call, Function<byte[], String> encoder) {
+        return call.bindStringFunction(arguments -> encoder.apply(arguments.getBytes(0)), BYTES)
+                .withCoercibility(Coercibility.COERCIBLE);
+    }
+
+    private static @Nullable Object parseHex(Arguments arguments) {
+        String digits = arguments.getString(0);
+        if (digits.chars().allMatch(HexFormat::isHexDigit)) {
+            return HEX.parseHex("0".repeat(digits.length() % 2) + digits);
+        }
+        arguments.context().reportInvalidData(createValueError(arguments, "unhex"));
+        return null;
+    }
+
+    private static @Nullable Object parseBase64(Arguments arguments) {
+        String encoded = arguments.getString(0).replaceAll("\\s", "");
+        try {
+            return encoded.length() % 4 == 0 ? Base64.getDecoder().decode(encoded) : null;
+        } catch (IllegalArgumentException invalidEncoding) {
+            return null;
+        }
+    }
+
+    private static @Nullable Object computeSha2(Arguments arguments) {
+        int bitCount = arguments.getInt(1) == 0 ? 256 : arguments.getInt(1);
+        return List.of(224, 256, 384, 512).contains(bitCount)
+                ? computeDigest("SHA-" + bitCount, arguments.getBytes(0))
+                : null;
+    }
+
+    private static String computeDigest(String algorithm, byte[] bytes) {
+        try {
+            return HEX.formatHex(MessageDigest.getInstance(algorithm).digest(bytes));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the Java runtime lacks the digest algorithm " + algorithm, e);
+        }
+    }
+
+    private static Object computeCrc32(Arguments arguments) {
+        CRC32 checksum = new CRC32();
+        checksum.update(arguments.getBytes(0));
+        return checksum.getValue();
+    }
+
+    /** Returns a version 1 UUID, whose time fields increase within the process. */
+    private static String generateUuid() {
+        long time = LAST_UUID_TIME.accumulateAndGet(
+                System.currentTimeMillis() * 10_000 + UUID_EPOCH_OFFSET, (last, now) -> Math.max(last + 1, now));
+        return new UUID((time << 32) | ((time >>> 16) & 0xFFFF_0000L) | 0x1000 | (time >>> 48), UUID_NODE).toString();
+    }
+
+    private static Object parseUuid(Arguments arguments) {
+        Matcher fields = UUID_TEXT.matcher(arguments.getString(0));
+        if (!fields.matches()) {
+            throw createValueError(arguments, "uuid_to_bin");
+        }
+        return HEX.parseHex(fields.replaceFirst(swapsTimeFields(arguments) ? "$3$2$1$4$5" : "$1$2$3$4$5"));
+    }
+
+    private static Object formatUuid(Arguments arguments) {
+        if (arguments.getBytes(0).length != UUID_BYTES) {
+            throw createValueError(arguments, "bin_to_uuid");
+        }
+        String digits = HEX.formatHex(arguments.getBytes(0));
+        return UUID_TEXT
+                .matcher(swapsTimeFields(arguments) ? digits.replaceFirst("(.{4})(.{4})(.{8})", "$3$2$1") : digits)
+                .replaceFirst("$1-$2-$3-$4-$5");
+    }
+
+    private static boolean swapsTimeFields(Arguments arguments) {
+        return arguments.getCount() == 2 && arguments.getLong(1) != 0;
+    }
+
+    private static SqlException createValueError(Arguments arguments, String functionName) {
+        return new SqlException(
+                ErrorCode.INCORRECT_FUNCTION_VALUE,
+                "Incorrect string value: '"
+                        + ValueFormat.describeValue(arguments.values()[0], 0) + "' for function " + functionName);
+    }
+}

@@ -1,0 +1,30 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.SqlException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one statement execution that expressions use. */
+public interface EvaluationContext {
+    @Nullable
+    Object getParameter(int index);
+
+    ZoneId getTimeZone();
+
+    Instant getStartTime();
+
+    void addWarning(SqlException condition);
+
+    /** Throws {@code condition} in a write in strict mode, and otherwise adds it as a warning. */
+    void reportInvalidData(SqlException condition);
+
+    /** Returns the values that are computed once in an execution, by the identity of their evaluator. */
+    Map<Evaluator, @Nullable Object> getConstantCache();
+
+    /** Accounts for work, in units of about one scanned row, and throws if the statement must stop. */
+    void recordWork(int units);
+
+    SessionAccess getSessionAccess();
+}

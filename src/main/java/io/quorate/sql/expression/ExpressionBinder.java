@@ -1,0 +1,118 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.syntax.Node;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns syntax trees into expressions. */
+public final class ExpressionBinder {
+    /** Binds the nodes whose meaning depends on the clause: columns, aggregates, subqueries, VALUES() and DEFAULT(). */
+    @FunctionalInterface
+    public interface Resolver {
+        Expression resolveNode(Node node, ExpressionBinder binder);
+    }
+
+    private final Binding binding;
+    private final Resolver resolver;
+    private final boolean assignsVariables;
+
+    /** {@code assignsVariables} says whether the statement contains the {@code :=} operator. */
+    public ExpressionBinder(Binding binding, boolean assignsVariables, Resolver resolver) {
+        this.binding = binding;
+        this.assignsVariables = assignsVariables;
+        this.resolver = resolver;
+    }
+
+    /** Binds a node for {@link Expression#isTrue}; an absent condition is true. */
+    public Expression bindCondition(@Nullable Node node) {
+        return Conversions.toNumber(bindNode(node == null ? Node.Literal.of(Conversions.TRUE) : node));
+    }
+
+    public List<Expression> bindAll(List<Node> nodes) {
+        List<Expression> expressions = new ArrayList<>(nodes.size());
+        for (Node node : nodes) {
+            expressions.add(bindNode(node));
+        }
+        return expressions;
+    }
+
+    public Expression bindNode(Node node) {
+        return switch (node) {
+            case Node.Literal literal -> bindLiteral(literal);
+            case Node.HexLiteral(Binary value) ->
+                Binding.createConstant(
+                        Types.inferLiteralType(value, Collation.BINARY),
+                        false,
+                        Coercibility.HEXADECIMAL,
+                        (_, _) -> value);
+            case Node.Parameter(int index) ->
+                binding.bindInput(Coercibility.COERCIBLE, context -> context.getParameter(index));
+            case Node.SystemVariable(String name, boolean global) ->
+                binding.bindInput(
+                        Coercibility.SYSCONST,
+                        context -> context.getSessionAccess().getSystemVariable(name, global));
+            case Node.UserVariable(String name) -> {
+                Expression variable = binding.bindInput(
+                        Coercibility.COERCIBLE,
+                        context -> context.getSessionAccess().getUserVariable(name));
+                yield assignsVariables ? binding.bindAssignedVariable(variable) : variable;
+            }
+            case Node.Cast cast ->
+                Casts.bindCast(
+                        bindNode(cast.operand()),
+                        cast.usesConnectionCollation()
+                                ? cast.type().withCollation(binding.getConnectionCollation())
+                                : cast.type());
+            case Node.Collate collate -> Casts.bindCollate(bindNode(collate.operand()), collate.collation());
+            case Node.Call call -> bindCall(call);
+            case Node.Default _, Node.AllColumns _ ->
+                throw new SqlException(
+                        ErrorCode.PARSE_ERROR,
+                        "You have an error in your SQL syntax: * and DEFAULT are not expressions");
+            case Node.ColumnName _, Node.Aggregate _, Node.ScalarSubquery _, Node.Exists _, Node.InSubquery _ ->
+                resolver.resolveNode(node, this);
+        };
+    }
+
+    private Expression bindLiteral(Node.Literal literal) {
+        ColumnType type = literal.type() != null
+                ? literal.type()
+                : Types.inferLiteralType(literal.value(), binding.getConnectionCollation());
+        Object value = literal.value() instanceof Text text
+                ? Conversions.createString(text.bytes(), type.collation())
+                : literal.value();
+        return Binding.createConstant(type, value == null, Coercibility.COERCIBLE, (_, _) -> value);
+    }
+
+    private Expression bindCall(Node.Call call) {
+        return switch (call.name()) {
+            case "VALUES", "DEFAULT" -> resolver.resolveNode(call, this);
+            case "ROW" -> throw new SqlException(ErrorCode.OPERAND_COLUMN_COUNT, "Operand should contain 1 column(s)");
+            case ":=" ->
+                bindAssignment(
+                        call.arguments().getFirst(),
+                        Conversions.toVariableValue(bindNode(call.arguments().getLast())));
+            default ->
+                FunctionRegistry.bindCall(
+                        new FunctionCall(call, bindAll(call.arguments()), binding.getConnectionCollation()));
+        };
+    }
+
+    private static Expression bindAssignment(Node target, Expression source) {
+        if (!(target instanceof Node.UserVariable(String name))) {
+            throw new SqlException(ErrorCode.PARSE_ERROR, "You have an error in your SQL syntax near ':='");
+        }
+        return source.markVolatile().withEvaluator((row, context) -> {
+            Object value = source.evaluate(row, context);
+            context.getSessionAccess().setUserVariable(name, value);
+            return value;
+        });
+    }
+}

@@ -1,0 +1,147 @@
+package io.quorate.sql.expression;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.SqlLimits;
+import io.quorate.sql.syntax.Node;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A call with bound arguments, and the common ways to make an expression of it. */
+record FunctionCall(Node.Call syntax, List<Expression> arguments, Collation connectionCollation) {
+    /** Computes a SQL value, or a {@code Boolean}, {@code Integer}, {@code String} or {@code byte[]} that stands for one. */
+    @FunctionalInterface
+    interface Body {
+        @Nullable
+        Object compute(Arguments arguments);
+    }
+
+    String getName() {
+        return syntax.name();
+    }
+
+    Expression getArgument(int index) {
+        return arguments.get(index);
+    }
+
+    /** Returns the value of an argument that is a literal, possibly negated, and otherwise null. */
+    @Nullable
+    Object findLiteral(int index) {
+        return switch (syntax.arguments().get(index)) {
+            case Node.Literal literal -> literal.value();
+            case Node.Call call
+            when call.name().equals("UNARY -")
+                    && call.arguments().getFirst() instanceof Node.Literal literal
+                    && literal.value() instanceof Long value -> -value;
+            default -> null;
+        };
+    }
+
+    /** Returns the fractional second digits of an argument after its conversion to a time. */
+    int getTemporalScale(int index) {
+        if (findLiteral(index) instanceof Text literal) {
+            String text = literal.toString();
+            return text.contains(".")
+                    ? Math.min(text.length() - 1 - text.lastIndexOf('.'), ColumnType.MAX_TEMPORAL_SCALE)
+                    : 0;
+        }
+        return Types.getTemporalScale(getArgument(index).type());
+    }
+
+    Collation mergeCollations(List<Expression> operands) {
+        return Types.mergeCollations(operands, connectionCollation, getName());
+    }
+
+    /** Returns an expression that can be NULL only if an argument can. */
+    Expression createResult(ColumnType type, Evaluator evaluator) {
+        return Expression.deriveFrom(arguments, type, evaluator)
+                .withNullable(arguments.stream().anyMatch(Expression::nullable));
+    }
+
+    /** Binds a function that returns a string in the collation of its STRING arguments. */
+    Expression bindStringFunction(Body body, ArgumentType... signature) {
+        long length = Math.max(
+                Types.MAX_VARCHAR_LENGTH,
+                arguments.stream()
+                        .mapToLong(argument -> Types.getTextLength(argument.type()))
+                        .max()
+                        .orElse(0));
+        return bindFunction(Types.createStringType(length, findCollation(signature)), body, signature);
+    }
+
+    /** Binds a function that is NULL if any argument is. The last type of {@code signature} repeats. */
+    Expression bindFunction(ColumnType type, Body body, ArgumentType... signature) {
+        Collation collation = findCollation(signature);
+        Expression[] converted = new Expression[arguments.size()];
+        Arrays.setAll(
+                converted, index -> convertArgument(getArgument(index), getArgumentType(signature, index), collation));
+        return Expression.deriveFrom(arguments, type, (row, context) -> {
+            Object[] values = new Object[converted.length];
+            for (int i = 0; i < values.length; i++) {
+                Object value = converted[i].evaluate(row, context);
+                if (value == null) {
+                    return null;
+                }
+                values[i] = value;
+            }
+            return convertResult(body.compute(new Arguments(values, context)), type.collation(), context);
+        });
+    }
+
+    /** Returns whether a string of {@code length} bytes may be built, and otherwise adds MySQL's warning. */
+    static boolean checkResultLength(long length, EvaluationContext context) {
+        if (length > SqlLimits.MAX_STRING_BYTES) {
+            context.reportInvalidData(new SqlException(
+                    ErrorCode.RESULT_EXCEEDS_PACKET_SIZE,
+                    "Result of a string function was larger than " + SqlLimits.MAX_STRING_BYTES
+                            + " bytes - truncated"));
+            return false;
+        }
+        context.recordWork((int) (length / SqlLimits.BYTES_PER_WORK_UNIT));
+        return true;
+    }
+
+    private Collation findCollation(ArgumentType[] signature) {
+        return mergeCollations(IntStream.range(0, arguments.size())
+                .filter(index -> getArgumentType(signature, index) == ArgumentType.STRING)
+                .mapToObj(this::getArgument)
+                .toList());
+    }
+
+    private static ArgumentType getArgumentType(ArgumentType[] signature, int index) {
+        return signature[Math.min(index, signature.length - 1)];
+    }
+
+    private static Expression convertArgument(Expression argument, ArgumentType type, Collation collation) {
+        return switch (type) {
+            case STRING -> Conversions.toStringOf(argument, collation);
+            case BYTES -> Conversions.toStringOf(argument, Collation.BINARY);
+            case INTEGER -> Conversions.toInteger(argument);
+            case DECIMAL -> Conversions.toDecimal(argument);
+            case DOUBLE -> Conversions.toDouble(argument);
+            case DATETIME -> Conversions.toDateTime(argument);
+            case TIME -> Conversions.toTime(argument);
+        };
+    }
+
+    private static @Nullable Object convertResult(
+            @Nullable Object result, Collation collation, EvaluationContext context) {
+        return switch (result) {
+            case Boolean value -> Conversions.fromBoolean(value);
+            case Integer value -> (Object) value.longValue();
+            case String value ->
+                convertResult(value.getBytes(collation == Collation.BINARY ? ISO_8859_1 : UTF_8), collation, context);
+            case byte[] value ->
+                checkResultLength(value.length, context) ? Conversions.createString(value, collation) : null;
+            case null, default -> result;
+        };
+    }
+}

@@ -1,0 +1,54 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The scalar functions and operators by upper-case name. */
+final class FunctionRegistry {
+    static final int UNLIMITED = Integer.MAX_VALUE;
+    private static final FunctionRegistry INSTANCE = new FunctionRegistry();
+
+    private record Definition(int minArgumentCount, int maxArgumentCount, Function<FunctionCall, Expression> binder) {}
+
+    private final Map<String, Definition> definitions = new HashMap<>();
+
+    private FunctionRegistry() {
+        Predicates.registerAll(this);
+        Arithmetic.registerAll(this);
+        ConditionalFunctions.registerAll(this);
+        NumericFunctions.registerAll(this);
+        StringFunctions.registerAll(this);
+        EncodingFunctions.registerAll(this);
+        TemporalFunctions.registerAll(this);
+        Intervals.registerAll(this);
+        SessionFunctions.registerAll(this);
+    }
+
+    static Expression bindCall(FunctionCall call) {
+        Definition definition = INSTANCE.definitions.get(call.getName());
+        if (definition == null) {
+            throw SqlException.unsupported("function " + call.getName());
+        }
+        if (call.arguments().size() < definition.minArgumentCount()
+                || call.arguments().size() > definition.maxArgumentCount()) {
+            throw new SqlException(
+                    ErrorCode.INCORRECT_PARAMETER_COUNT,
+                    "Incorrect parameter count in the call to native function '" + call.getName() + "'");
+        }
+        return definition.binder().apply(call);
+    }
+
+    /** Defines a function under each of the comma-separated {@code names}. */
+    void define(String names, int minArgumentCount, int maxArgumentCount, Function<FunctionCall, Expression> binder) {
+        Arrays.stream(names.split(","))
+                .forEach(name -> definitions.put(name, new Definition(minArgumentCount, maxArgumentCount, binder)));
+    }
+
+    void define(String names, int argumentCount, Function<FunctionCall, Expression> binder) {
+        define(names, argumentCount, argumentCount, binder);
+    }
+}

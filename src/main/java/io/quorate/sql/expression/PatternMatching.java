@@ -1,0 +1,145 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.SqlLimits;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+
+/** Binds LIKE and REGEXP. A constant pattern is compiled once in an execution. */
+final class PatternMatching {
+    private static final long MAX_MATCH_STEPS = 2_000_000_000L;
+    private static final int MAX_REGULAR_EXPRESSION_STEPS = 50_000_000;
+
+    /** Counts the characters that a regular expression reads, so that backtracking is bounded and can be killed. */
+    private static final class MeteredText implements CharSequence {
+        private final String text;
+        private final EvaluationContext context;
+        private int stepCount;
+
+        MeteredText(String text, EvaluationContext context) {
+            this.text = text;
+            this.context = context;
+        }
+
+        @Override
+        public char charAt(int index) {
+            if (++stepCount % SqlLimits.BYTES_PER_WORK_UNIT == 0) {
+                context.recordWork(1);
+                if (stepCount > MAX_REGULAR_EXPRESSION_STEPS) {
+                    throw createComplexityError();
+                }
+            }
+            return text.charAt(index);
+        }
+
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return text.subSequence(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
+    @FunctionalInterface
+    private interface MatchFunction<P> {
+        boolean matches(P pattern, String text, EvaluationContext context);
+    }
+
+    private PatternMatching() {}
+
+    static Expression bindLike(FunctionCall call) {
+        Collation collation = call.mergeCollations(call.arguments().subList(0, 2));
+        Object escape = call.arguments().size() == 2 ? Text.of("\\") : call.findLiteral(2);
+        if (!(escape instanceof Text text)) {
+            throw SqlException.unsupported("ESCAPE with a value other than a string literal");
+        }
+        if (text.countCharacters() > 1) {
+            throw new SqlException(ErrorCode.INVALID_ARGUMENTS, "Incorrect arguments to ESCAPE");
+        }
+        int escapeCodePoint = text.toString().codePoints().findFirst().orElse(-1);
+        return bindMatch(
+                call,
+                collation,
+                LikePattern.class,
+                pattern -> new LikePattern(pattern, escapeCodePoint, collation),
+                (pattern, subject, context) -> {
+                    long maxStepCount = (long) pattern.getLength() * subject.length();
+                    if (maxStepCount > MAX_MATCH_STEPS) {
+                        throw createComplexityError();
+                    }
+                    context.recordWork((int) (maxStepCount / SqlLimits.BYTES_PER_WORK_UNIT));
+                    return pattern.matches(subject);
+                });
+    }
+
+    static Expression bindRegularExpression(FunctionCall call) {
+        if (call.arguments().size() > 2) {
+            throw SqlException.unsupported("REGEXP_LIKE with a match type");
+        }
+        Collation collation = call.mergeCollations(call.arguments());
+        return bindMatch(
+                call,
+                collation,
+                Pattern.class,
+                pattern -> compileRegularExpression(pattern, collation),
+                (pattern, subject, context) -> {
+                    try {
+                        return pattern.matcher(new MeteredText(subject, context))
+                                .find();
+                    } catch (StackOverflowError e) {
+                        throw createComplexityError();
+                    }
+                });
+    }
+
+    private static Pattern compileRegularExpression(String pattern, Collation collation) {
+        try {
+            return Pattern.compile(
+                    pattern.replaceAll("\\[:([a-z]+):]", "\\\\p{Is$1}"),
+                    Pattern.UNICODE_CHARACTER_CLASS | (collation.isCaseInsensitive() ? Pattern.CASE_INSENSITIVE : 0));
+        } catch (PatternSyntaxException e) {
+            throw new SqlException(
+                    ErrorCode.REGULAR_EXPRESSION_SYNTAX,
+                    "Syntax error in regular expression: " + e.getDescription(),
+                    e);
+        }
+    }
+
+    private static <P> Expression bindMatch(
+            FunctionCall call,
+            Collation collation,
+            Class<P> patternClass,
+            Function<String, P> compiler,
+            MatchFunction<P> matcher) {
+        Expression subject = Conversions.toStringOf(call.getArgument(0), collation);
+        Expression pattern = Conversions.toStringOf(call.getArgument(1), collation)
+                .mapValue(ColumnType.BIGINT, (value, _) -> compiler.apply(Conversions.decodeString(value)))
+                .cacheIfConstant();
+        return call.createResult(ColumnType.BIGINT, (row, context) -> {
+            Object text = subject.evaluate(row, context);
+            Object compiled = pattern.evaluate(row, context);
+            return text == null || compiled == null
+                    ? null
+                    : Conversions.fromBoolean(
+                            matcher.matches(patternClass.cast(compiled), Conversions.decodeString(text), context));
+        });
+    }
+
+    private static SqlException createComplexityError() {
+        return new SqlException(
+                ErrorCode.PATTERN_MATCH_TIMEOUT, "Timeout exceeded in pattern match; simplify the pattern");
+    }
+}

@@ -1,0 +1,156 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Comparison and logical operators in three-valued logic. */
+final class Predicates {
+    private Predicates() {}
+
+    static void registerAll(FunctionRegistry registry) {
+        registry.define("=", 2, call -> bindComparison(call, false, true, false));
+        registry.define("<>", 2, call -> bindComparison(call, true, false, true));
+        registry.define("<", 2, call -> bindComparison(call, true, false, false));
+        registry.define("<=", 2, call -> bindComparison(call, true, true, false));
+        registry.define(">", 2, call -> bindComparison(call, false, false, true));
+        registry.define(">=", 2, call -> bindComparison(call, false, true, true));
+        registry.define("<=>", 2, Predicates::bindNullSafeEquality);
+        registry.define("BETWEEN", 3, Predicates::bindBetween);
+        registry.define("IN", 2, FunctionRegistry.UNLIMITED, Predicates::bindIn);
+        registry.define("AND", 1, FunctionRegistry.UNLIMITED, call -> bindConnective(call, call.arguments(), false));
+        registry.define("OR", 1, FunctionRegistry.UNLIMITED, call -> bindConnective(call, call.arguments(), true));
+        registry.define(
+                "XOR",
+                2,
+                call -> call.bindFunction(
+                        ColumnType.BIGINT,
+                        arguments -> (arguments.getDouble(0) != 0) != (arguments.getDouble(1) != 0),
+                        ArgumentType.DOUBLE));
+        registry.define(
+                "NOT",
+                1,
+                call -> Conversions.toNumber(call.getArgument(0))
+                        .mapValue(
+                                ColumnType.BIGINT,
+                                (value, _) -> Conversions.fromBoolean(!Conversions.isNonZero(value))));
+        registry.define("ISNULL", 1, call -> bindTest(call.getArgument(0), Objects::isNull));
+        registry.define(
+                "IS TRUE",
+                1,
+                call -> bindTest(
+                        Conversions.toNumber(call.getArgument(0)),
+                        value -> value != null && Conversions.isNonZero(value)));
+        registry.define(
+                "IS FALSE",
+                1,
+                call -> bindTest(
+                        Conversions.toNumber(call.getArgument(0)),
+                        value -> value != null && !Conversions.isNonZero(value)));
+        registry.define("LIKE", 2, 3, PatternMatching::bindLike);
+        registry.define("REGEXP_LIKE", 2, 3, PatternMatching::bindRegularExpression);
+    }
+
+    static Expression[] createKeys(List<Expression> operands, String operation) {
+        Comparison comparison = Comparison.of(operands, operation);
+        return operands.stream().map(comparison::createKey).toArray(Expression[]::new);
+    }
+
+    static Expression bindComparison(FunctionCall call, boolean ifLess, boolean ifEqual, boolean ifGreater) {
+        Expression[] keys = createKeys(call.arguments(), call.getName());
+        Evaluator leftKey = keys[0].evaluator();
+        Evaluator rightKey = keys[1].evaluator();
+        return call.createResult(ColumnType.BIGINT, (row, context) -> {
+            Object left = leftKey.evaluate(row, context);
+            Object right = left == null ? null : rightKey.evaluate(row, context);
+            if (right == null) {
+                return null;
+            }
+            int order = SortKeys.compareKeys(left, right);
+            return Conversions.fromBoolean(order == 0 ? ifEqual : order < 0 ? ifLess : ifGreater);
+        });
+    }
+
+    private static Expression bindNullSafeEquality(FunctionCall call) {
+        Expression[] keys = createKeys(call.arguments(), call.getName());
+        return call.createResult(
+                        ColumnType.BIGINT,
+                        (row, context) -> Conversions.fromBoolean(
+                                SortKeys.compareKeys(keys[0].evaluate(row, context), keys[1].evaluate(row, context))
+                                        == 0))
+                .withNullable(false);
+    }
+
+    private static Expression bindBetween(FunctionCall call) {
+        Expression[] keys = createKeys(call.arguments(), call.getName());
+        return call.createResult(ColumnType.BIGINT, (row, context) -> {
+            Object value = keys[0].evaluate(row, context);
+            if (value == null) {
+                return null;
+            }
+            Object lower = keys[1].evaluate(row, context);
+            Object upper = keys[2].evaluate(row, context);
+            if (SortKeys.compareKeys(value, lower) < 0 || (upper != null && SortKeys.compareKeys(value, upper) > 0)) {
+                return Conversions.FALSE;
+            }
+            return lower == null || upper == null ? null : Conversions.TRUE;
+        });
+    }
+
+    /** Compares the operand with each candidate in the domain of that pair, and with constants by binary search. */
+    private static Expression bindIn(FunctionCall call) {
+        Expression operand = call.getArgument(0);
+        Map<Comparison, List<Expression>> candidates = call.arguments().stream()
+                .skip(1)
+                .collect(Collectors.groupingBy(
+                        candidate -> Comparison.of(List.of(operand, candidate), call.getName()),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        List<Expression> tests = new ArrayList<>();
+        candidates.forEach((comparison, group) -> {
+            List<Expression> keys = group.stream().map(comparison::createKey).toList();
+            tests.add(KeySet.bindMembership(
+                    comparison.createKey(operand),
+                    Expression.deriveFrom(
+                            group,
+                            ColumnType.BIGINT,
+                            (row, context) -> KeySet.of(keys.stream()
+                                    .map(key -> key.evaluate(row, context))
+                                    .toArray()))));
+        });
+        return tests.size() == 1 ? tests.getFirst() : bindConnective(call, tests, true);
+    }
+
+    /** Binds OR if {@code decisiveValue} is true, and otherwise AND. */
+    private static Expression bindConnective(FunctionCall call, List<Expression> operands, boolean decisiveValue) {
+        Evaluator[] conditions = operands.stream()
+                .map(operand -> Conversions.toNumber(operand).evaluator())
+                .toArray(Evaluator[]::new);
+        return call.createResult(ColumnType.BIGINT, (row, context) -> {
+            boolean unknown = false;
+            for (Evaluator condition : conditions) {
+                Object value = condition.evaluate(row, context);
+                if (value == null) {
+                    unknown = true;
+                } else if (Conversions.isNonZero(value) == decisiveValue) {
+                    return Conversions.fromBoolean(decisiveValue);
+                }
+            }
+            return unknown ? null : Conversions.fromBoolean(!decisiveValue);
+        });
+    }
+
+    private static Expression bindTest(Expression operand, Predicate<@Nullable Object> test) {
+        return Expression.deriveFrom(
+                        List.of(operand),
+                        ColumnType.BIGINT,
+                        (row, context) -> Conversions.fromBoolean(test.test(operand.evaluate(row, context))))
+                .withNullable(false);
+    }
+}

@@ -1,0 +1,47 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.Collation;
+import io.quorate.sql.SessionOptions;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The session and server state that functions and variables read and change. */
+public interface SessionAccess {
+    SessionOptions getOptions();
+
+    @Nullable
+    String getDatabase();
+
+    Collation getConnectionCollation();
+
+    @Nullable
+    Object getSystemVariable(String name, boolean global);
+
+    @Nullable
+    Object getUserVariable(String name);
+
+    void setUserVariable(String name, @Nullable Object value);
+
+    long getLastInsertId();
+
+    void setLastInsertId(long value);
+
+    long getPreviousRowCount();
+
+    long getPreviousFoundRows();
+
+    /** Returns false if KILL QUERY ended the sleep. */
+    boolean sleep(Duration duration);
+
+    boolean acquireNamedLock(String name, Duration timeout);
+
+    /** Returns null if nobody holds the lock, and otherwise whether this session did. */
+    @Nullable
+    Boolean releaseNamedLock(String name);
+
+    long releaseAllNamedLocks();
+
+    /** Returns the id of the connection that holds the lock. */
+    @Nullable
+    Long findNamedLockOwner(String name);
+}

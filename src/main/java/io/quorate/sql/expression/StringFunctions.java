@@ -1,0 +1,332 @@
+package io.quorate.sql.expression;
+
+import static io.quorate.sql.expression.ArgumentType.INTEGER;
+import static io.quorate.sql.expression.ArgumentType.STRING;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.collation.CollationKeys;
+import io.quorate.schema.value.Binary;
+import io.quorate.sql.SqlLimits;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntBiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Functions on the characters of strings. */
+final class StringFunctions {
+    private StringFunctions() {}
+
+    static void registerAll(FunctionRegistry registry) {
+        registry.define(
+                "CONCAT",
+                1,
+                FunctionRegistry.UNLIMITED,
+                call -> call.bindStringFunction(StringFunctions::concatenateArguments, STRING));
+        registry.define("CONCAT_WS", 2, FunctionRegistry.UNLIMITED, StringFunctions::bindConcatenationWithSeparator);
+        registry.define(
+                "UPPER,UCASE",
+                1,
+                call -> call.bindStringFunction(arguments -> mapCase(arguments, Character::toUpperCase), STRING));
+        registry.define(
+                "LOWER,LCASE",
+                1,
+                call -> call.bindStringFunction(arguments -> mapCase(arguments, Character::toLowerCase), STRING));
+        registry.define(
+                "REVERSE",
+                1,
+                call -> call.bindStringFunction(
+                        arguments -> new StringBuilder(arguments.getString(0))
+                                .reverse()
+                                .toString(),
+                        STRING));
+        registry.define("REPLACE", 3, call -> call.bindStringFunction(StringFunctions::replaceOccurrences, STRING));
+        registry.define(
+                "REPEAT",
+                2,
+                call -> call.bindStringFunction(
+                        arguments -> repeatString(arguments.getString(0), arguments.getInt(1), arguments),
+                        STRING,
+                        INTEGER));
+        registry.define(
+                "SPACE",
+                1,
+                call -> call.bindStringFunction(
+                        arguments -> repeatString(" ", arguments.getInt(0), arguments), INTEGER));
+        registry.define(
+                "LPAD",
+                3,
+                call -> call.bindStringFunction(arguments -> padString(arguments, true), STRING, INTEGER, STRING));
+        registry.define(
+                "RPAD",
+                3,
+                call -> call.bindStringFunction(arguments -> padString(arguments, false), STRING, INTEGER, STRING));
+        registerSubstrings(registry);
+        registerMeasurements(registry);
+    }
+
+    private static void registerSubstrings(FunctionRegistry registry) {
+        registry.define(
+                "LEFT",
+                2,
+                call -> call.bindStringFunction(
+                        arguments -> getSubstring(arguments.getString(0), 0, arguments.getInt(1)), STRING, INTEGER));
+        registry.define("RIGHT", 2, call -> call.bindStringFunction(StringFunctions::getSuffix, STRING, INTEGER));
+        registry.define(
+                "SUBSTRING,SUBSTR,MID",
+                2,
+                3,
+                call -> call.bindStringFunction(StringFunctions::getSubstring, STRING, INTEGER));
+        registry.define(
+                "SUBSTRING_INDEX",
+                3,
+                call -> call.bindStringFunction(StringFunctions::getSubstringByDelimiter, STRING, STRING, INTEGER));
+        registry.define(
+                "TRIM",
+                3,
+                call -> call.bindStringFunction(
+                        arguments -> trimString(arguments.getString(0), arguments.getString(1), arguments.getString(2)),
+                        STRING));
+        registry.define(
+                "LTRIM",
+                1,
+                call -> call.bindStringFunction(
+                        arguments -> trimString(arguments.getString(0), " ", "LEADING"), STRING));
+        registry.define(
+                "RTRIM",
+                1,
+                call -> call.bindStringFunction(
+                        arguments -> trimString(arguments.getString(0), " ", "TRAILING"), STRING));
+    }
+
+    private static void registerMeasurements(FunctionRegistry registry) {
+        registry.define(
+                "CHAR_LENGTH,CHARACTER_LENGTH",
+                1,
+                call -> call.bindFunction(
+                        ColumnType.BIGINT, arguments -> countCharacters(arguments.getString(0)), STRING));
+        registry.define(
+                "LOCATE",
+                2,
+                3,
+                call -> bindSearch(
+                        call,
+                        (arguments, order) -> locateSubstring(
+                                arguments, 1, arguments.getCount() == 2 ? 1 : arguments.getInt(2), order)));
+        registry.define(
+                "INSTR", 2, call -> bindSearch(call, (arguments, order) -> locateSubstring(arguments, 0, 1, order)));
+        registry.define(
+                "STRCMP",
+                2,
+                call -> bindSearch(
+                        call,
+                        (arguments, order) ->
+                                Integer.signum(order.compare(arguments.getString(0), arguments.getString(1)))));
+        registry.define("FIND_IN_SET", 2, call -> bindSearch(call, StringFunctions::findInSet));
+        registry.define("FIELD", 2, FunctionRegistry.UNLIMITED, StringFunctions::bindField);
+    }
+
+    /** Returns at most {@code count} characters from the zero-based {@code start}. */
+    static String getSubstring(String text, long start, long count) {
+        int length = countCharacters(text);
+        if (start < 0 || start >= length || count <= 0) {
+            return "";
+        }
+        int startIndex = text.offsetByCodePoints(0, (int) start);
+        return text.substring(startIndex, text.offsetByCodePoints(startIndex, (int) Math.min(count, length - start)));
+    }
+
+    private static String getSubstring(Arguments arguments) {
+        String text = arguments.getString(0);
+        long position = arguments.getInt(1);
+        return getSubstring(
+                text,
+                position < 0 ? countCharacters(text) + position : position - 1,
+                arguments.getCount() == 2 ? text.length() : arguments.getInt(2));
+    }
+
+    private static String getSuffix(Arguments arguments) {
+        String text = arguments.getString(0);
+        long count = arguments.getInt(1);
+        return getSubstring(text, Math.max(countCharacters(text) - count, 0), count);
+    }
+
+    private static String getSubstringByDelimiter(Arguments arguments) {
+        String text = arguments.getString(0);
+        String delimiter = arguments.getString(1);
+        int count = arguments.getInt(2);
+        if (count == 0 || delimiter.isEmpty()) {
+            return "";
+        }
+        int index = count > 0 ? -delimiter.length() : text.length();
+        for (int i = 0; i < Math.abs(count); i++) {
+            index = count > 0
+                    ? text.indexOf(delimiter, index + delimiter.length())
+                    : text.lastIndexOf(delimiter, index - delimiter.length());
+            if (index < 0) {
+                return text;
+            }
+        }
+        return count > 0 ? text.substring(0, index) : text.substring(index + delimiter.length());
+    }
+
+    private static int countCharacters(String text) {
+        return text.codePointCount(0, text.length());
+    }
+
+    private static @Nullable Object concatenateArguments(Arguments arguments) {
+        return joinStrings(Arrays.asList(arguments.values()), new byte[0], arguments.context());
+    }
+
+    private static byte @Nullable [] joinStrings(List<Object> strings, byte[] separator, EvaluationContext context) {
+        long length = (long) separator.length * Math.max(strings.size() - 1, 0);
+        for (Object string : strings) {
+            length += Conversions.getBytes(string).length;
+        }
+        if (!FunctionCall.checkResultLength(length, context)) {
+            return null;
+        }
+        ByteBuffer output = ByteBuffer.allocate((int) length);
+        for (int i = 0; i < strings.size(); i++) {
+            output.put(separator, 0, i == 0 ? 0 : separator.length).put(Conversions.getBytes(strings.get(i)));
+        }
+        return output.array();
+    }
+
+    private static Expression bindConcatenationWithSeparator(FunctionCall call) {
+        Collation collation = call.mergeCollations(call.arguments());
+        List<Expression> strings = call.arguments().stream()
+                .map(argument -> Conversions.toStringOf(argument, collation))
+                .toList();
+        return call.createResult(Types.createStringType(Types.MAX_VARCHAR_LENGTH, collation), (row, context) -> {
+                    Object separator = strings.getFirst().evaluate(row, context);
+                    if (separator == null) {
+                        return null;
+                    }
+                    List<Object> values = strings.stream()
+                            .skip(1)
+                            .map(string -> string.evaluate(row, context))
+                            .filter(Objects::nonNull)
+                            .toList();
+                    byte[] joined = joinStrings(values, Conversions.getBytes(separator), context);
+                    return joined == null ? null : Conversions.createString(joined, collation);
+                })
+                .withNullable(true);
+    }
+
+    private static Object mapCase(Arguments arguments, IntUnaryOperator mapping) {
+        if (arguments.values()[0] instanceof Binary bytes) {
+            return bytes;
+        }
+        int[] codePoints = arguments.getString(0).codePoints().map(mapping).toArray();
+        return new String(codePoints, 0, codePoints.length);
+    }
+
+    private static @Nullable Object replaceOccurrences(Arguments arguments) {
+        String text = arguments.getString(0);
+        String target = arguments.getString(1);
+        String replacement = arguments.getString(2);
+        if (target.isEmpty()) {
+            return text;
+        }
+        long occurrenceCount = ((long) text.length() - text.replace(target, "").length()) / target.length();
+        return FunctionCall.checkResultLength(occurrenceCount * replacement.length(), arguments.context())
+                ? text.replace(target, replacement)
+                : null;
+    }
+
+    private static @Nullable String repeatString(String text, int count, Arguments arguments) {
+        int repetitions = Math.max(count, 0);
+        return FunctionCall.checkResultLength((long) text.length() * repetitions, arguments.context())
+                ? text.repeat(repetitions)
+                : null;
+    }
+
+    private static @Nullable Object padString(Arguments arguments, boolean onLeft) {
+        String text = arguments.getString(0);
+        int length = arguments.getInt(1);
+        String unit = arguments.getString(2);
+        if (length <= countCharacters(text)) {
+            return length < 0 ? null : getSubstring(text, 0, length);
+        }
+        if (unit.isEmpty()) {
+            return "";
+        }
+        int missingCount = length - countCharacters(text);
+        String units = repeatString(unit, Math.ceilDiv(missingCount, countCharacters(unit)), arguments);
+        if (units == null) {
+            return null;
+        }
+        String padding = getSubstring(units, 0, missingCount);
+        return onLeft ? padding + text : text + padding;
+    }
+
+    private static String trimString(String text, String affix, String side) {
+        int start = 0;
+        int end = text.length();
+        while (!affix.isEmpty() && !side.equalsIgnoreCase("TRAILING") && text.startsWith(affix, start)) {
+            start += affix.length();
+        }
+        while (!affix.isEmpty()
+                && !side.equalsIgnoreCase("LEADING")
+                && end - affix.length() >= start
+                && text.startsWith(affix, end - affix.length())) {
+            end -= affix.length();
+        }
+        return text.substring(start, end);
+    }
+
+    private static Expression bindSearch(FunctionCall call, ToIntBiFunction<Arguments, Comparator<String>> search) {
+        Collation collation = call.mergeCollations(call.arguments().subList(0, 2));
+        CollationKeys keys = CollationKeys.of(collation);
+        Comparator<String> order = (left, right) -> keys.compare(left.getBytes(UTF_8), right.getBytes(UTF_8));
+        return call.bindFunction(
+                ColumnType.BIGINT, arguments -> search.applyAsInt(arguments, order), STRING, STRING, INTEGER);
+    }
+
+    private static int locateSubstring(
+            Arguments arguments, int textIndex, int firstPosition, Comparator<String> order) {
+        int[] text = arguments.getString(textIndex).codePoints().toArray();
+        String target = arguments.getString(1 - textIndex);
+        int targetLength = countCharacters(target);
+        for (int start = firstPosition - 1; start >= 0 && start <= text.length - targetLength; start++) {
+            arguments.context().recordWork(targetLength / SqlLimits.BYTES_PER_WORK_UNIT);
+            if (order.compare(new String(text, start, targetLength), target) == 0) {
+                return start + 1;
+            }
+        }
+        return 0;
+    }
+
+    private static int findInSet(Arguments arguments, Comparator<String> order) {
+        String target = arguments.getString(0);
+        String[] members = arguments.getString(1).isEmpty()
+                ? new String[0]
+                : arguments.getString(1).split(",", -1);
+        return 1
+                + IntStream.range(0, members.length)
+                        .filter(index -> order.compare(members[index], target) == 0)
+                        .findFirst()
+                        .orElse(-1);
+    }
+
+    private static Expression bindField(FunctionCall call) {
+        Expression[] keys = Predicates.createKeys(call.arguments(), call.getName());
+        return call.createResult(ColumnType.BIGINT, (row, context) -> {
+                    Object target = keys[0].evaluate(row, context);
+                    for (int i = 1; target != null && i < keys.length; i++) {
+                        if (SortKeys.compareKeys(target, keys[i].evaluate(row, context)) == 0) {
+                            return (long) i;
+                        }
+                    }
+                    return 0L;
+                })
+                .withNullable(false);
+    }
+}

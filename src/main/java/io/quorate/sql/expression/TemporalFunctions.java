@@ -1,0 +1,319 @@
+package io.quorate.sql.expression;
+
+import static io.quorate.sql.expression.ArgumentType.BYTES;
+import static io.quorate.sql.expression.ArgumentType.DATETIME;
+import static io.quorate.sql.expression.ArgumentType.DECIMAL;
+import static io.quorate.sql.expression.ArgumentType.INTEGER;
+import static io.quorate.sql.expression.ArgumentType.STRING;
+import static io.quorate.sql.expression.ArgumentType.TIME;
+
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Temporals;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.IsoFields;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The clock, and functions that take dates and times apart or convert them. */
+public final class TemporalFunctions {
+    private static final long DAYS_BEFORE_1970 = 719_528;
+    private static final BigDecimal MAX_UNIX_TIME = BigDecimal.valueOf(32_536_771_199L);
+    private static final int NANO_DIGITS = 9;
+    private static final Pattern ZONE_OFFSET = Pattern.compile("([-+])(0?\\d|1[0-3]):([0-5]\\d)|\\+14:00");
+
+    private TemporalFunctions() {}
+
+    /** Returns the zone for a value of {@code time_zone}. SYSTEM is UTC on every node. */
+    public static Optional<ZoneId> findTimeZone(String name) {
+        if (name.equalsIgnoreCase("SYSTEM")) {
+            return Optional.of(ZoneOffset.UTC);
+        }
+        return ZONE_OFFSET.matcher(name).matches()
+                ? Optional.of(ZoneOffset.of(name.replaceFirst("([-+])(\\d:)", "$10$2")))
+                : ZoneId.getAvailableZoneIds().stream()
+                        .filter(name::equalsIgnoreCase)
+                        .findFirst()
+                        .map(ZoneId::of);
+    }
+
+    static void registerAll(FunctionRegistry registry) {
+        registry.define(
+                "NOW,CURRENT_TIMESTAMP,LOCALTIME,LOCALTIMESTAMP,UTC_TIMESTAMP",
+                0,
+                1,
+                call -> bindClock(call, TypeKind.DATETIME, EvaluationContext::getStartTime));
+        registry.define(
+                "SYSDATE",
+                0,
+                1,
+                call -> bindClock(call, TypeKind.DATETIME, _ -> Instant.now()).markVolatile());
+        registry.define(
+                "CURDATE,CURRENT_DATE,UTC_DATE",
+                0,
+                call -> bindClock(call, TypeKind.DATE, EvaluationContext::getStartTime));
+        registry.define(
+                "CURTIME,CURRENT_TIME,UTC_TIME",
+                0,
+                1,
+                call -> bindClock(call, TypeKind.TIME, EvaluationContext::getStartTime));
+        registry.define("DATE", 1, call -> Casts.bindCast(call.getArgument(0), ColumnType.DATE));
+        registry.define("TIME", 1, call -> Casts.bindCast(call.getArgument(0), createType(call, TypeKind.TIME)));
+        registry.define(
+                "TIMESTAMP",
+                1,
+                2,
+                call -> call.bindFunction(
+                        createType(call, TypeKind.DATETIME),
+                        arguments -> arguments
+                                .getDateTime(0)
+                                .plus(arguments.getCount() == 1 ? Duration.ZERO : arguments.getTime(1)),
+                        DATETIME,
+                        TIME));
+        registry.define(
+                "LAST_DAY",
+                1,
+                call -> call.bindFunction(
+                        ColumnType.DATE,
+                        arguments -> YearMonth.from(arguments.getDateTime(0)).atEndOfMonth(),
+                        DATETIME));
+        registry.define(
+                "DATEDIFF",
+                2,
+                call -> call.bindFunction(
+                        ColumnType.BIGINT,
+                        arguments -> countDays(arguments.getDateTime(0)) - countDays(arguments.getDateTime(1)),
+                        DATETIME));
+        registry.define("TIMEDIFF", 2, TemporalFunctions::bindTimeDifference);
+        registry.define(
+                "TIME_TO_SEC",
+                1,
+                call -> call.bindFunction(
+                        ColumnType.BIGINT, arguments -> arguments.getTime(0).dividedBy(Duration.ofSeconds(1)), TIME));
+        registry.define(
+                "SEC_TO_TIME",
+                1,
+                call -> call.bindFunction(
+                        createType(call, TypeKind.TIME),
+                        arguments -> Conversions.clampTime(toDuration(arguments.getDecimal(0)), arguments.context()),
+                        DECIMAL));
+        registry.define("UNIX_TIMESTAMP", 0, 1, TemporalFunctions::bindUnixTimestamp);
+        registry.define(
+                "FROM_UNIXTIME",
+                1,
+                2,
+                call -> call.arguments().size() == 1
+                        ? call.bindFunction(
+                                createType(call, TypeKind.DATETIME), TemporalFunctions::convertUnixTime, DECIMAL)
+                        : call.bindStringFunction(TemporalFunctions::convertUnixTime, DECIMAL, STRING));
+        registry.define(
+                "CONVERT_TZ",
+                3,
+                call -> call.bindFunction(
+                        ColumnType.of(TypeKind.DATETIME, 0, call.getTemporalScale(0)),
+                        TemporalFunctions::convertTimeZone,
+                        DATETIME,
+                        BYTES));
+        registry.define(
+                "DATE_FORMAT",
+                2,
+                call -> call.bindStringFunction(
+                        arguments -> DateFormats.formatDateTime(arguments.getDateTime(0), arguments.getString(1)),
+                        DATETIME,
+                        STRING));
+        registry.define(
+                "DAYNAME",
+                1,
+                call -> call.bindStringFunction(
+                        arguments -> DateFormats.formatDateTime(arguments.getDateTime(0), "%W"), DATETIME));
+        registry.define(
+                "MONTHNAME",
+                1,
+                call -> call.bindStringFunction(
+                        arguments -> DateFormats.formatDateTime(arguments.getDateTime(0), "%M"), DATETIME));
+        registerFields(registry);
+    }
+
+    private static void registerFields(FunctionRegistry registry) {
+        Map.<String, ToLongFunction<LocalDateTime>>of(
+                        "DAYOFMONTH",
+                        LocalDateTime::getDayOfMonth,
+                        "DAYOFYEAR",
+                        LocalDateTime::getDayOfYear,
+                        "DAYOFWEEK",
+                        date -> date.getDayOfWeek().plus(1).getValue(),
+                        "WEEKDAY",
+                        date -> date.getDayOfWeek().getValue() - 1L,
+                        "WEEKOFYEAR",
+                        date -> date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR),
+                        "TO_DAYS",
+                        TemporalFunctions::countDays)
+                .forEach((name, field) -> registry.define(
+                        name,
+                        1,
+                        call -> call.bindFunction(
+                                ColumnType.BIGINT,
+                                arguments -> field.applyAsLong(arguments.getDateTime(0)),
+                                DATETIME)));
+        ToIntFunction<Arguments> weekMode = arguments -> arguments.getCount() == 1 ? 0 : arguments.getInt(1);
+        registry.define(
+                "WEEK",
+                1,
+                2,
+                call -> call.bindFunction(
+                        ColumnType.BIGINT,
+                        arguments -> DateFormats.getWeek(arguments.getDateTime(0), weekMode.applyAsInt(arguments)),
+                        DATETIME,
+                        INTEGER));
+        registry.define(
+                "YEARWEEK",
+                1,
+                2,
+                call -> call.bindFunction(
+                        ColumnType.BIGINT,
+                        arguments -> DateFormats.getYearWeek(arguments.getDateTime(0), weekMode.applyAsInt(arguments)),
+                        DATETIME,
+                        INTEGER));
+    }
+
+    /** Converts seconds to a duration of whole microseconds, limited to a range beyond that of every date. */
+    static Duration toDuration(BigDecimal seconds) {
+        BigDecimal limit = MAX_UNIX_TIME.movePointRight(2);
+        BigDecimal rounded =
+                seconds.min(limit).max(limit.negate()).setScale(ColumnType.MAX_TEMPORAL_SCALE, RoundingMode.HALF_UP);
+        return Duration.ofSeconds(
+                rounded.longValue(),
+                rounded.remainder(BigDecimal.ONE).movePointRight(NANO_DIGITS).longValue());
+    }
+
+    private static long countDays(LocalDateTime dateTime) {
+        return dateTime.toLocalDate().toEpochDay() + DAYS_BEFORE_1970;
+    }
+
+    private static ColumnType createType(FunctionCall call, TypeKind kind) {
+        return ColumnType.of(
+                kind,
+                0,
+                IntStream.range(0, call.arguments().size())
+                        .map(call::getTemporalScale)
+                        .max()
+                        .orElseThrow());
+    }
+
+    private static Expression bindClock(FunctionCall call, TypeKind kind, Function<EvaluationContext, Instant> clock) {
+        if (!((call.arguments().isEmpty() ? (Object) 0L : call.findLiteral(0)) instanceof Long scale) || scale < 0) {
+            throw new SqlException(
+                    ErrorCode.PARSE_ERROR,
+                    "You have an error in your SQL syntax: the precision of " + call.getName()
+                            + " must be an integer literal");
+        }
+        if (scale > ColumnType.MAX_TEMPORAL_SCALE) {
+            throw new SqlException(
+                    ErrorCode.PRECISION_TOO_BIG,
+                    "Too-big precision " + scale + " specified for '" + call.getName() + "'. Maximum is 6.");
+        }
+        boolean utc = call.getName().startsWith("UTC_");
+        int unitNanos = Math.powExact(10, NANO_DIGITS - scale.intValue());
+        return call.createResult(ColumnType.of(kind, 0, scale.intValue()), (_, context) -> {
+            LocalDateTime now =
+                    LocalDateTime.ofInstant(clock.apply(context), utc ? ZoneOffset.UTC : context.getTimeZone());
+            LocalDateTime truncated = now.minusNanos(now.toLocalTime().toNanoOfDay() % unitNanos);
+            return switch (kind) {
+                case DATE -> truncated.toLocalDate();
+                case TIME -> Duration.ofNanos(truncated.toLocalTime().toNanoOfDay());
+                default -> truncated;
+            };
+        });
+    }
+
+    private static Expression bindUnixTimestamp(FunctionCall call) {
+        if (call.arguments().isEmpty()) {
+            return call.createResult(
+                    ColumnType.BIGINT, (_, context) -> context.getStartTime().getEpochSecond());
+        }
+        int scale = call.getTemporalScale(0);
+        Expression operand = call.getArgument(0).getKind() == TypeKind.TIMESTAMP
+                ? call.getArgument(0)
+                : Conversions.toDateTime(call.getArgument(0));
+        ColumnType type = scale == 0 ? ColumnType.BIGINT : Types.createDecimalType(MAX_UNIX_TIME.precision(), scale);
+        return operand.mapValue(type, (value, context) -> {
+            Instant instant = value instanceof LocalDateTime local
+                    ? local.atZone(context.getTimeZone()).toInstant()
+                    : (Instant) value;
+            BigDecimal seconds = BigDecimal.valueOf(
+                    ChronoUnit.MICROS.between(Instant.EPOCH, instant), ColumnType.MAX_TEMPORAL_SCALE);
+            return Arithmetic.fitExactResult(isUnixTime(seconds) ? seconds : BigDecimal.ZERO, type, call.getName());
+        });
+    }
+
+    private static boolean isUnixTime(BigDecimal seconds) {
+        return seconds.signum() >= 0 && seconds.compareTo(MAX_UNIX_TIME) <= 0;
+    }
+
+    private static @Nullable Object convertUnixTime(Arguments arguments) {
+        if (!isUnixTime(arguments.getDecimal(0))) {
+            return null;
+        }
+        LocalDateTime dateTime = LocalDateTime.ofInstant(
+                Instant.EPOCH.plus(toDuration(arguments.getDecimal(0))),
+                arguments.context().getTimeZone());
+        return arguments.getCount() == 1 ? dateTime : DateFormats.formatDateTime(dateTime, arguments.getString(1));
+    }
+
+    private static @Nullable Object convertTimeZone(Arguments arguments) {
+        Optional<ZoneId> source = findTimeZone(arguments.getString(1));
+        Optional<ZoneId> target = findTimeZone(arguments.getString(2));
+        if (source.isEmpty() || target.isEmpty()) {
+            return null;
+        }
+        Instant instant = arguments.getDateTime(0).atZone(source.get()).toInstant();
+        return isUnixTime(BigDecimal.valueOf(instant.getEpochSecond() - 1))
+                ? LocalDateTime.ofInstant(instant, target.get())
+                : arguments.getDateTime(0);
+    }
+
+    private static Expression bindTimeDifference(FunctionCall call) {
+        Predicate<Object> hasDate =
+                text -> Conversions.decodeString(text).strip().indexOf('-') > 0;
+        return call.bindFunction(
+                createType(call, TypeKind.TIME),
+                arguments -> {
+                    Object left = arguments.values()[0];
+                    Object right = arguments.values()[1];
+                    if (hasDate.test(left) != hasDate.test(right)) {
+                        return null;
+                    }
+                    Duration end = parseElapsedTime(arguments.getString(0), hasDate.test(left));
+                    Duration start = parseElapsedTime(arguments.getString(1), hasDate.test(right));
+                    return end == null || start == null
+                            ? null
+                            : Conversions.clampTime(end.minus(start), arguments.context());
+                },
+                BYTES);
+    }
+
+    private static @Nullable Duration parseElapsedTime(String text, boolean hasDate) {
+        if (!hasDate) {
+            return Temporals.parseTime(text);
+        }
+        LocalDateTime dateTime = Temporals.parseDateTime(text);
+        return dateTime == null ? null : Duration.between(Instant.EPOCH, dateTime.toInstant(ZoneOffset.UTC));
+    }
+}

@@ -1,0 +1,5 @@
+/** Typed, executable expressions with MySQL's conversion rules, operators and functions. */
+@NullMarked
+package io.quorate.sql.expression;
+
+import org.jspecify.annotations.NullMarked;

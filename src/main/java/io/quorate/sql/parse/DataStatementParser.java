@@ -1,0 +1,146 @@
+package io.quorate.sql.parse;
+
+import com.alibaba.druid.sql.ast.SQLExpr;
+import com.alibaba.druid.sql.ast.SQLLimit;
+import com.alibaba.druid.sql.ast.SQLObject;
+import com.alibaba.druid.sql.ast.SQLOrderBy;
+import com.alibaba.druid.sql.ast.SQLStatement;
+import com.alibaba.druid.sql.ast.expr.SQLBinaryOpExpr;
+import com.alibaba.druid.sql.ast.statement.SQLInsertStatement;
+import com.alibaba.druid.sql.ast.statement.SQLReplaceStatement;
+import com.alibaba.druid.sql.ast.statement.SQLSelectStatement;
+import com.alibaba.druid.sql.dialect.mysql.ast.statement.MySqlDeleteStatement;
+import com.alibaba.druid.sql.dialect.mysql.ast.statement.MySqlInsertStatement;
+import com.alibaba.druid.sql.dialect.mysql.ast.statement.MySqlUpdateStatement;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.syntax.Node;
+import io.quorate.sql.syntax.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses SELECT, INSERT, REPLACE, UPDATE and DELETE with Druid, after removing the clauses that Druid lacks. */
+final class DataStatementParser {
+    private final DruidInput input;
+    private final QueryTranslator queries;
+    private final ExpressionTranslator expressions;
+
+    private DataStatementParser(TokenCursor cursor, List<Token> tokens) {
+        input = new DruidInput(cursor, tokens);
+        queries = new QueryTranslator(input);
+        expressions = queries.getExpressionTranslator();
+    }
+
+    /** Parses the tokens before the next comma outside parentheses as an expression. */
+    static Node parseExpression(TokenCursor cursor) {
+        DataStatementParser parser = new DataStatementParser(cursor, cursor.readUntil(","));
+        return parser.input.parseTokens(druid ->
+                parser.expressions.translateExpression(druid.getExprParser().expr()));
+    }
+
+    static Statement.DataStatement parseStatement(TokenCursor cursor) {
+        Token first = cursor.peekToken(0);
+        Statement.Locking locking = first.hasText("SELECT") ? removeLockingClause(cursor) : null;
+        List<Token> tokens = cursor.readUntil("AS", "SELECT");
+        String rowAlias = first.hasText("INSERT") && cursor.acceptKeywords("AS") ? cursor.readIdentifier() : null;
+        if (rowAlias != null && cursor.peekToken(0).hasText("(")) {
+            throw SqlException.unsupported("column aliases for the inserted row");
+        }
+        tokens.addAll(cursor.readUntil());
+        DataStatementParser parser = new DataStatementParser(cursor, tokens);
+        return parser.input.parseTokens(druid -> parser.translateStatement(druid.parseStatement(), locking, rowAlias));
+    }
+
+    private static Statement.@Nullable Locking removeLockingClause(TokenCursor cursor) {
+        for (String strength : List.of("UPDATE", "SHARE")) {
+            boolean exclusive = strength.equals("UPDATE");
+            if (cursor.removeSuffix("FOR", strength)) {
+                return new Statement.Locking(exclusive, Statement.LockWait.WAIT);
+            }
+            if (cursor.removeSuffix("FOR", strength, "NOWAIT")) {
+                return new Statement.Locking(exclusive, Statement.LockWait.NOWAIT);
+            }
+            if (cursor.removeSuffix("FOR", strength, "SKIP", "LOCKED")) {
+                return new Statement.Locking(exclusive, Statement.LockWait.SKIP_LOCKED);
+            }
+        }
+        return cursor.removeSuffix("LOCK", "IN", "SHARE", "MODE")
+                ? new Statement.Locking(false, Statement.LockWait.WAIT)
+                : null;
+    }
+
+    private Statement.DataStatement translateStatement(
+            SQLStatement statement, Statement.@Nullable Locking locking, @Nullable String rowAlias) {
+        return switch (statement) {
+            case SQLSelectStatement select -> queries.translateSelect(select.getSelect(), locking);
+            case MySqlInsertStatement insert ->
+                new Statement.Insert(
+                        queries.translateTable(insert.getTableSource()),
+                        translateColumns(insert.getColumns()),
+                        translateRows(insert.getValuesList(), insert.getQuery()),
+                        insert.isIgnore(),
+                        false,
+                        rowAlias,
+                        insert.getDuplicateKeyUpdate().stream()
+                                .map(SQLBinaryOpExpr.class::cast)
+                                .map(item -> translateAssignment(item.getLeft(), item.getRight()))
+                                .toList());
+            case SQLReplaceStatement replace ->
+                new Statement.Insert(
+                        queries.translateTable(replace.getTableSource()),
+                        translateColumns(replace.getColumns()),
+                        translateRows(replace.getValuesList(), replace.getQuery()),
+                        false,
+                        true,
+                        null,
+                        List.of());
+            case MySqlUpdateStatement update ->
+                new Statement.Update(
+                        queries.translateTable(update.getTableSource()),
+                        update.getItems().stream()
+                                .map(item -> translateAssignment(item.getColumn(), item.getValue()))
+                                .toList(),
+                        translateSelection(update.getWhere(), update.getOrderBy(), update.getLimit()),
+                        update.isIgnore());
+            case MySqlDeleteStatement delete -> translateDelete(delete);
+            default -> throw input.createSyntaxError();
+        };
+    }
+
+    private Statement.Delete translateDelete(MySqlDeleteStatement delete) {
+        if (delete.getFrom() != null || delete.getUsing() != null) {
+            throw SqlException.unsupported("multiple-table DELETE");
+        }
+        return new Statement.Delete(
+                queries.translateTable(delete.getTableSource()),
+                translateSelection(delete.getWhere(), delete.getOrderBy(), delete.getLimit()),
+                delete.isIgnore());
+    }
+
+    private Statement.Selection translateSelection(
+            @Nullable SQLExpr where, @Nullable SQLOrderBy orderBy, @Nullable SQLLimit limit) {
+        if (limit != null && limit.getOffset() != null) {
+            throw input.createSyntaxError();
+        }
+        return queries.translateSelection(expressions.translateOptional(where), orderBy, limit);
+    }
+
+    private List<Node.ColumnName> translateColumns(List<SQLExpr> columns) {
+        return columns.stream().map(expressions::translateColumn).toList();
+    }
+
+    private List<List<Node>> translateRows(List<SQLInsertStatement.ValuesClause> rows, @Nullable SQLObject query) {
+        if (query != null) {
+            throw SqlException.unsupported("INSERT ... SELECT");
+        }
+        if (rows.isEmpty()) {
+            throw input.createSyntaxError();
+        }
+        return rows.stream()
+                .map(row -> expressions.translateAll(row.getValues()))
+                .toList();
+    }
+
+    private Statement.Assignment translateAssignment(SQLExpr column, SQLExpr value) {
+        return new Statement.Assignment(expressions.translateColumn(column), expressions.translateExpression(value));
+    }
+}

@@ -1,0 +1,251 @@
+package io.quorate.sql.parse;
+
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.value.Numbers;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the literals of a text statement with placeholders in one pass, so that statements that differ only in
+ * their values share one syntax tree and one plan. Literals stay in the text where they determine a column name, a
+ * type or a column position.
+ */
+public final class StatementNormalizer {
+    /** The effect of a keyword on the extraction of literals. */
+    private enum Action {
+        NONE,
+        START_QUERY("SELECT"),
+        START_WRITE("INSERT", "REPLACE", "UPDATE", "DELETE"),
+        START_ROWS("VALUES"),
+        EXTRACT("WHERE", "SET", "LIMIT"),
+        KEEP_CLAUSE("GROUP", "ORDER", "HAVING"),
+        KEEP_OPERANDS(
+                "AS",
+                "COLLATE",
+                "ESCAPE",
+                "DATE",
+                "TIME",
+                "TIMESTAMP",
+                "DATETIME",
+                "CHAR",
+                "NCHAR",
+                "BINARY",
+                "DECIMAL",
+                "DEC",
+                "FLOAT",
+                "NOW",
+                "CURRENT_TIMESTAMP",
+                "LOCALTIME",
+                "LOCALTIMESTAMP",
+                "SYSDATE",
+                "UTC_TIMESTAMP",
+                "CURTIME",
+                "CURRENT_TIME",
+                "UTC_TIME",
+                "ROUND",
+                "TRUNCATE",
+                "UNIX_TIMESTAMP",
+                "TIMEDIFF",
+                "STR_TO_DATE");
+
+        private final String keywords;
+
+        Action(String... keywords) {
+            this.keywords = String.join(" ", keywords);
+        }
+    }
+
+    private record Keyword(String word, Action action) {}
+
+    private static final int INITIAL_MASK = 0x1F;
+    private static final Keyword[][] KEYWORDS_BY_INITIAL = IntStream.rangeClosed(0, INITIAL_MASK)
+            .mapToObj(StatementNormalizer::listKeywords)
+            .toArray(Keyword[][]::new);
+
+    private final byte[] text;
+    private final int limit;
+    private final LexicalMode mode;
+    private final ByteWriter output = new ByteWriter(128);
+    private final List<Object> parameters = new ArrayList<>();
+    private List<@Nullable Object[]> additionalRows = List.of();
+    private Lexer lexer;
+
+    /** The range of text that has been scanned but not yet written to the output. */
+    private int pendingStart;
+
+    private int pendingEnd;
+
+    private int depth;
+    private boolean extractionAllowed;
+    private boolean inExtractedClause;
+    private boolean inFirstRow;
+
+    /** Literals at or above this parenthesis depth stay in the text. */
+    private int keptDepth = Integer.MAX_VALUE;
+
+    private StatementNormalizer(byte[] text, int offset, int length, LexicalMode mode) {
+        this.text = text;
+        this.limit = offset + length;
+        this.mode = mode;
+        this.lexer = new Lexer(text, offset, limit, mode);
+    }
+
+    public static NormalizedStatement extractLiterals(byte[] text, int offset, int length, LexicalMode mode) {
+        StatementNormalizer normalizer = new StatementNormalizer(text, offset, length, mode);
+        StatementText normalized = normalizer.scanStatement(false);
+        return new NormalizedStatement(normalized, normalizer.parameters.toArray(), normalizer.additionalRows);
+    }
+
+    public static StatementText removeComments(byte[] text, int offset, int length, LexicalMode mode) {
+        return new StatementNormalizer(text, offset, length, mode).scanStatement(true);
+    }
+
+    private static Keyword[] listKeywords(int initial) {
+        return Arrays.stream(Action.values())
+                .flatMap(action -> Arrays.stream(action.keywords.split(" ")).map(word -> new Keyword(word, action)))
+                .filter(keyword -> !keyword.word().isEmpty() && (keyword.word().charAt(0) & INITIAL_MASK) == initial)
+                .toArray(Keyword[]::new);
+    }
+
+    private StatementText scanStatement(boolean prepared) {
+        lexer.readToken();
+        pendingStart = lexer.getStart();
+        pendingEnd = lexer.getEnd();
+        Action previous = findAction();
+        extractionAllowed = !prepared && (previous == Action.START_QUERY || previous == Action.START_WRITE);
+        while (lexer.readToken() != TokenType.END && !lexer.isSymbol(';')) {
+            if (lexer.getType() == TokenType.PARAMETER && !prepared) {
+                throw Lexer.createSyntaxError(text, lexer.getStart(), limit);
+            }
+            if (lexer.isAfterComment()) {
+                flushPendingText(lexer.getStart());
+                output.writeByte(' ');
+            }
+            previous = handleToken(previous == Action.KEEP_OPERANDS);
+        }
+        while (lexer.isSymbol(';')) {
+            lexer.readToken();
+        }
+        if (lexer.getType() != TokenType.END) {
+            throw Lexer.createSyntaxError(text, lexer.getStart(), limit);
+        }
+        flushPendingText(limit);
+        return new StatementText(output.toByteArray(), mode);
+    }
+
+    private Action handleToken(boolean keepOperands) {
+        if (isValue(lexer) && extractionAllowed && inExtractedClause && depth < keptDepth && !keepOperands) {
+            pendingEnd = lexer.getStart();
+            flushPendingText(lexer.getEnd());
+            output.writeByte('?');
+            parameters.add(lexer.getValue());
+            return Action.NONE;
+        }
+        pendingEnd = lexer.getEnd();
+        Action action = findAction();
+        if (lexer.isSymbol('(')) {
+            depth++;
+            keptDepth = keepOperands ? Math.min(keptDepth, depth) : keptDepth;
+        } else if (lexer.isSymbol(')')) {
+            closeParenthesis();
+        } else if (action == Action.START_QUERY) {
+            extractionAllowed = false;
+        } else if (depth == 0
+                && (action == Action.START_ROWS || action == Action.EXTRACT || action == Action.KEEP_CLAUSE)) {
+            inFirstRow = action == Action.START_ROWS && !inExtractedClause;
+            inExtractedClause = action != Action.KEEP_CLAUSE;
+        }
+        return action;
+    }
+
+    private void closeParenthesis() {
+        if (--depth < keptDepth) {
+            keptDepth = Integer.MAX_VALUE;
+        }
+        if (depth == 0 && inFirstRow && extractionAllowed) {
+            inFirstRow = false;
+            extractAdditionalRows();
+        }
+    }
+
+    /** Consumes the remaining rows of an INSERT if all their values are literals, and otherwise nothing. */
+    private void extractAdditionalRows() {
+        Lexer rowLexer = new Lexer(text, pendingEnd, limit, mode);
+        List<@Nullable Object[]> rows = new ArrayList<>();
+        List<@Nullable Object> values = new ArrayList<>();
+        int rowsEnd = pendingEnd;
+        while (readSymbol(rowLexer, ',')) {
+            if (!readLiteralRow(rowLexer, values)) {
+                return;
+            }
+            rows.add(values.toArray());
+            values.clear();
+            rowsEnd = rowLexer.getEnd();
+        }
+        if (!rows.isEmpty() && rowLexer.getType() != TokenType.SYMBOL) {
+            additionalRows = rows;
+            flushPendingText(rowsEnd);
+            lexer = new Lexer(text, rowsEnd, limit, mode);
+        }
+    }
+
+    private static boolean readLiteralRow(Lexer lexer, List<@Nullable Object> values) {
+        if (!readSymbol(lexer, '(')) {
+            return false;
+        }
+        do {
+            if (readSymbol(lexer, '-')) {
+                if (lexer.readToken() != TokenType.NUMBER) {
+                    return false;
+                }
+                values.add(negateNumber((Number) lexer.getValue()));
+            } else if (isValue(lexer)) {
+                values.add(lexer.getValue());
+            } else if (lexer.isWord("NULL")) {
+                values.add(null);
+            } else if (lexer.isWord("TRUE") || lexer.isWord("FALSE")) {
+                values.add(lexer.isWord("TRUE") ? 1L : 0L);
+            } else {
+                return false;
+            }
+        } while (readSymbol(lexer, ','));
+        return lexer.isSymbol(')');
+    }
+
+    private static Object negateNumber(Number number) {
+        return switch (number) {
+            case Long integer -> (Object) (-integer);
+            case Double real -> (Object) (-real);
+            default -> Numbers.toDecimal(number).negate();
+        };
+    }
+
+    private static boolean readSymbol(Lexer lexer, char symbol) {
+        lexer.readToken();
+        return lexer.isSymbol(symbol);
+    }
+
+    private static boolean isValue(Lexer lexer) {
+        return lexer.getType() == TokenType.NUMBER || lexer.getType() == TokenType.STRING;
+    }
+
+    private Action findAction() {
+        if (lexer.getType() == TokenType.WORD) {
+            for (Keyword keyword : KEYWORDS_BY_INITIAL[text[lexer.getStart()] & INITIAL_MASK]) {
+                if (lexer.isWord(keyword.word())) {
+                    return keyword.action();
+                }
+            }
+        }
+        return Action.NONE;
+    }
+
+    private void flushPendingText(int nextStart) {
+        output.writeBytes(text, pendingStart, pendingEnd - pendingStart);
+        pendingStart = nextStart;
+        pendingEnd = nextStart;
+    }
+}

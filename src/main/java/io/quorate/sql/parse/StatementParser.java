@@ -1,0 +1,178 @@
+package io.quorate.sql.parse;
+
+import io.quorate.schema.SqlException;
+import io.quorate.sql.syntax.Node;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.syntax.TableSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Classifies a statement by its first keywords, and parses the statements that control a session. */
+public final class StatementParser {
+    private static final Set<String> DATA_KEYWORDS = ReservedWords.splitWords("SELECT INSERT REPLACE UPDATE DELETE (");
+    private static final Set<String> UNSUPPORTED_KEYWORDS = ReservedWords.splitWords("""
+            ANALYZE BINLOG CACHE CALL CHANGE CHECK CHECKSUM CLONE DEALLOCATE EXECUTE GET GRANT HANDLER HELP IMPORT
+            INSTALL LOAD OPTIMIZE PREPARE PURGE REPAIR RESET RESIGNAL RESTART REVOKE SHUTDOWN SIGNAL STOP TABLE
+            UNINSTALL VALUES WITH XA""");
+
+    private final TokenCursor cursor;
+
+    private StatementParser(TokenCursor cursor) {
+        this.cursor = cursor;
+    }
+
+    public static ParsedStatement parseStatement(StatementText text) {
+        TokenCursor cursor = new TokenCursor(text);
+        Statement statement =
+                cursor.isAtEnd() ? new Statement.Do(List.of()) : new StatementParser(cursor).readStatement();
+        if (!cursor.isAtEnd()) {
+            throw cursor.createSyntaxError(cursor.peekToken(0));
+        }
+        return new ParsedStatement(statement, cursor.getParameterCount());
+    }
+
+    private Statement readStatement() {
+        String keyword = cursor.peekToken(0).text();
+        if (DATA_KEYWORDS.contains(keyword)) {
+            return DataStatementParser.parseStatement(cursor);
+        }
+        return switch (keyword) {
+            case "CREATE", "ALTER", "DROP", "TRUNCATE", "RENAME" ->
+                new Statement.Ddl(cursor.getText(cursor.readUntil()));
+            case "SHOW" -> readShow();
+            case "EXPLAIN", "DESCRIBE", "DESC" -> readExplain();
+            default -> readSessionStatement(cursor.readToken());
+        };
+    }
+
+    private Statement readSessionStatement(Token first) {
+        return switch (first.text()) {
+            case "SET" -> new SetParser(cursor).readSet();
+            case "BEGIN" -> {
+                cursor.acceptKeywords("WORK");
+                yield new Statement.Begin(null, false);
+            }
+            case "START" -> readStartTransaction();
+            case "COMMIT", "ROLLBACK" -> readEndTransaction(first.hasText("COMMIT"));
+            case "SAVEPOINT" -> new Statement.Savepoint(cursor.readIdentifier());
+            case "RELEASE" -> {
+                cursor.expectKeywords("SAVEPOINT");
+                yield new Statement.ReleaseSavepoint(cursor.readIdentifier());
+            }
+            case "USE" -> new Statement.Use(cursor.readIdentifier());
+            case "DO" -> readDo();
+            case "KILL" -> {
+                boolean queryOnly = !cursor.acceptKeywords("CONNECTION") && cursor.acceptKeywords("QUERY");
+                yield new Statement.Kill(DataStatementParser.parseExpression(cursor), queryOnly);
+            }
+            case "LOCK", "UNLOCK", "FLUSH" -> readTablesStatement(first);
+            default ->
+                throw UNSUPPORTED_KEYWORDS.contains(first.text())
+                        ? SqlException.unsupported(first.text() + " statements")
+                        : cursor.createSyntaxError(first);
+        };
+    }
+
+    private Statement readShow() {
+        boolean errorsOnly = cursor.acceptKeywords("SHOW", "ERRORS");
+        if (errorsOnly || cursor.acceptKeywords("SHOW", "WARNINGS")) {
+            refuseKeywords("SHOW WARNINGS with LIMIT", "LIMIT");
+            return new Statement.ShowWarnings(errorsOnly);
+        }
+        String text = cursor.getText(cursor.readUntil("WHERE"));
+        return new Statement.Show(
+                text, cursor.acceptKeywords("WHERE") ? DataStatementParser.parseExpression(cursor) : null);
+    }
+
+    private Statement readExplain() {
+        Token second = cursor.peekToken(1);
+        if (DATA_KEYWORDS.contains(second.text())) {
+            cursor.readToken();
+            return new Statement.Explain(DataStatementParser.parseStatement(cursor));
+        }
+        if (ReservedWords.isReserved(second.text()) || cursor.peekToken(2).hasText("=")) {
+            throw SqlException.unsupported("EXPLAIN " + second.text());
+        }
+        return new Statement.Show(cursor.getText(cursor.readUntil()), null);
+    }
+
+    private Statement readDo() {
+        List<Node> expressions = new ArrayList<>();
+        do {
+            expressions.add(DataStatementParser.parseExpression(cursor));
+        } while (cursor.acceptKeywords(","));
+        return new Statement.Do(expressions);
+    }
+
+    private Statement readStartTransaction() {
+        refuseKeywords("START REPLICA", "REPLICA", "GROUP_REPLICATION");
+        cursor.expectKeywords("TRANSACTION");
+        Boolean readOnly = null;
+        boolean consistentSnapshot = false;
+        for (boolean hasOption = !cursor.isAtEnd(); hasOption; hasOption = cursor.acceptKeywords(",")) {
+            if (cursor.acceptKeywords("WITH", "CONSISTENT", "SNAPSHOT")) {
+                consistentSnapshot = true;
+            } else {
+                readOnly = new SetParser(cursor).readAccessMode();
+            }
+        }
+        return new Statement.Begin(readOnly, consistentSnapshot);
+    }
+
+    private Statement readEndTransaction(boolean commit) {
+        cursor.acceptKeywords("WORK");
+        if (!commit && cursor.acceptKeywords("TO")) {
+            cursor.acceptKeywords("SAVEPOINT");
+            return new Statement.RollbackToSavepoint(cursor.readIdentifier());
+        }
+        cursor.acceptKeywords("AND", "NO", "CHAIN");
+        cursor.acceptKeywords("NO", "RELEASE");
+        refuseKeywords("AND CHAIN and RELEASE", "AND", "RELEASE");
+        return new Statement.EndTransaction(commit);
+    }
+
+    private Statement readTablesStatement(Token first) {
+        cursor.acceptAny("LOCAL", "NO_WRITE_TO_BINLOG");
+        if (!cursor.acceptAny("TABLES", "TABLE")) {
+            throw SqlException.unsupported(
+                    first.text() + " " + cursor.peekToken(0).text());
+        }
+        if (first.hasText("FLUSH")) {
+            boolean readLock = cursor.acceptKeywords("WITH", "READ", "LOCK");
+            if (!cursor.isAtEnd()) {
+                throw SqlException.unsupported("FLUSH TABLES with table names");
+            }
+            return new Statement.FlushTables(readLock);
+        }
+        return first.hasText("LOCK") ? readLockTables() : new Statement.UnlockTables();
+    }
+
+    private Statement readLockTables() {
+        List<TableSource.Named> readTables = new ArrayList<>();
+        List<TableSource.Named> writeTables = new ArrayList<>();
+        do {
+            String first = cursor.readIdentifier();
+            boolean qualified = cursor.acceptKeywords(".");
+            String name = qualified ? cursor.readIdentifier() : first;
+            String alias = cursor.acceptKeywords("AS") || TokenCursor.isIdentifier(cursor.peekToken(0))
+                    ? cursor.readIdentifier()
+                    : name;
+            TableSource.Named table = new TableSource.Named(qualified ? first : null, name, alias, List.of());
+            if (cursor.acceptKeywords("WRITE")) {
+                writeTables.add(table);
+            } else {
+                cursor.expectKeywords("READ");
+                cursor.acceptKeywords("LOCAL");
+                readTables.add(table);
+            }
+        } while (cursor.acceptKeywords(","));
+        return new Statement.LockTables(readTables, writeTables);
+    }
+
+    private void refuseKeywords(String feature, String... keywords) {
+        if (cursor.acceptAny(keywords)) {
+            throw SqlException.unsupported(feature);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.quorate.sql.parse;
+
+/** The lexical class of a token. */
+public enum TokenType {
+    /** A keyword or an unquoted identifier. */
+    WORD,
+    QUOTED_IDENTIFIER,
+    NUMBER,
+    /** A string in the connection's collation, or a byte string that cannot be read as a number. */
+    STRING,
+    /** A string with a character set introducer, or a hexadecimal or bit literal of at most 8 bytes. */
+    TYPED_LITERAL,
+    PARAMETER,
+    VARIABLE,
+    SYMBOL,
+    END
+}

@@ -1,0 +1,116 @@
+package io.quorate.sql.syntax;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Text;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** An expression before name resolution. */
+public sealed interface Node {
+    default List<Node> getChildren() {
+        return List.of();
+    }
+
+    /** Returns whether this node or a descendant matches {@code predicate}, without entering subqueries. */
+    default boolean containsNode(Predicate<Node> predicate) {
+        if (predicate.test(this)) {
+            return true;
+        }
+        for (Node child : getChildren()) {
+            if (child.containsNode(predicate)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the operands if this is a call of the associative {@code operator}, and otherwise this node. */
+    default List<Node> splitOperands(String operator) {
+        return this instanceof Call call && call.name().equals(operator)
+                ? call.arguments().stream()
+                        .flatMap(operand -> operand.splitOperands(operator).stream())
+                        .toList()
+                : List.of(this);
+    }
+
+    /** A constant; {@code type} is null where the value implies it. */
+    record Literal(@Nullable Object value, @Nullable ColumnType type) implements Node {
+        public static final Literal NULL = new Literal(null, null);
+
+        public static Literal of(Object value) {
+            return new Literal(value, null);
+        }
+    }
+
+    /** A hexadecimal or bit literal: a number in a numeric context, and a byte string elsewhere. */
+    record HexLiteral(Binary value) implements Node {}
+
+    record Parameter(int index) implements Node {}
+
+    record ColumnName(@Nullable String database, @Nullable String table, String name) implements Node {
+        public String getQualifiedName() {
+            return (database == null ? "" : database + ".") + (table == null ? "" : table + ".") + name;
+        }
+    }
+
+    /** {@code *} or {@code table.*} in a select list. */
+    record AllColumns(@Nullable String table) implements Node {}
+
+    /** A function or an operator, by its upper-case name. */
+    record Call(String name, List<Node> arguments) implements Node {
+        public static Call of(String name, Node... arguments) {
+            return new Call(name, List.of(arguments));
+        }
+
+        @Override
+        public List<Node> getChildren() {
+            return arguments;
+        }
+    }
+
+    /** An aggregate function; {@code COUNT(*)} has no arguments, and only GROUP_CONCAT uses the last two components. */
+    record Aggregate(
+            String name, boolean distinct, List<Node> arguments, List<Statement.OrderItem> orderBy, Text separator)
+            implements Node {
+        @Override
+        public List<Node> getChildren() {
+            return arguments;
+        }
+    }
+
+    /** CAST or CONVERT. A string type has length -1 if none is given. */
+    record Cast(Node operand, ColumnType type, boolean usesConnectionCollation) implements Node {
+        @Override
+        public List<Node> getChildren() {
+            return List.of(operand);
+        }
+    }
+
+    record Collate(Node operand, Collation collation) implements Node {
+        @Override
+        public List<Node> getChildren() {
+            return List.of(operand);
+        }
+    }
+
+    record UserVariable(String name) implements Node {}
+
+    record SystemVariable(String name, boolean global) implements Node {}
+
+    /** The keyword DEFAULT as the value of an assignment. */
+    record Default() implements Node {}
+
+    record ScalarSubquery(Statement.Select query) implements Node {}
+
+    record Exists(Statement.Select query) implements Node {}
+
+    record InSubquery(Node operand, Statement.Select query) implements Node {
+        @Override
+        public List<Node> getChildren() {
+            return List.of(operand);
+        }
+    }
+}

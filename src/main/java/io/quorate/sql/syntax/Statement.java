@@ -1,0 +1,110 @@
+package io.quorate.sql.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement before name resolution. */
+public sealed interface Statement {
+    /** A statement that has a plan. */
+    sealed interface DataStatement extends Statement {}
+
+    /** A statement that changes only the state of the session's transaction. */
+    sealed interface TransactionStatement extends Statement {}
+
+    record Select(
+            boolean distinct,
+            List<SelectItem> items,
+            @Nullable TableSource from,
+            Selection selection,
+            List<Node> groupBy,
+            @Nullable Node having,
+            @Nullable Locking locking)
+            implements DataStatement {}
+
+    /**
+     * INSERT or REPLACE.
+     *
+     * @param columns empty for all columns
+     * @param rowAlias the name by which {@code onDuplicate} refers to the new row
+     */
+    record Insert(
+            TableSource.Named table,
+            List<Node.ColumnName> columns,
+            List<List<Node>> rows,
+            boolean ignore,
+            boolean replace,
+            @Nullable String rowAlias,
+            List<Assignment> onDuplicate)
+            implements DataStatement {}
+
+    record Update(TableSource.Named table, List<Assignment> assignments, Selection selection, boolean ignore)
+            implements DataStatement {}
+
+    record Delete(TableSource.Named table, Selection selection, boolean ignore) implements DataStatement {}
+
+    record Explain(DataStatement statement) implements Statement {}
+
+    /** BEGIN or START TRANSACTION; {@code readOnly} is null if no access mode is given. */
+    record Begin(@Nullable Boolean readOnly, boolean consistentSnapshot) implements TransactionStatement {}
+
+    /** COMMIT or ROLLBACK. */
+    record EndTransaction(boolean commit) implements TransactionStatement {}
+
+    record Savepoint(String name) implements TransactionStatement {}
+
+    record RollbackToSavepoint(String name) implements TransactionStatement {}
+
+    record ReleaseSavepoint(String name) implements TransactionStatement {}
+
+    /** SET TRANSACTION without a scope, which affects only the next transaction. */
+    record SetNextTransaction(
+            @Nullable String isolation, @Nullable Boolean readOnly) implements TransactionStatement {}
+
+    /** SET; each target is a user or system variable. */
+    record SetVariables(List<Assignment> assignments) implements Statement {}
+
+    record Do(List<Node> expressions) implements Statement {}
+
+    record Use(String database) implements Statement {}
+
+    record Kill(Node connectionId, boolean queryOnly) implements Statement {}
+
+    record LockTables(List<TableSource.Named> readTables, List<TableSource.Named> writeTables) implements Statement {}
+
+    record UnlockTables() implements Statement {}
+
+    record FlushTables(boolean readLock) implements Statement {}
+
+    record ShowWarnings(boolean errorsOnly) implements Statement {}
+
+    /** SHOW or DESCRIBE; {@code text} excludes the WHERE clause. */
+    record Show(String text, @Nullable Node where) implements Statement {}
+
+    record Ddl(String text) implements Statement {}
+
+    /** An output expression; {@code name} is its alias if {@code aliased}, and otherwise derived from its text. */
+    record SelectItem(Node expression, String name, boolean aliased) {}
+
+    record OrderItem(Node expression, boolean descending) {}
+
+    record Assignment(Node target, Node value) {}
+
+    /** The WHERE, ORDER BY and LIMIT clauses. */
+    record Selection(
+            @Nullable Node where,
+            List<OrderItem> orderBy,
+            @Nullable Node limit,
+            @Nullable Node offset) {}
+
+    /** FOR UPDATE or FOR SHARE. */
+    record Locking(boolean exclusive, LockWait lockWait) {
+        public static final Locking FOR_UPDATE = new Locking(true, LockWait.WAIT);
+    }
+
+    /** The action on a row that another transaction has locked. */
+    enum LockWait {
+        WAIT,
+        NOWAIT,
+        SKIP_LOCKED
+    }
+}
