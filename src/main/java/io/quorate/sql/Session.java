@@ -36,8 +36,6 @@ public interface Session extends AutoCloseable {
     /** Returns the time zone in which TIMESTAMP values are shown. */
     ZoneId getTimeZone();
 
-    
-
     boolean isInTransaction();
 
     boolean isAutocommit();
@@ -66,8 +64,6 @@ public interface Session extends AutoCloseable {
     void setLastInsertId(long lastInsertId);
 
     boolean holdsNamedLocks();
-
-    
 
     /** Rolls back, releases named locks and restores all variables; keeps the database. */
     void reset();

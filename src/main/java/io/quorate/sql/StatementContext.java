@@ -1,7 +1,7 @@
 package io.quorate.sql;
 
-import io.quorate.sql.parse.LexicalMode;
 import io.quorate.schema.SqlException;
+import io.quorate.sql.parse.LexicalMode;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+
 /** Keeps new writes away from a table until it is closed. */
 public interface TableHold extends AutoCloseable {
     /** Completes once every earlier writer of the table has been applied, has failed or has been aborted. */

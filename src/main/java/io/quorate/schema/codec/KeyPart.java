@@ -54,7 +54,8 @@ final class KeyPart {
         }
     }
 
-    @Nullable Object readValue(byte[] key, int offset) {
+    @Nullable
+    Object readValue(byte[] key, int offset) {
         return ValueCodec.readValue(type, key, offset);
     }
 

@@ -1,6 +1,5 @@
 package io.quorate.sql.expression;
 
-import java.time.temporal.ChronoField;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoField;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
