@@ -29,7 +29,11 @@ public final class Pacer {
     private volatile @Nullable String throttleReason;
 
     public Pacer() {
-        workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8);
+        this(Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8));
+    }
+
+    public Pacer(int workerCount) {
+        this.workerCount = workerCount;
         minBudget = workerCount / 8.0;
         budget = workerCount / 2.0;
     }

@@ -24,6 +24,11 @@ public final class WorkerPool implements AutoCloseable {
         T run(int index, E element) throws IOException;
     }
 
+    @FunctionalInterface
+    public interface ElementAction<E> {
+        void run(E element) throws IOException;
+    }
+
     private final ExecutorService executor;
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
@@ -54,6 +59,13 @@ public final class WorkerPool implements AutoCloseable {
 
     public <E, T> List<T> runAll(List<E> elements, ElementJob<E, T> job) {
         return awaitAll(submitAll(elements, job));
+    }
+
+    public <E> void runForEach(List<E> elements, ElementAction<E> action) {
+        runAll(elements, (_, element) -> {
+            action.run(element);
+            return element;
+        });
     }
 
     /** Skips the queued jobs and waits for the running ones. */

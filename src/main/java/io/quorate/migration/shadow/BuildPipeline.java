@@ -90,8 +90,9 @@ final class BuildPipeline implements AutoCloseable {
         if (keyspaces.source().estimateBytes() <= context.limits().maxSnapshotVerificationBytes()) {
             CompletableFuture<Long> flush = startFlush();
             ReadView readView = context.openReadView();
-            try (VerificationView view = new VerificationView.OfSnapshot(readView)) {
-                boolean hasPassed = new Verification(context, view, "verify-" + UUID.randomUUID()).compareTables();
+            try (VerificationView view = new VerificationView.OfSnapshot(readView);
+                    Verification verification = new Verification(context, view, "verify-" + UUID.randomUUID())) {
+                boolean hasPassed = verification.compareTables();
                 flush.join();
                 return hasPassed;
             }
@@ -103,8 +104,9 @@ final class BuildPipeline implements AutoCloseable {
         List<Keyspace> verified = Stream.concat(
                         Stream.of(keyspaces.source(), keyspaces.conflicts()), keyspaces.parts().stream())
                 .toList();
-        try (VerificationView view = new VerificationView.OfCheckpoint(checkpoint, verified)) {
-            return new Verification(context, view, name).compareTables();
+        try (VerificationView view = new VerificationView.OfCheckpoint(checkpoint, verified);
+                Verification verification = new Verification(context, view, name)) {
+            return verification.compareTables();
         }
     }
 

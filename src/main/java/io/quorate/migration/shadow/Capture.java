@@ -79,10 +79,6 @@ final class Capture implements CaptureHook {
         }
     }
 
-    long getDeltaEntryCount() {
-        return recorder.getDeltaEntryCount();
-    }
-
     void writeState(BuildState nextState, Batch batch) {
         batch.putLocalMetadata(BuildState.getMetadataKey(environment.plan()), nextState.encode());
         state = nextState;

@@ -56,18 +56,23 @@ final class CatchUp {
         if (capture.getState().generation() > 0) {
             mergeSealedGeneration(capture.getState());
         }
-        long previousSize = Long.MAX_VALUE;
-        // The delta has no RocksDB deletions in this stage, so the estimate is an upper bound.
-        long activeSize = context.keyspaces().delta().estimateKeyCount();
-        while (activeSize > context.limits().maxDrainEntries() && activeSize < previousSize / 2) {
-            long countAtSeal = environment.callOnApplyThread(batch -> {
-                capture.writeState(capture.getState().sealGeneration(), batch);
-                return capture.getDeltaEntryCount();
-            });
+        while (!canDrainGeneration(capture.getState().generation())) {
+            writeState(capture.getState().sealGeneration());
             mergeSealedGeneration(capture.getState());
-            previousSize = activeSize;
-            activeSize = environment.callOnApplyThread(_ -> capture.getDeltaEntryCount()) - countAtSeal;
         }
+    }
+
+    /** The limit doubles with each round, so the rounds end even if they do not shrink. */
+    private boolean canDrainGeneration(int generation) throws IOException {
+        long remainingEntries = context.limits().maxDrainEntries() << generation;
+        try (ReadView view = context.openReadView();
+                EntryCursor delta = new KeyspaceCursor(
+                        KeyspaceView.of(view, context.keyspaces().delta()), DeltaFormat.getRange(generation))) {
+            while (remainingEntries >= 0 && delta.advance()) {
+                remainingEntries--;
+            }
+        }
+        return remainingEntries >= 0;
     }
 
     private void mergeSealedGeneration(BuildState state) throws IOException {

@@ -17,7 +17,6 @@ final class ChangeRecorder {
     private final RowEntries newEntries;
     private final ByteWriter deltaKey = new ByteWriter();
     private final ByteWriter deltaValue = new ByteWriter();
-    private long deltaEntryCount;
 
     ChangeRecorder(ShadowLayout layout, ShadowKeyspaces keyspaces, BiConsumer<Suspect, Batch> suspectSink) {
         this.layout = layout;
@@ -25,11 +24,6 @@ final class ChangeRecorder {
         this.suspectSink = suspectSink;
         oldEntries = new RowEntries(layout);
         newEntries = new RowEntries(layout);
-    }
-
-    /** Returns the number of entries that this instance has written to the delta. */
-    long getDeltaEntryCount() {
-        return deltaEntryCount;
     }
 
     void recordChange(
@@ -82,7 +76,6 @@ final class ChangeRecorder {
         encodeDeltaKey(state, part, entries);
         batch.put(
                 keyspaces.delta(), deltaKey.array(), 0, deltaKey.length(), deltaValue.array(), 0, deltaValue.length());
-        deltaEntryCount++;
     }
 
     /** Keeps the drain from overwriting a direct write with an older entry. */

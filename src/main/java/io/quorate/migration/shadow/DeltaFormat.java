@@ -29,11 +29,17 @@ final class DeltaFormat {
         return entry.getValueLength() == 0;
     }
 
+    static KeyRange getRange(int generation) {
+        return new KeyRange(encodePrefix(generation, 0), encodePrefix(generation + 1, 0));
+    }
+
     static KeyRange getRange(int generation, int partNumber) {
-        ByteWriter start = new ByteWriter();
-        ByteWriter end = new ByteWriter();
-        startKey(generation, partNumber, start);
-        startKey(generation, partNumber + 1, end);
-        return new KeyRange(start.toByteArray(), end.toByteArray());
+        return new KeyRange(encodePrefix(generation, partNumber), encodePrefix(generation, partNumber + 1));
+    }
+
+    private static byte[] encodePrefix(int generation, int partNumber) {
+        ByteWriter prefix = new ByteWriter();
+        startKey(generation, partNumber, prefix);
+        return prefix.toByteArray();
     }
 }

@@ -61,7 +61,7 @@ public final class ShadowBuilder implements AutoCloseable {
      * Starts or resumes the build. After a restart, call it before applying any entry.
      *
      * @param directory for the files of this migration only, on the file system of the store
-     * @param changeListener called, on any thread, when the phase changes or conflicts appear or disappear
+     * @param changeListener called, on any thread, when a task or phase ends and when conflicts appear or disappear
      */
     public static ShadowBuilder open(
             Store store,

@@ -66,6 +66,7 @@ final class TaskRunner implements Closeable {
             result = writer.toByteArray();
             environment.throttle().checkNotCancelled();
             manifest.recordResult(name, result, environment.store().getAppliedIndex());
+            environment.changeListener().run();
         }
         return new ByteReader(result);
     }

@@ -1,6 +1,7 @@
 package io.quorate.migration.shadow;
 
 import io.quorate.migration.pacing.Throttle.WorkMeter;
+import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowLayout.Kind;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.sort.EntryCursor;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
  * Compares the converted source table with every part of the shadow table at one applied index, and reports the rows
  * that do not fit and the duplicate keys to the conflict set.
  */
-final class Verification {
+final class Verification implements AutoCloseable {
     private static final int MAX_SUSPECTS_PER_TASK = 100;
 
     @FunctionalInterface
@@ -29,6 +30,9 @@ final class Verification {
     private final BuildContext context;
     private final VerificationView view;
     private final String name;
+    /** A pool of its own, so that closing this verification ends every read of the view. */
+    private final WorkerPool workers;
+
     private boolean isConclusive = true;
     private boolean hasReportedSuspects;
 
@@ -37,6 +41,12 @@ final class Verification {
         this.context = context;
         this.view = view;
         this.name = name;
+        workers = context.environment().throttle().createWorkerPool();
+    }
+
+    @Override
+    public void close() {
+        workers.close();
     }
 
     /**
@@ -82,7 +92,7 @@ final class Verification {
         List<KeyRange> ranges = context.tasks()
                 .planRanges(
                         prefix, () -> RangeSplitter.splitKeyspace(view.getKeyspace(keyspace), null, context.limits()));
-        return context.workers().submitAll(ranges, (number, range) -> {
+        return workers.submitAll(ranges, (number, range) -> {
             ByteReader result = runScan(prefix + "-" + number, range, scanner);
             context.progress().addPhaseFraction(phaseFraction / ranges.size());
             return result;
@@ -107,7 +117,7 @@ final class Verification {
 
     private Digest[] collectResults(List<CompletableFuture<ByteReader>> jobs) {
         Digest[] totals = createDigests();
-        for (ByteReader result : context.workers().awaitAll(jobs)) {
+        for (ByteReader result : workers.awaitAll(jobs)) {
             for (Digest total : totals) {
                 total.addEncoded(result);
             }

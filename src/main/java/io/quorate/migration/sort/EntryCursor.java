@@ -32,6 +32,10 @@ public abstract class EntryCursor implements Closeable {
         return Arrays.copyOf(entry.array(), keyLength);
     }
 
+    public final byte[] copyValue() {
+        return Arrays.copyOfRange(entry.array(), keyLength, entry.length());
+    }
+
     public final int compareKey(byte[] otherKey, int otherLength) {
         return Arrays.compareUnsigned(entry.array(), 0, keyLength, otherKey, 0, otherLength);
     }

@@ -10,10 +10,15 @@ import java.util.TreeMap;
 
 /** Divides the keys of sorted runs into ranges that can be merged independently. */
 public final class RunPartitioner {
+    /** Each partition reads the index of every run, so their number is bounded. */
+    private static final int MAX_PARTITION_COUNT = 512;
+
     private RunPartitioner() {}
 
-    /** Returns consecutive ranges of about {@code targetBytes} each that cover every key of {@code runs}. */
-    public static List<KeyRange> partitionRuns(List<SortedRun> runs, long targetBytes) throws IOException {
+    /** Returns consecutive ranges of at least {@code minBytes} each, but for the last, that cover every key of {@code runs}. */
+    public static List<KeyRange> partitionRuns(List<SortedRun> runs, long minBytes) throws IOException {
+        long targetBytes =
+                Math.max(minBytes, runs.stream().mapToLong(SortedRun::dataBytes).sum() / MAX_PARTITION_COUNT);
         TreeMap<byte[], Long> bytesByKey = new TreeMap<>(Arrays::compareUnsigned);
         for (SortedRun run : runs) {
             addSamples(run, bytesByKey);

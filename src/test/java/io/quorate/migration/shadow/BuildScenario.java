@@ -1,0 +1,100 @@
+package io.quorate.migration.shadow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.KeyCodec;
+import io.quorate.schema.codec.RowCodec;
+import io.quorate.store.Cursor;
+import io.quorate.store.ReadView;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+
+/** One migration on a {@link TestNode}, with the reference model of its outcome. */
+final class BuildScenario implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+    final TestNode node;
+    final ShadowPlan plan;
+    final RandomWriter writer;
+    private final ModelTable source;
+    private final ModelTable target;
+    private final Instant deadline = Instant.now().plus(TIMEOUT);
+
+    BuildScenario(
+            Path directory,
+            Random random,
+            TableDefinition table,
+            UnaryOperator<TableDefinition> change,
+            boolean writesUnfitRows) {
+        node = new TestNode(directory, table);
+        plan = new ShadowPlan(1, node.getSource(), change.apply(node.getSource()), ZoneOffset.UTC);
+        source = new ModelTable(plan.source());
+        target = new ModelTable(plan.target());
+        writer = new RandomWriter(
+                random,
+                node,
+                row -> writesUnfitRows || target.convertRow(source, row).isPresent());
+    }
+
+    List<Map<Integer, String>> findConflictingRows() {
+        return target.findConflictingRows(source, writer.getRows());
+    }
+
+    void sleepBriefly() {
+        assertThat(Instant.now())
+                .as(() -> "timeout with progress " + node.getBuilder().getProgress())
+                .isBefore(deadline);
+        LockSupport.parkNanos(500_000);
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            sleepBriefly();
+        }
+    }
+
+    /** Asserts that every index of the target holds exactly the entries of the model's converted rows. */
+    void assertShadowMatchesModel() {
+        List<Object[]> rows = writer.getRows().stream()
+                .map(row -> target.toValues(target.convertRow(source, row).orElseThrow()))
+                .toList();
+        RowCodec rowCodec = new RowCodec(plan.target());
+        for (IndexDefinition index : plan.target().indexes()) {
+            KeyCodec keyCodec = new KeyCodec(plan.target(), index);
+            Map<String, String> expected = new TreeMap<>();
+            rows.forEach(row -> expected.put(
+                    HexFormat.of().formatHex(keyCodec.encodeKey(row)),
+                    index.isPrimary() ? Arrays.deepToString(row) : ""));
+            Map<String, String> actual = new TreeMap<>();
+            try (ReadView view = node.getStore().openReadView();
+                    Cursor cursor = view.openCursor(index.keyspaceId(), null, null, false)) {
+                while (cursor.next()) {
+                    actual.put(
+                            HexFormat.of().formatHex(cursor.getKey()),
+                            index.isPrimary()
+                                    ? Arrays.deepToString(rowCodec.decodeRow(cursor.getValue()))
+                                    : HexFormat.of().formatHex(cursor.getValue()));
+                }
+            }
+            assertThat(actual).as("index %s", index.name()).hasSize(rows.size()).isEqualTo(expected);
+        }
+    }
+
+    @Override
+    public void close() {
+        node.close();
+    }
+}

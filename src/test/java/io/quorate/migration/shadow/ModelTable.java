@@ -1,0 +1,109 @@
+package io.quorate.migration.shadow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.value.Text;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The reference model of a table layout, independent of the production conversion. A row maps column ids to the text of
+ * their values, and has no mapping for NULL.
+ */
+record ModelTable(TableDefinition definition) {
+    static final long ADDED_COLUMN_VALUE = 7;
+
+    /** Returns {@code row} of {@code source} in this layout, or nothing if it does not fit. */
+    Optional<Map<Integer, String>> convertRow(ModelTable source, Map<Integer, String> row) {
+        Map<Integer, String> converted = new HashMap<>();
+        for (Column column : definition.columns()) {
+            boolean isAdded = source.definition.findColumnById(column.id()).isEmpty();
+            String value = isAdded ? String.valueOf(ADDED_COLUMN_VALUE) : row.get(column.id());
+            if (!acceptsValue(column, value)) {
+                return Optional.empty();
+            }
+            if (value != null) {
+                converted.put(column.id(), value);
+            }
+        }
+        return Optional.of(converted);
+    }
+
+    static boolean acceptsValue(Column column, String value) {
+        if (value == null) {
+            return column.nullable();
+        }
+        boolean isNumber = value.matches("-?\\d+");
+        return switch (column.type().kind()) {
+            case VARCHAR -> value.length() <= column.type().length();
+            case SMALLINT -> isNumber && Long.parseLong(value) == (short) Long.parseLong(value);
+            default -> isNumber;
+        };
+    }
+
+    /** Returns one value for each unique index in which {@code row} has no NULL. Duplicates have equal values. */
+    List<List<String>> listUniqueKeys(Map<Integer, String> row) {
+        List<List<String>> keys = new ArrayList<>();
+        for (IndexDefinition index : definition.indexes()) {
+            if (index.unique() && row.keySet().containsAll(index.columnIds())) {
+                List<String> key = new ArrayList<>(List.of(index.name()));
+                for (Column column : definition.getIndexColumns(index)) {
+                    boolean ignoresCase = column.type().collation() == Collation.UTF8MB4_0900_AI_CI;
+                    String value = row.get(column.id());
+                    key.add(ignoresCase ? value.toLowerCase(Locale.ROOT) : value);
+                }
+                keys.add(key);
+            }
+        }
+        return keys;
+    }
+
+    /** Returns rows of {@code source} without which all others fit this layout. */
+    List<Map<Integer, String>> findConflictingRows(ModelTable source, Collection<Map<Integer, String>> rows) {
+        Set<List<String>> usedKeys = new HashSet<>();
+        List<Map<Integer, String>> conflicting = new ArrayList<>();
+        for (Map<Integer, String> row : rows) {
+            Optional<List<List<String>>> keys = convertRow(source, row).map(this::listUniqueKeys);
+            if (keys.isEmpty() || keys.get().stream().anyMatch(usedKeys::contains)) {
+                conflicting.add(row);
+            } else {
+                usedKeys.addAll(keys.get());
+            }
+        }
+        return conflicting;
+    }
+
+    Object[] toValues(Map<Integer, String> row) {
+        return definition.columns().stream()
+                .map(column -> toValue(column, row.get(column.id())))
+                .toArray();
+    }
+
+    byte[] encodeRow(Map<Integer, String> row) {
+        return row == null ? null : new RowCodec(definition).encodeRow(toValues(row));
+    }
+
+    static Object toValue(Column column, String text) {
+        if (text == null) {
+            return null;
+        }
+        return switch (column.type().kind()) {
+            case VARCHAR -> new Text(text.getBytes(UTF_8));
+            case DECIMAL -> new BigDecimal(text);
+            default -> Long.valueOf(text);
+        };
+    }
+}

@@ -1,0 +1,95 @@
+package io.quorate.migration.shadow;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableChange;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** Generates tables, and changes to them that build at least one index. */
+final class RandomLayouts {
+    private static final int COLUMN_COUNT = 5;
+    private static final long FIRST_TARGET_KEYSPACE_ID = 100;
+    private static final List<ColumnType> TYPES = List.of(
+            ColumnType.of(TypeKind.SMALLINT),
+            ColumnType.INT,
+            ColumnType.BIGINT,
+            ColumnType.ofDecimal(12, 0),
+            ColumnType.ofVarchar(4, Collation.UTF8MB4_BIN),
+            ColumnType.ofVarchar(40, Collation.UTF8MB4_BIN),
+            ColumnType.ofVarchar(40, Collation.UTF8MB4_0900_AI_CI));
+
+    private final Random random;
+
+    RandomLayouts(Random random) {
+        this.random = random;
+    }
+
+    TableDefinition generateSource() {
+        List<Column> columns = IntStream.range(0, COLUMN_COUNT)
+                .mapToObj(id -> Column.of(id, "c" + id, generateType(), id >= 3))
+                .toList();
+        List<IndexDefinition> indexes = new ArrayList<>(List.of(generatePrimaryKey(columns)));
+        for (int remaining = random.nextInt(3); remaining > 0; remaining--) {
+            indexes.add(generateIndex("old" + remaining, random.nextBoolean(), columns));
+        }
+        return new TableDefinition(
+                0, TestNode.DATABASE, "t", columns, indexes, COLUMN_COUNT, Collation.UTF8MB4_BIN, "");
+    }
+
+    TableDefinition generateTarget(TableDefinition source) {
+        List<Column> columns = new ArrayList<>(source.columns());
+        List<IndexDefinition> indexes = new ArrayList<>(source.indexes());
+        boolean rewrites = random.nextInt(5) > 0;
+        if (rewrites) {
+            columns.replaceAll(column -> random.nextInt(3) == 0 ? column.withType(generateType()) : column);
+            columns.replaceAll(column -> random.nextInt(6) == 0 ? column.withNullable(false) : column);
+            if (random.nextInt(3) == 0) {
+                indexes.set(0, generatePrimaryKey(columns));
+            }
+        }
+        if (random.nextBoolean()) {
+            int droppedId = columns.removeLast().id();
+            indexes.removeIf(index -> index.columnIds().contains(droppedId));
+        }
+        if (random.nextBoolean()) {
+            Column added = Column.of(COLUMN_COUNT, "added", ColumnType.INT, false)
+                    .withInitialValue(ModelTable.ADDED_COLUMN_VALUE);
+            columns.add(random.nextInt(columns.size() + 1), added);
+        }
+        if (!rewrites || random.nextBoolean()) {
+            indexes.add(generateIndex("new", random.nextBoolean(), columns));
+        }
+        TableDefinition target = new TableChange(
+                        source,
+                        source.withIndexes(List.of(source.primaryKey()))
+                                .withColumns(columns)
+                                .withIndexes(indexes))
+                .planTarget(rewrites);
+        return target.indexes().stream().anyMatch(index -> index.keyspaceId() == IndexDefinition.UNASSIGNED)
+                ? target.assignKeyspaceIds(new AtomicLong(FIRST_TARGET_KEYSPACE_ID)::getAndIncrement)
+                : generateTarget(source);
+    }
+
+    private ColumnType generateType() {
+        return TYPES.get(random.nextInt(TYPES.size()));
+    }
+
+    private IndexDefinition generatePrimaryKey(List<Column> columns) {
+        return generateIndex(IndexDefinition.PRIMARY_NAME, true, columns.subList(0, 3));
+    }
+
+    private IndexDefinition generateIndex(String name, boolean unique, List<Column> columns) {
+        List<Integer> ids = new ArrayList<>(columns.stream().map(Column::id).toList());
+        Collections.shuffle(ids, random);
+        return new IndexDefinition(IndexDefinition.UNASSIGNED, name, unique, ids.subList(0, 1 + random.nextInt(2)));
+    }
+}

@@ -1,0 +1,139 @@
+package io.quorate.migration.shadow;
+
+import io.quorate.schema.Column;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Writes random changes that are valid in the source layout to a node, and keeps the resulting rows. */
+final class RandomWriter {
+    private final Random random;
+    private final TestNode node;
+    private final ModelTable table;
+    private final List<Map<Integer, String>> rows = new ArrayList<>();
+    private final Set<List<String>> uniqueKeys = new HashSet<>();
+    private final Predicate<Map<Integer, String>> rowFilter;
+    private Map<Integer, String> lastDeletedRow;
+
+    RandomWriter(Random random, TestNode node, Predicate<Map<Integer, String>> rowFilter) {
+        this.random = random;
+        this.node = node;
+        this.rowFilter = rowFilter;
+        table = new ModelTable(node.getSource());
+    }
+
+    List<Map<Integer, String>> getRows() {
+        return List.copyOf(rows);
+    }
+
+    void insertRows(int attemptCount) {
+        for (int i = 0; i < attemptCount; i++) {
+            changeRow(null, generateRow());
+        }
+        node.commitChanges();
+    }
+
+    void deleteRows(List<Map<Integer, String>> deletedRows) {
+        deletedRows.forEach(row -> changeRow(row, null));
+        node.commitChanges();
+    }
+
+    void writeTransaction() {
+        for (int remaining = 1 + random.nextInt(3); remaining > 0; remaining--) {
+            switch (rows.isEmpty() ? 0 : random.nextInt(8)) {
+                case 0 -> changeRow(null, generateRow());
+                case 1 -> {
+                    lastDeletedRow = selectRow();
+                    changeRow(lastDeletedRow, null);
+                }
+                case 2 -> changeRow(null, lastDeletedRow);
+                case 3 -> swapValues(selectRow(), selectRow(), selectColumn());
+                case 4 -> insertSimilarRow(selectRow(), selectColumn());
+                default -> {
+                    Map<Integer, String> row = selectRow();
+                    Column column = selectColumn();
+                    changeRow(row, replaceValue(row, column, generateValue(column)));
+                }
+            }
+        }
+        node.commitChanges();
+    }
+
+    private void swapValues(Map<Integer, String> first, Map<Integer, String> second, Column column) {
+        if (!first.equals(second)) {
+            changeRow(first, null);
+            changeRow(second, replaceValue(second, column, first.get(column.id())));
+            changeRow(null, replaceValue(first, column, second.get(column.id())));
+        }
+    }
+
+    /** Inserts a row that can collide with {@code original} in the target, and sometimes ends the collision at once. */
+    private void insertSimilarRow(Map<Integer, String> original, Column column) {
+        String value = original.get(column.id());
+        Map<Integer, String> similar = replaceValue(
+                generateRow(), column, value == null || random.nextBoolean() ? value : value.toUpperCase(Locale.ROOT));
+        if (changeRow(null, similar) && random.nextBoolean()) {
+            changeRow(random.nextBoolean() ? similar : original, null);
+        }
+    }
+
+    /** Returns false, and changes nothing, if the source or the filter rejects {@code after}. */
+    private boolean changeRow(Map<Integer, String> before, Map<Integer, String> after) {
+        List<List<String>> oldKeys = before == null ? List.of() : table.listUniqueKeys(before);
+        List<List<String>> newKeys = after == null ? List.of() : table.listUniqueKeys(after);
+        if ((after == null ? before == null : !rowFilter.test(after))
+                || newKeys.stream().anyMatch(key -> uniqueKeys.contains(key) && !oldKeys.contains(key))) {
+            return false;
+        }
+        oldKeys.forEach(uniqueKeys::remove);
+        uniqueKeys.addAll(newKeys);
+        if (before != null) {
+            rows.remove(before);
+        }
+        if (after != null) {
+            rows.add(after);
+        }
+        node.addChange(table.encodeRow(before), table.encodeRow(after));
+        return true;
+    }
+
+    private static Map<Integer, String> replaceValue(Map<Integer, String> row, Column column, String value) {
+        Map<Integer, String> changed = new HashMap<>(row);
+        changed.compute(column.id(), (_, _) -> value);
+        return changed;
+    }
+
+    private Map<Integer, String> generateRow() {
+        Map<Integer, String> row = Map.of();
+        for (Column column : table.definition().columns()) {
+            row = replaceValue(row, column, generateValue(column));
+        }
+        return row;
+    }
+
+    private String generateValue(Column column) {
+        String value = switch (random.nextInt(16)) {
+            case 0 -> null;
+            case 1 -> String.valueOf(random.nextInt());
+            case 2 -> "a-long-shared-key-prefix-" + random.nextInt(1000);
+            case 3, 4 -> "k" + random.nextInt(1000);
+            default -> String.valueOf(random.nextInt(-999, 9999));
+        };
+        return ModelTable.acceptsValue(column, value) ? value : generateValue(column);
+    }
+
+    private Map<Integer, String> selectRow() {
+        return rows.get(random.nextInt(rows.size()));
+    }
+
+    private Column selectColumn() {
+        List<Column> columns = table.definition().columns();
+        return columns.get(random.nextInt(columns.size()));
+    }
+}

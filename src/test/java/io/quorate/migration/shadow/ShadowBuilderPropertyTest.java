@@ -1,0 +1,153 @@
+package io.quorate.migration.shadow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.migration.pacing.Throttle;
+import io.quorate.migration.shadow.ShadowProgress.Phase;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Builds random changes of random tables on real RocksDB, under random writes and crashes, and compares the result with
+ * a reference model. A seed fixes the layouts and limits; thread timing adds variation. The system properties {@code
+ * shadow.first.seed} and {@code shadow.seed.count} select other seeds.
+ */
+class ShadowBuilderPropertyTest {
+    @TempDir
+    Path directory;
+
+    private Random random;
+    private BuildScenario scenario;
+    private BuildLimits limits;
+    private int workerCount;
+    private int maxStepsPerCrash;
+    private CrashTrigger crashTrigger;
+    private int crashCount;
+
+    static LongStream generateSeeds() {
+        long firstSeed = Long.getLong("shadow.first.seed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("shadow.seed.count", 40));
+    }
+
+    static LongStream generateFewSeeds() {
+        return generateSeeds().filter(seed -> seed % 5 == 0);
+    }
+
+    @AfterEach
+    void closeScenario() {
+        scenario.close();
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void matchesModelWithRandomCrashes(long seed) throws IOException {
+        random = new Random(seed * 0x9E3779B97F4A7C15L);
+        workerCount = 3;
+        maxStepsPerCrash = 300;
+        runMigration(random.nextBoolean());
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateFewSeeds")
+    void matchesModelWithCrashAfterEveryDurableStep(long seed) throws IOException {
+        random = new Random(-seed * 0x9E3779B97F4A7C15L);
+        workerCount = 1;
+        maxStepsPerCrash = 1;
+        runMigration(true);
+        assertThat(crashCount).isGreaterThan(5);
+    }
+
+    private void runMigration(boolean verifiesOnCheckpoint) throws IOException {
+        RandomLayouts layouts = new RandomLayouts(random);
+        scenario = new BuildScenario(
+                directory, random, layouts.generateSource(), layouts::generateTarget, random.nextBoolean());
+        limits = new BuildLimits(
+                8 << 10,
+                4 << 10,
+                16 << 10,
+                2 + random.nextInt(4),
+                random.nextBoolean() ? 4 : 1000,
+                verifiesOnCheckpoint ? -1 : Long.MAX_VALUE,
+                random.nextBoolean() ? 3 : 1000);
+        scenario.writer.insertRows(random.nextInt(10) == 0 ? 0 : 800);
+        scenario.node.getStore().flush();
+        openBuilder();
+
+        runUntil(
+                true,
+                () -> List.of(Phase.READY, Phase.BLOCKED)
+                        .contains(scenario.node.getBuilder().getProgress().phase()));
+        resolveConflictsAndCompare();
+        for (int i = 0; i < 200; i++) {
+            scenario.writer.writeTransaction();
+        }
+        restartNode();
+        resolveConflictsAndCompare();
+    }
+
+    private void resolveConflictsAndCompare() throws IOException {
+        TestNode node = scenario.node;
+        var conflictingRows = scenario.findConflictingRows();
+        List<Conflict> dryRun =
+                ConflictScan.findConflicts(node.getStore(), new Pacer(2), directory.resolve("scan"), scenario.plan, 5);
+        assertThat(dryRun.isEmpty()).isEqualTo(conflictingRows.isEmpty());
+        if (!conflictingRows.isEmpty()) {
+            // Leave one conflict, which the build must find even if its conflict set overflowed.
+            var lastConflict = conflictingRows.remove(random.nextInt(conflictingRows.size()));
+            scenario.writer.deleteRows(conflictingRows);
+            runUntil(false, () -> {
+                assertThat(node.confirmReady()).isFalse();
+                return !node.submit(_ -> node.getBuilder().findConflicts(1))
+                        .join()
+                        .isEmpty();
+            });
+            scenario.writer.deleteRows(List.of(lastConflict));
+        }
+        runUntil(false, node::confirmReady);
+        scenario.assertShadowMatchesModel();
+    }
+
+    private void runUntil(boolean writes, BooleanSupplier condition) throws IOException {
+        while (!condition.getAsBoolean()) {
+            assertThat(scenario.node.getBuilder().getProgress().failure()).isNull();
+            if (writes) {
+                scenario.writer.writeTransaction();
+            }
+            if (crashTrigger.hasFired()) {
+                restartNode();
+            }
+            scenario.sleepBriefly();
+        }
+        assertThat(scenario.node.getBuilder().getProgress().failure()).isNull();
+    }
+
+    private void restartNode() throws IOException {
+        if (random.nextBoolean()) {
+            scenario.node.getStore().flush();
+        }
+        boolean tearsRecord = crashTrigger.hasFired() && workerCount == 1 && random.nextInt(3) == 0;
+        scenario.node.crashAndReopenStore();
+        if (tearsRecord) {
+            crashTrigger.tearLastRecord();
+        }
+        crashCount++;
+        openBuilder();
+    }
+
+    private void openBuilder() {
+        Throttle throttle = new Throttle(new Pacer(workerCount));
+        throttle.setControls(false, 0, true);
+        crashTrigger =
+                new CrashTrigger(scenario.node.getBuildDirectory(), throttle, 1 + random.nextInt(maxStepsPerCrash));
+        scenario.node.openBuilder(scenario.plan, limits, throttle, crashTrigger);
+    }
+}
