@@ -1,6 +1,7 @@
 package io.quorate.cli.bench;
 
 import io.quorate.cluster.MemoryProfile;
+import io.quorate.cluster.local.LocalCluster;
 import io.quorate.workload.Report;
 import io.quorate.workload.bench.Demo;
 import io.quorate.workload.group.TemporaryGroup;
@@ -13,8 +14,12 @@ import picocli.CommandLine.Command;
 public final class DemoCommand extends WorkloadCommand {
     @Override
     Report runWorkload() {
-        MemoryProfile memoryProfile = MemoryProfile.STANDARD;
-        try (TemporaryGroup group = startTemporaryGroup(memoryProfile, false, false)) {
+        try (TemporaryGroup group = startTemporaryGroup(MemoryProfile.STANDARD, false, true)) {
+            LocalCluster cluster = group.getCluster();
+            logProgress("dashboard: "
+                    + cluster.getCredentials()
+                            .describeDashboard(
+                                    cluster.getConfig().coordinators().getFirst()));
             return Demo.runDemo(
                     group, Demo.createSettings(Runtime.getRuntime().availableProcessors(), seed, this::logProgress));
         }

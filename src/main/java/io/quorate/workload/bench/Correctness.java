@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** What the clients saw during a run, and the comparison of the table with their records afterwards. */
 public record Correctness(LoadFindings.Summary clients, TableVerifier.Result table) {
-    static Correctness verifyWorkload(TableWorkload workload, boolean migrated, Consumer<String> log) {
+    public static Correctness verifyWorkload(TableWorkload workload, boolean migrated, Consumer<String> log) {
         log.accept("verifying every row and index entry on every live node");
         TableVerifier.Result table = workload.verifyTable(migrated);
         return new Correctness(workload.summarizeFindings(), table);

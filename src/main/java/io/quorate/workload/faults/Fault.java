@@ -25,6 +25,8 @@ public enum Fault {
     DROP_MESSAGES_TO_PRIMARY,
     /** Two pairs of nodes cannot reach each other, and the fifth node reaches both. */
     PARTIAL_PARTITION,
+    /** One byte is inverted in each of a node's log segments. */
+    DAMAGED_LOG,
     EMPTY_DISK,
     OLD_DISK,
     /** Of the three nodes that hold some writes, two are killed and the third returns with an older disk. */
@@ -34,6 +36,8 @@ public enum Fault {
     SWITCHOVER,
     /** A switchover and a failover are requested while the primary is killed. */
     CONCURRENT_PROMOTIONS,
+    /** The migration is throttled and paused while the primary is killed, and then resumed. */
+    PAUSE_MIGRATION_AND_KILL_PRIMARY,
     /** The migration is cancelled while the primary is killed. */
     CANCEL_AND_KILL_PRIMARY
 }

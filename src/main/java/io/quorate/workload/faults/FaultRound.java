@@ -73,6 +73,7 @@ final class FaultRound {
                 injector.dropMessages(nodes.subList(0, 2), nodes.subList(2, 4));
                 dropMessages(nodes.subList(2, 4), nodes.subList(0, 2));
             }
+            case DAMAGED_LOG -> killAndDamage(List.of(anyNode), node -> injector.damageLog(node, random));
             case EMPTY_DISK -> killAndDamage(List.of(anyNode), injector::eraseDisk);
             case OLD_DISK -> {
                 holdAfter(() -> injector.saveDisk(anyNode));
@@ -90,6 +91,12 @@ final class FaultRound {
                         () -> admin.switchOver(replicas.getFirst()),
                         () -> admin.requestFailover(replicas.getLast()),
                         this::killPrimaryAfterDelay));
+            case PAUSE_MIGRATION_AND_KILL_PRIMARY -> {
+                holdAfter(() -> runConcurrently(
+                        () -> workload.tryControlMigration(MigrationApi.Action.THROTTLE),
+                        () -> workload.tryControlMigration(MigrationApi.Action.PAUSE),
+                        this::killPrimaryAfterDelay));
+            }
             case CANCEL_AND_KILL_PRIMARY ->
                 holdAfter(() -> runConcurrently(
                         () -> workload.tryControlMigration(MigrationApi.Action.CANCEL), this::killPrimaryAfterDelay));

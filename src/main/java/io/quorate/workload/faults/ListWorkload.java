@@ -86,7 +86,9 @@ public final class ListWorkload implements AutoCloseable {
     /** Allows the cut-over, waits for the migration's final state and records it. */
     public void finishMigration() {
         GroupMigration migration = waitForMigration("is finished", current -> {
-            if (current.postponeCutOver()) {
+            if (current.state() == GroupMigration.State.PAUSED) {
+                tryControlMigration(MigrationApi.Action.RESUME);
+            } else if (current.postponeCutOver()) {
                 tryControlMigration(MigrationApi.Action.COMPLETE);
             }
             return current.state().isFinished();

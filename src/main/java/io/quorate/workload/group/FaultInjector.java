@@ -6,15 +6,19 @@ import io.quorate.cluster.local.LocalCluster;
 import io.quorate.platform.Directories;
 import io.quorate.workload.Timing;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Injects faults into the nodes of one group of a local cluster. Thread-safe. */
 public final class FaultInjector {
+    private static final int DAMAGED_PREFIX_BYTES = 256 * 1024;
+
     private final LocalCluster cluster;
     private final GroupAdmin admin;
     private boolean closed;
@@ -111,9 +115,32 @@ public final class FaultInjector {
         Directories.deleteRecursively(cluster.getWitnessDirectory(nodeId));
     }
 
+    /** Kills the node and inverts one byte near the start of each log segment, where entries are most likely to be. */
+    public void damageLog(String nodeId, RandomGenerator random) {
+        killNode(nodeId);
+        try {
+            for (Path path : listTree(getDataDirectory(nodeId))) {
+                if (path.toString().endsWith(".segment") && Files.size(path) > 0) {
+                    invertByte(path, random.nextLong(Math.min(Files.size(path), DAMAGED_PREFIX_BYTES)));
+                }
+            }
+        } catch (IOException e) {
+            throw OperationException.ofFailure("cannot damage the log of " + nodeId, e);
+        }
+    }
+
     /** Ignores later starts, so that none can race with the destruction of the cluster. */
     synchronized void close() {
         closed = true;
+    }
+
+    private static void invertByte(Path path, long offset) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(offset);
+            int value = file.read();
+            file.seek(offset);
+            file.write(~value);
+        }
     }
 
     private static List<Path> listTree(Path directory) throws IOException {

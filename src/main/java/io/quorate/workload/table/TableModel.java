@@ -49,9 +49,12 @@ public final class TableModel {
         return ledger;
     }
 
+    /** Ignores {@code version} for a column that updates do not rewrite. */
     public @Nullable Object generateValue(ColumnModel column, int row, int version) {
-        long hash = ValueGenerator.mixBits(
-                ValueGenerator.mixBits(seed + row) + ((long) column.salt() << Integer.SIZE) + version);
+        boolean isUpdated = column.role() == ColumnModel.Role.INDEXED || column.role() == ColumnModel.Role.UNINDEXED;
+        long hash = ValueGenerator.mixBits(ValueGenerator.mixBits(seed + row)
+                + ((long) column.salt() << Integer.SIZE)
+                + (isUpdated ? version : 0));
         LongFunction<@Nullable Object> function = column.generator().function();
         return switch (column.role()) {
             case ID -> ledger.getId(row);

@@ -1,0 +1,85 @@
+package io.quorate.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.Names;
+import io.quorate.cluster.local.LaunchOptions;
+import io.quorate.testing.SeededDefect;
+import io.quorate.workload.client.WriteOutcome;
+import io.quorate.workload.faults.Fault;
+import io.quorate.workload.faults.FaultBench;
+import io.quorate.workload.faults.FaultReport;
+import io.quorate.workload.faults.FaultSettings;
+import io.quorate.workload.group.TemporaryGroup;
+import io.quorate.workload.history.Promise;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the fault benchmark on the product, and on nodes that are patched with a defect which it must detect. */
+class FaultBenchIT {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void keepsEveryPromiseUnderEveryFault() {
+        FaultReport report = runBench(LaunchOptions.forTemporaryCluster(), Fault.values());
+
+        assertThat(report.checks()).hasSize(Promise.values().length).allMatch(Check::passed);
+        assertThat(report.writes()).containsKeys(WriteOutcome.values());
+        assertThat(report.primaryReads()).isPositive();
+        assertThat(report.indexAudits()).isPositive();
+    }
+
+    @Test
+    void detectsDroppedTombstone() throws IOException {
+        SeededDefect defect = new SeededDefect(
+                "io.quorate.migration.shadow.ChangeRecorder",
+                "oldEntries.deleteEntry(part.number(), keyspaces.getKeyspace(part), batch);",
+                "");
+
+        assertDetected(defect, Fault.KILL_REPLICA, Promise.P4_MIGRATION_KEEPS_EVERY_ROW);
+    }
+
+    @Test
+    void detectsTwoStepTableSwap() throws IOException {
+        SeededDefect defect =
+                new SeededDefect("io.quorate.store.Applier", "editor.replaceTable(target, autoIncrement);", """
+                editor.replaceTable(getCatalog().findTable(target.id()).withName(target.database(), "old"), autoIncrement);
+                getTables().commitCatalog(editor, batch);
+                writeBatch();
+                java.util.concurrent.locks.LockSupport.parkNanos(20_000_000);
+                editor = getTables().editCatalog();
+                editor.replaceTable(target, autoIncrement);
+                """);
+
+        assertDetected(defect, Fault.PAUSE_REPLICA, Promise.P3_ONE_LAYOUT_PER_READ);
+    }
+
+    private void assertDetected(SeededDefect defect, Fault fault, Promise... violated) throws IOException {
+        Path overlay = directory.resolve("overlay");
+        defect.compileOverlay(overlay);
+        String classPath = overlay
+                + File.pathSeparator
+                + LaunchOptions.forTemporaryCluster().classPath();
+
+        FaultReport report = runBench(new LaunchOptions(true, false, classPath, List.of()), fault);
+
+        assertThat(report.checks())
+                .filteredOn(check -> !check.passed())
+                .extracting(Check::name)
+                .containsAll(Stream.of(violated).map(Names::formatConstant).toList());
+    }
+
+    private FaultReport runBench(LaunchOptions launchOptions, Fault... faults) {
+        try (TemporaryGroup group = TestGroups.startGroup(directory, launchOptions)) {
+            return FaultBench.runWithFaults(
+                    group,
+                    new FaultSettings(2000, 450, 1, faults.length, 75, List.of(faults), null, System.err::println));
+        }
+    }
+}
