@@ -10,6 +10,7 @@ import io.quorate.cli.operation.FaultCommand;
 import io.quorate.cli.operation.StatusCommand;
 import io.quorate.cli.operation.SwitchoverCommand;
 import io.quorate.cli.operation.UndrainCommand;
+import io.quorate.cli.schema.SchemaCommand;
 import io.quorate.cli.setup.CertificateCommand;
 import io.quorate.cli.setup.CoordinatorCommand;
 import io.quorate.cli.setup.GroupCommand;
@@ -55,6 +56,7 @@ import picocli.CommandLine.ScopeType;
             FailoverCommand.class,
             SwitchoverCommand.class,
             MigrationCommand.class,
+            SchemaCommand.class,
             CertificateCommand.class,
             FaultCommand.class,
             BenchCommand.class

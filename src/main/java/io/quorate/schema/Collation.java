@@ -58,6 +58,11 @@ public enum Collation {
         return this != UTF8MB4_0900_AI_CI && this != UTF8MB4_0900_BIN && this != BINARY;
     }
 
+    /** Returns whether this is the default collation of its character set. */
+    public boolean isDefault() {
+        return this == characterSet.getDefaultCollation();
+    }
+
     public boolean isCaseInsensitive() {
         return name().endsWith("_CI");
     }

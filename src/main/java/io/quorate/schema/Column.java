@@ -27,6 +27,11 @@ public record Column(
         return defaultValue instanceof ColumnDefault.AutoIncrement;
     }
 
+    /** Returns whether the column can be added to a table that has rows. */
+    public boolean hasValidInitialValue() {
+        return nullable || initialValue != null;
+    }
+
     public Column withName(String newName) {
         return new Column(id, newName, type, nullable, defaultValue, onUpdateCurrentTimestamp, comment, initialValue);
     }

@@ -1,5 +1,6 @@
 package io.quorate.schema;
 
+import io.quorate.schema.codec.ValueCodec;
 import io.quorate.schema.collation.CollationKeys;
 import java.util.Collections;
 
@@ -8,6 +9,12 @@ public record ColumnChange(Column source, Column target) {
     /** Returns whether every stored field of the source column is, unchanged, a valid field of the target column. */
     public boolean keepsFields() {
         return (target.nullable() || !source.nullable()) && hasSameEncoding() && fitsEveryValue();
+    }
+
+    /** Returns the target column with the source's initial value, which it needs unless every row is rewritten. */
+    public Column inheritInitialValue() {
+        ByteReader field = new ByteReader(ValueCodec.encodeInitialValue(source));
+        return target.withInitialValue(keepsFields() ? ValueCodec.readValue(target.type(), field) : null);
     }
 
     /** Returns whether converting any value that fits, and converting it back, gives the original value. */
@@ -23,7 +30,10 @@ public record ColumnChange(Column source, Column target) {
             case INTEGER, DECIMAL, DATE, TIME, DATETIME, DOUBLE, JSON ->
                 keepsEveryCharacter || to.kind() == TypeKind.CHAR;
             case TEXT, BINARY -> keepsEveryCharacter;
-            case ENUM -> keepsEveryCharacter || to.kind() == TypeKind.CHAR || to.kind() == TypeKind.ENUM;
+            case ENUM ->
+                keepsEveryCharacter
+                        || to.kind() == TypeKind.CHAR
+                        || to.enumValues().containsAll(from.enumValues());
             case FLOAT, TIMESTAMP -> false;
         };
     }

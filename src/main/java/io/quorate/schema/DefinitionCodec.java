@@ -56,11 +56,16 @@ public final class DefinitionCodec {
         output.writeString(index.name());
         output.writeBoolean(index.unique());
         output.writeList(index.columnIds(), output::writeVarInt);
+        output.writeString(index.comment());
     }
 
     private static IndexDefinition readIndex(ByteReader input) {
         return new IndexDefinition(
-                input.readVarLong(), input.readString(), input.readBoolean(), input.readList(input::readVarInt));
+                input.readVarLong(),
+                input.readString(),
+                input.readBoolean(),
+                input.readList(input::readVarInt),
+                input.readString());
     }
 
     private static void writeColumn(Column column, ByteWriter output) {

@@ -25,6 +25,10 @@ public final class SqlException extends RuntimeException {
                 ErrorCode.NOT_SUPPORTED, "This version of Quorate doesn't yet support '" + feature + "'");
     }
 
+    public static SqlException unknownDatabase(String name) {
+        return new SqlException(ErrorCode.UNKNOWN_DATABASE, "Unknown database '" + name + "'");
+    }
+
     public ErrorCode getCode() {
         return code;
     }

@@ -12,7 +12,10 @@ public record TableChange(TableDefinition source, TableDefinition target) {
     /** Returns whether stored rows or their primary keys are not valid in the target layout as they are. */
     public boolean requiresRewrite() {
         return getPrimaryKeyEffect() != KeyEffect.SAME_BYTES
-                || !listColumnChanges().allMatch(ColumnChange::keepsFields);
+                || !listColumnChanges().allMatch(ColumnChange::keepsFields)
+                || target.columns().stream()
+                        .anyMatch(column ->
+                                source.findColumnById(column.id()).isEmpty() && !column.hasValidInitialValue());
     }
 
     /** Returns the effect on the primary key, which may have different columns in the two layouts. */

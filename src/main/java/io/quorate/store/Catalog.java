@@ -7,6 +7,7 @@ import io.quorate.schema.TableDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,11 @@ public final class Catalog {
 
     public @Nullable DatabaseDefinition findDatabase(String name) {
         return databases.get(name);
+    }
+
+    /** Returns the database or throws error 1049. */
+    public DatabaseDefinition getDatabase(String name) {
+        return Optional.ofNullable(findDatabase(name)).orElseThrow(() -> SqlException.unknownDatabase(name));
     }
 
     /** Returns the databases ordered by name. */

@@ -4,6 +4,7 @@ import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnChange;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.ColumnConversion;
@@ -25,6 +26,8 @@ public final class RowConverter {
     private record CopyFields(int firstId, int endId) implements Step {}
 
     private record WriteConstant(byte[] field) implements Step {}
+
+    private record RejectRow(Column addedColumn) implements Step {}
 
     private record ConvertValue(Column source, Column target) implements Step {}
 
@@ -61,7 +64,9 @@ public final class RowConverter {
             return new WriteConstant(new byte[] {Fields.NULL});
         }
         if (source == null) {
-            return new WriteConstant(ValueCodec.encodeInitialValue(target));
+            return target.hasValidInitialValue()
+                    ? new WriteConstant(ValueCodec.encodeInitialValue(target))
+                    : new RejectRow(target);
         }
         if (new ColumnChange(source, target).keepsFields()) {
             return new CopyFields(source.id(), source.id() + 1);
@@ -95,6 +100,13 @@ public final class RowConverter {
                     case Rescale rescale -> rescaleField(rescale, output);
                     case WriteConstant constant -> output.writeBytes(constant.field);
                     case ConvertValue convert -> convertField(convert, output);
+                    case RejectRow reject ->
+                        throw new SqlException(
+                                ErrorCode.TRUNCATED_INCORRECT_VALUE,
+                                "Incorrect %s value: '0000-00-00' for column '%s'; give the column a default or allow NULL"
+                                        .formatted(
+                                                reject.addedColumn.type().kind().getSqlName(),
+                                                reject.addedColumn.name()));
                 }
             }
         } catch (SqlException e) {

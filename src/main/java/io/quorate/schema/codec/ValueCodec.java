@@ -44,7 +44,7 @@ public final class ValueCodec {
         }
     }
 
-    static byte[] encodeInitialValue(Column column) {
+    public static byte[] encodeInitialValue(Column column) {
         ByteWriter output = new ByteWriter(16);
         writeValue(column.type(), column.initialValue(), output);
         return output.toByteArray();

@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * Encodes strings as keys whose unsigned byte order is the order of a collation. Thread-safe.
  *
  * <p>Two strings have equal keys exactly if the collation finds them equal. No key is a prefix of another and none
- * starts with a zero byte, so keys can be concatenated and zero can stand for NULL.
+ * starts with 0x00 or 0xFF, so keys can be concatenated, 0x00 can stand for NULL and 0xFF can end a range.
  */
 public abstract sealed class CollationKeys permits BytewiseKeys, WeightedKeys {
     private static final Map<Collation, CollationKeys> INSTANCES = new ConcurrentHashMap<>();

@@ -17,6 +17,15 @@ public final class Numbers {
         };
     }
 
+    /** Returns the negation of a non-negative literal. */
+    public static Number negateNumber(Number number) {
+        return switch (number) {
+            case Long integer -> (Number) (-integer);
+            case Double real -> (Number) (-real);
+            default -> toDecimal(number).negate();
+        };
+    }
+
     /** Returns {@code value} as a {@code Long} if it is in that range. */
     public static Number narrowInteger(BigInteger value) {
         return value.bitLength() < Long.SIZE ? Long.valueOf(value.longValue()) : value;

@@ -26,7 +26,7 @@ final class StringCoercion {
         Text fitted = text.bytes().length <= maxLength && text.isAscii()
                 ? text
                 : fitText(text.bytes(), type, maxLength, errors);
-        return type.kind() == TypeKind.CHAR ? stripTrailingSpaces(fitted) : fitted;
+        return type.kind() == TypeKind.CHAR ? fitted.stripTrailingSpaces() : fitted;
     }
 
     private static Text toText(Object value, ColumnType type, ZoneId zone) {
@@ -76,7 +76,7 @@ final class StringCoercion {
         if (firstInvalidOffset >= 0) {
             errors.reportIncorrectValue(
                     "string", Text.of(ValueFormat.escapeBytes(bytes, firstInvalidOffset, MAX_REPORTED_BYTES)));
-        } else if (getLengthWithoutTrailingSpaces(bytes) > position) {
+        } else if (new Text(bytes).stripTrailingSpaces().bytes().length > position) {
             errors.reportTooLong();
         }
         return new Text(output.toByteArray());
@@ -97,7 +97,7 @@ final class StringCoercion {
     static EnumValue coerceEnum(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
         int index = value instanceof Number number
                 ? (int) number.doubleValue()
-                : findEnumIndex(stripTrailingSpaces(toText(value, type, zone)), type);
+                : findEnumIndex(toText(value, type, zone).stripTrailingSpaces(), type);
         if (index >= 1 && index <= type.enumValues().size()) {
             return EnumValue.of(type, index);
         }
@@ -122,18 +122,5 @@ final class StringCoercion {
                         && ENUM_INDEX.matcher(label).matches()
                 ? Integer.parseInt(label.strip())
                 : 0;
-    }
-
-    private static Text stripTrailingSpaces(Text text) {
-        int length = getLengthWithoutTrailingSpaces(text.bytes());
-        return length == text.bytes().length ? text : new Text(Arrays.copyOf(text.bytes(), length));
-    }
-
-    private static int getLengthWithoutTrailingSpaces(byte[] bytes) {
-        int length = bytes.length;
-        while (length > 0 && bytes[length - 1] == ' ') {
-            length--;
-        }
-        return length;
     }
 }

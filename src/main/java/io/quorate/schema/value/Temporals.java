@@ -132,6 +132,12 @@ public final class Temporals {
                 parseNanos(fields.group(6)));
     }
 
+    /** Truncates to {@code scale} fractional digits, as CURRENT_TIMESTAMP does. */
+    public static Instant truncateInstant(Instant instant, int scale) {
+        long unit = Math.powExact(10L, NANO_DIGITS - scale);
+        return Instant.ofEpochSecond(instant.getEpochSecond(), instant.getNano() / unit * unit);
+    }
+
     /** Rounds to {@code scale} fractional digits, half up. */
     public static LocalDateTime roundDateTime(LocalDateTime dateTime, int scale) {
         long nanos = dateTime.toLocalTime().toNanoOfDay();

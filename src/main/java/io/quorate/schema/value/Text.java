@@ -29,6 +29,14 @@ public record Text(byte[] bytes) {
         return count;
     }
 
+    public Text stripTrailingSpaces() {
+        int length = bytes.length;
+        while (length > 0 && bytes[length - 1] == ' ') {
+            length--;
+        }
+        return length == bytes.length ? this : new Text(Arrays.copyOf(bytes, length));
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof Text text && Arrays.equals(bytes, text.bytes);

@@ -50,7 +50,7 @@ public final class ReservedWords {
                 .toList();
     }
 
-    static Set<String> splitWords(String words) {
+    public static Set<String> splitWords(String words) {
         return Set.of(words.split("\\s+"));
     }
 }

@@ -201,7 +201,7 @@ public final class StatementNormalizer {
                 if (lexer.readToken() != TokenType.NUMBER) {
                     return false;
                 }
-                values.add(negateNumber((Number) lexer.getValue()));
+                values.add(Numbers.negateNumber((Number) lexer.getValue()));
             } else if (isValue(lexer)) {
                 values.add(lexer.getValue());
             } else if (lexer.isWord("NULL")) {
@@ -213,14 +213,6 @@ public final class StatementNormalizer {
             }
         } while (readSymbol(lexer, ','));
         return lexer.isSymbol(')');
-    }
-
-    private static Object negateNumber(Number number) {
-        return switch (number) {
-            case Long integer -> (Object) (-integer);
-            case Double real -> (Object) (-real);
-            default -> Numbers.toDecimal(number).negate();
-        };
     }
 
     private static boolean readSymbol(Lexer lexer, char symbol) {

@@ -35,6 +35,13 @@ public final class TokenCursor {
         }
     }
 
+    /** Returns the tokens of one statement in the default lexical mode, without comments and the final semicolon. */
+    public static TokenCursor of(String sql) {
+        byte[] bytes = sql.getBytes(UTF_8);
+        return new TokenCursor(
+                StatementNormalizer.removeComments(bytes, 0, bytes.length, new LexicalMode(false, false)));
+    }
+
     private Token createToken(Lexer lexer) {
         TokenType type = lexer.getType();
         Object value = switch (type) {
@@ -93,6 +100,20 @@ public final class TokenCursor {
         if (!acceptKeywords(keywords)) {
             throw createSyntaxError(peekToken(0));
         }
+    }
+
+    public void expectEnd() {
+        if (!isAtEnd()) {
+            throw createSyntaxError(peekToken(0));
+        }
+    }
+
+    public int getPosition() {
+        return position;
+    }
+
+    public void setPosition(int position) {
+        this.position = position;
     }
 
     /** Removes the last tokens of the statement if they are exactly {@code keywords}. */

@@ -1,0 +1,82 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnChange;
+import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableChange;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Coercion;
+import io.quorate.schema.value.ColumnConversion;
+import io.quorate.schema.value.Temporals;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** An ALTER TABLE, CREATE INDEX or DROP INDEX statement. */
+public record AlterTable(TableName table, TableClauses clauses) implements DdlStatement {
+    /**
+     * Applies the statement to {@code source}. The result depends only on the arguments.
+     *
+     * @param now the value, in existing rows, of an added column with DEFAULT CURRENT_TIMESTAMP
+     * @param zone the time zone of TIMESTAMP defaults and of {@code now}
+     */
+    public AlterPlan planChange(TableDefinition source, Instant now, ZoneId zone) {
+        Collation collation = clauses.resolveCollation(source.collation());
+        List<Column> columns = new ColumnListEditor(source, clauses, collation, zone).editColumns();
+        IndexListEditor indexEditor = new IndexListEditor(columns, clauses);
+        indexEditor.inheritIndexes(source);
+        TableValidator.validateColumns(columns);
+        TableDefinition edited = new TableDefinition(
+                source.id(),
+                source.database(),
+                source.name(),
+                columns,
+                indexEditor.addIndexes(),
+                source.nextColumnId(),
+                collation,
+                clauses.resolveComment(source.comment()));
+        List<Column> completedColumns = TableValidator.completeTable(edited, clauses).columns().stream()
+                .map(column -> assignInitialValue(source, column, now, zone))
+                .toList();
+        TableDefinition target = new TableChange(source, edited.withColumns(completedColumns))
+                .planTarget(clauses.contains(TableClause.ForceRewrite.class));
+        if (clauses.contains(TableClause.RequireInstant.class)
+                && target.indexes().stream().anyMatch(index -> index.keyspaceId() == IndexDefinition.UNASSIGNED)) {
+            throw new SqlException(
+                    ErrorCode.ALTER_ALGORITHM_NOT_SUPPORTED,
+                    "ALGORITHM=INSTANT is not supported for this operation. Try ALGORITHM=COPY/INPLACE.");
+        }
+        return new AlterPlan(target, clauses.getAutoIncrement());
+    }
+
+    private static Column assignInitialValue(TableDefinition source, Column column, Instant now, ZoneId zone) {
+        Optional<Column> previous = source.findColumnById(column.id());
+        if (column.isAutoIncrement() && previous.filter(Column::isAutoIncrement).isEmpty()) {
+            // Nodes convert rows independently and in any order, so they cannot number them.
+            throw SqlException.unsupported("adding AUTO_INCREMENT to an existing table");
+        }
+        if (previous.isEmpty()) {
+            return column.withInitialValue(computeInitialValue(column, now, zone));
+        }
+        ColumnConversion.checkSupported(previous.get().type(), column.type());
+        return new ColumnChange(previous.get(), column).inheritInitialValue();
+    }
+
+    private static @Nullable Object computeInitialValue(Column column, Instant now, ZoneId zone) {
+        boolean needsZeroDate =
+                column.type().kind().isTemporal() && column.type().kind() != TypeKind.TIME;
+        return switch (column.defaultValue()) {
+            case ColumnDefault.Constant(Object value) -> value;
+            case ColumnDefault.CurrentTimestamp() ->
+                Coercion.coerce(Temporals.truncateInstant(now, column.type().scale()), column, zone, 0);
+            default -> column.nullable() || needsZeroDate ? null : Coercion.getImplicitDefault(column.type());
+        };
+    }
+}

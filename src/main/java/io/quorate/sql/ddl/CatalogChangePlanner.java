@@ -1,0 +1,128 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.StatementContext;
+import io.quorate.store.Catalog;
+import io.quorate.store.CatalogChange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Resolves one DDL statement against a catalog. Apply checks each change again, against the catalog of that moment. */
+final class CatalogChangePlanner {
+    private final Catalog catalog;
+    private final StatementContext context;
+
+    CatalogChangePlanner(Catalog catalog, StatementContext context) {
+        this.catalog = catalog;
+        this.context = context;
+    }
+
+    /** Returns the changes, which are none if IF EXISTS or IF NOT EXISTS applies, or for {@link AlterTable}. */
+    List<CatalogChange> planChanges(DdlStatement statement) {
+        return switch (statement) {
+            case DdlStatement.CreateDatabase create -> planCreateDatabase(create);
+            case DdlStatement.AlterDatabase(String name, CollationClause collation) ->
+                List.of(new CatalogChange.AlterDatabase(new DatabaseDefinition(
+                        name,
+                        collation.resolveCollation(catalog.getDatabase(name).collation()))));
+            case DdlStatement.DropDatabase drop -> planDropDatabase(drop);
+            case CreateTable create ->
+                planCreateTable(
+                        create.buildDefinition(
+                                catalog.getDatabase(create.table().database()).collation(), context.getTimeZone()),
+                        create.clauses().getAutoIncrement(),
+                        create.ifNotExists());
+            case DdlStatement.CreateTableLike(TableName table, boolean ifNotExists, TableName source) ->
+                planCreateTable(getTable(source).withName(table.database(), table.name()), 0, ifNotExists);
+            case DdlStatement.DropTables drop -> planDropTables(drop);
+            case DdlStatement.TruncateTable(TableName table) ->
+                List.of(new CatalogChange.TruncateTable(
+                        catalog.getTable(table.database(), table.name()).id()));
+            case DdlStatement.RenameTables rename -> planRenames(rename.renames());
+            case AlterTable _ -> List.of();
+        };
+    }
+
+    /** Returns the table, or throws error 1049 or 1146. */
+    TableDefinition getTable(TableName table) {
+        return catalog.getTable(catalog.getDatabase(table.database()).name(), table.name());
+    }
+
+    private List<CatalogChange> planCreateDatabase(DdlStatement.CreateDatabase create) {
+        String name = create.database().name();
+        return catalog.findDatabase(name) == null
+                ? List.of(new CatalogChange.CreateDatabase(create.database()))
+                : skipOrThrow(
+                        create.ifNotExists(),
+                        ErrorCode.DATABASE_EXISTS,
+                        "Can't create database '" + name + "'; database exists");
+    }
+
+    private List<CatalogChange> planDropDatabase(DdlStatement.DropDatabase drop) {
+        return catalog.findDatabase(drop.name()) != null
+                ? List.of(new CatalogChange.DropDatabase(drop.name()))
+                : skipOrThrow(
+                        drop.ifExists(),
+                        ErrorCode.DROP_UNKNOWN_DATABASE,
+                        "Can't drop database '" + drop.name() + "'; database doesn't exist");
+    }
+
+    private List<CatalogChange> planCreateTable(TableDefinition table, long autoIncrement, boolean ifNotExists) {
+        return catalog.findTable(table.database(), table.name()) == null
+                ? List.of(new CatalogChange.CreateTable(table, autoIncrement))
+                : skipOrThrow(ifNotExists, ErrorCode.TABLE_EXISTS, "Table '" + table.name() + "' already exists");
+    }
+
+    private List<CatalogChange> planDropTables(DdlStatement.DropTables drop) {
+        List<CatalogChange> changes = new ArrayList<>();
+        Set<TableName> seen = new HashSet<>();
+        for (TableName name : drop.tables()) {
+            if (!seen.add(name)) {
+                throw new SqlException(
+                        ErrorCode.DUPLICATE_TABLE_ALIAS, "Not unique table/alias: '" + name.name() + "'");
+            }
+            TableDefinition table = catalog.findTable(name.database(), name.name());
+            changes.addAll(
+                    table != null
+                            ? List.of(new CatalogChange.DropTable(table.id()))
+                            : skipOrThrow(drop.ifExists(), ErrorCode.UNKNOWN_TABLE, "Unknown table '" + name + "'"));
+        }
+        return changes;
+    }
+
+    private List<CatalogChange> planRenames(List<DdlStatement.Rename> renames) {
+        Map<TableName, Long> tableIds = new HashMap<>();
+        catalog.listTables().forEach(table -> tableIds.put(new TableName(table.database(), table.name()), table.id()));
+        List<CatalogChange> changes = new ArrayList<>();
+        for (DdlStatement.Rename rename : renames) {
+            Long tableId = tableIds.get(rename.source());
+            if (tableId == null) {
+                throw new SqlException(ErrorCode.NO_SUCH_TABLE, "Table '" + rename.source() + "' doesn't exist");
+            }
+            if (tableIds.putIfAbsent(rename.target(), tableId) != null) {
+                throw new SqlException(
+                        ErrorCode.TABLE_EXISTS, "Table '" + rename.target().name() + "' already exists");
+            }
+            tableIds.remove(rename.source());
+            changes.add(new CatalogChange.RenameTable(
+                    tableId, rename.target().database(), rename.target().name()));
+        }
+        return changes;
+    }
+
+    private List<CatalogChange> skipOrThrow(boolean skip, ErrorCode code, String message) {
+        SqlException condition = new SqlException(code, message);
+        if (!skip) {
+            throw condition;
+        }
+        context.addNote(condition);
+        return List.of();
+    }
+}

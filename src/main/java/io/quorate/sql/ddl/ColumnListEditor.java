@@ -1,0 +1,115 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the column clauses of one ALTER TABLE statement. As in MySQL, clauses refer to existing columns by their old
+ * names, and AFTER refers to the new names.
+ */
+final class ColumnListEditor {
+    private final TableDefinition source;
+    private final TableClauses clauses;
+    private final Collation tableCollation;
+    private final ZoneId zone;
+    private final List<Column> columns;
+
+    ColumnListEditor(TableDefinition source, TableClauses clauses, Collation tableCollation, ZoneId zone) {
+        this.source = source;
+        this.clauses = clauses;
+        this.tableCollation = tableCollation;
+        this.zone = zone;
+        columns = new ArrayList<>(source.columns());
+    }
+
+    static SqlException createDropError(String name) {
+        return new SqlException(
+                ErrorCode.CANNOT_DROP_COLUMN_OR_KEY, "Can't DROP '" + name + "'; check that column/key exists");
+    }
+
+    List<Column> editColumns() {
+        for (TableClause.DropColumn drop : clauses.listAll(TableClause.DropColumn.class)) {
+            if (!columns.removeIf(column -> column.name().equalsIgnoreCase(drop.name()))) {
+                throw createDropError(drop.name());
+            }
+        }
+        List<Column> uneditedColumns = new ArrayList<>(columns);
+        for (TableClause.ColumnEdit edit : clauses.listAll(TableClause.ColumnEdit.class)) {
+            Column column = uneditedColumns.remove(getPosition(uneditedColumns, edit.name()));
+            columns.set(columns.indexOf(column), editColumn(column, edit));
+        }
+        positionColumns();
+        if (columns.isEmpty()) {
+            throw new SqlException(
+                    ErrorCode.CANNOT_DROP_ALL_COLUMNS,
+                    "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
+        }
+        if (clauses.contains(TableClause.ConvertColumns.class)) {
+            columns.replaceAll(column -> column.type().hasCollation() ? convertColumn(column) : column);
+        }
+        return columns;
+    }
+
+    private Column editColumn(Column column, TableClause.ColumnEdit edit) {
+        return switch (edit) {
+            case TableClause.ChangeColumn change -> change.column().buildColumn(column.id(), tableCollation, zone);
+            case TableClause.RenameColumn rename -> column.withName(rename.newName());
+            case TableClause.AlterDefault alter -> {
+                DefaultClause clause = alter.defaultValue();
+                if (clause != null) {
+                    yield column.withDefault(clause.resolveDefault(column, zone));
+                }
+                yield column.isAutoIncrement() ? column : column.withDefault(new ColumnDefault.None());
+            }
+        };
+    }
+
+    /** Adds the new columns and moves the changed ones, in statement order. */
+    private void positionColumns() {
+        int nextColumnId = source.nextColumnId();
+        for (TableClause.ColumnClause clause : clauses.listAll(TableClause.ColumnClause.class)) {
+            if (!(clause instanceof TableClause.ChangeColumn change)) {
+                insertColumn(clause.column().buildColumn(nextColumnId++, tableCollation, zone), clause.position());
+            } else if (change.position() != null) {
+                int id = source.columns()
+                        .get(source.findColumnPosition(change.name()))
+                        .id();
+                insertColumn(
+                        columns.remove(columns.stream().map(Column::id).toList().indexOf(id)), change.position());
+            }
+        }
+    }
+
+    private void insertColumn(Column column, TableClause.@Nullable Position position) {
+        if (position == null) {
+            columns.add(column);
+        } else {
+            String preceding = position.precedingColumn();
+            columns.add(preceding == null ? 0 : getPosition(columns, preceding) + 1, column);
+        }
+    }
+
+    private Column convertColumn(Column column) {
+        Column converted = column.withType(TypeSpecification.convertType(column, tableCollation));
+        return column.defaultValue() instanceof ColumnDefault.Constant(Object value)
+                ? converted.withDefault(new DefaultClause.Literal(value).resolveDefault(converted, zone))
+                : converted;
+    }
+
+    private int getPosition(List<Column> candidates, String name) {
+        return IntStream.range(0, candidates.size())
+                .filter(position -> candidates.get(position).name().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new SqlException(
+                        ErrorCode.UNKNOWN_COLUMN, "Unknown column '%s' in '%s'".formatted(name, source.name())));
+    }
+}

@@ -1,0 +1,34 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableDefinition;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A CREATE TABLE statement with column definitions. */
+public record CreateTable(TableName table, boolean ifNotExists, TableClauses clauses) implements DdlStatement {
+    /** Returns the validated definition, with unassigned ids. TIMESTAMP defaults are read in {@code zone}. */
+    public TableDefinition buildDefinition(Collation databaseCollation, ZoneId zone) {
+        Collation collation = clauses.resolveCollation(databaseCollation);
+        List<Column> columns = new ArrayList<>();
+        for (TableClause.AddColumn clause : clauses.listAll(TableClause.AddColumn.class)) {
+            columns.add(clause.column().buildColumn(columns.size(), collation, zone));
+        }
+        TableValidator.validateColumns(columns);
+        List<IndexDefinition> indexes = new IndexListEditor(columns, clauses).addIndexes();
+        return TableValidator.completeTable(
+                new TableDefinition(
+                        0,
+                        table.database(),
+                        table.name(),
+                        columns,
+                        indexes,
+                        columns.size(),
+                        collation,
+                        clauses.resolveComment("")),
+                clauses);
+    }
+}

@@ -1,0 +1,51 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.CommitTag;
+import io.quorate.sql.DdlService;
+import io.quorate.sql.StatementContext;
+import io.quorate.sql.UpdateResult;
+import io.quorate.store.Catalog;
+import io.quorate.store.CatalogChange;
+import io.quorate.store.SessionResult;
+import io.quorate.store.Store;
+import java.util.List;
+
+/** Runs DDL statements. Thread-safe; each call blocks until its change is applied or its migration has ended. */
+public final class DdlExecutor {
+    private final Store store;
+    private final DdlService service;
+
+    public DdlExecutor(Store store, DdlService service) {
+        this.store = store;
+        this.service = service;
+    }
+
+    public UpdateResult execute(String sql, StatementContext context) {
+        DdlStatement statement = DdlParser.parseStatement(sql, context.getDatabase());
+        long epoch = context.requireWritableEpoch();
+        Catalog catalog = store.getCatalog();
+        CatalogChangePlanner planner = new CatalogChangePlanner(catalog, context);
+        if (statement instanceof AlterTable alter) {
+            TableDefinition table = planner.getTable(alter.table());
+            if (!alter.clauses().clauses().isEmpty()) {
+                context.awaitResult(service.alterTable(epoch, table, sql, context));
+            }
+            return UpdateResult.EMPTY;
+        }
+        List<CatalogChange> changes = planner.planChanges(statement);
+        long affectedRows = switch (statement) {
+            case DdlStatement.CreateDatabase _, DdlStatement.AlterDatabase _ -> 1;
+            case DdlStatement.DropDatabase drop ->
+                catalog.listTables(drop.name()).size();
+            default -> 0;
+        };
+        if (!changes.isEmpty()) {
+            CommitTag tag = context.getCommitTag();
+            SessionResult result =
+                    tag == null ? null : new SessionResult(tag.sessionId(), tag.sequence(), affectedRows, 0);
+            context.awaitCommit(service.changeCatalog(epoch, changes, result));
+        }
+        return new UpdateResult(affectedRows, 0, "");
+    }
+}

@@ -1,0 +1,240 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.parse.Token;
+import io.quorate.sql.parse.TokenCursor;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses DDL by recursive descent. Each token is either understood or the cause of an error, so no clause can be
+ * ignored: error 1235 for a feature of MySQL that is not implemented, and error 1064 for anything else.
+ */
+public final class DdlParser {
+    private static final Map<String, String> UNSUPPORTED_OBJECTS = Map.ofEntries(
+            Map.entry("TEMPORARY", "temporary tables"),
+            Map.entry("VIEW", "views"),
+            Map.entry("TRIGGER", "triggers"),
+            Map.entry("EVENT", "events"),
+            Map.entry("PROCEDURE", "stored procedures"),
+            Map.entry("FUNCTION", "stored functions"),
+            Map.entry("FULLTEXT", "FULLTEXT indexes"),
+            Map.entry("SPATIAL", "SPATIAL indexes"),
+            Map.entry("USER", "account statements; use quorate user"),
+            Map.entry("ROLE", "account statements; use quorate user"),
+            Map.entry("TABLESPACE", "tablespaces"),
+            Map.entry("LOGFILE", "log file groups"),
+            Map.entry("SERVER", "federated servers"),
+            Map.entry("RESOURCE", "resource groups"),
+            Map.entry("INSTANCE", "ALTER INSTANCE"));
+
+    private final TokenCursor cursor;
+    private final @Nullable String defaultDatabase;
+    private final TableClauseParser clauseParser;
+
+    private DdlParser(TokenCursor cursor, @Nullable String defaultDatabase, Consumer<SqlException> errorHandler) {
+        this.cursor = cursor;
+        this.defaultDatabase = defaultDatabase;
+        clauseParser = new TableClauseParser(cursor, errorHandler);
+    }
+
+    /** Parses one statement, which may have comments and a final semicolon. */
+    public static DdlStatement parseStatement(String sql, @Nullable String defaultDatabase) {
+        return parseStatement(sql, defaultDatabase, error -> {
+            throw error;
+        });
+    }
+
+    /** Returns the errors of a statement that do not depend on the catalog: up to one for each column and index. */
+    public static List<SqlException> listErrors(String sql) {
+        List<SqlException> errors = new ArrayList<>();
+        try {
+            if (parseStatement(sql, "", errors::add) instanceof CreateTable create) {
+                create.buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
+            }
+        } catch (SqlException e) {
+            // Any other error can be a consequence of a skipped definition.
+            if (errors.isEmpty() || e.getCode() == ErrorCode.NOT_SUPPORTED) {
+                errors.add(e);
+            }
+        }
+        return errors;
+    }
+
+    private static DdlStatement parseStatement(
+            String sql, @Nullable String defaultDatabase, Consumer<SqlException> errorHandler) {
+        TokenCursor cursor = TokenCursor.of(sql);
+        DdlStatement statement = new DdlParser(cursor, defaultDatabase, errorHandler).readStatement();
+        cursor.expectEnd();
+        return statement;
+    }
+
+    /** Parses a statement that starts a migration: ALTER TABLE, CREATE INDEX or DROP INDEX. */
+    public static AlterTable parseAlterTable(String sql, @Nullable String defaultDatabase) {
+        if (parseStatement(sql, defaultDatabase) instanceof AlterTable statement) {
+            return statement;
+        }
+        throw new SqlException(
+                ErrorCode.INVALID_ARGUMENTS,
+                "A migration needs ALTER TABLE (other than RENAME TO), CREATE INDEX or DROP INDEX; run other statements with a MySQL client");
+    }
+
+    private DdlStatement readStatement() {
+        Token first = cursor.readToken();
+        return switch (first.text()) {
+            case "CREATE" -> readCreate();
+            case "ALTER" -> cursor.acceptAny("DATABASE", "SCHEMA") ? readAlterDatabase() : readAlterTable();
+            case "DROP" -> readDrop();
+            case "RENAME" -> {
+                expectTableKeyword();
+                yield new DdlStatement.RenameTables(DdlTokens.readList(cursor, this::readRename));
+            }
+            case "TRUNCATE" -> {
+                cursor.acceptKeywords("TABLE");
+                yield new DdlStatement.TruncateTable(readTableName());
+            }
+            default -> throw cursor.createSyntaxError(first);
+        };
+    }
+
+    private void expectTableKeyword() {
+        Token first = cursor.peekToken(0);
+        if (!cursor.acceptAny("TABLE", "TABLES")) {
+            // Clauses such as DEFINER can precede the object type.
+            cursor.readUntil(UNSUPPORTED_OBJECTS.keySet().toArray(String[]::new));
+            DdlTokens.refuseFeatures(cursor, UNSUPPORTED_OBJECTS);
+            throw cursor.createSyntaxError(first);
+        }
+    }
+
+    private DdlStatement readCreate() {
+        if (cursor.acceptAny("DATABASE", "SCHEMA")) {
+            boolean ifNotExists = cursor.acceptKeywords("IF", "NOT", "EXISTS");
+            String name = DdlTokens.checkName(cursor.readIdentifier(), "database", ErrorCode.INVALID_DATABASE_NAME);
+            return new DdlStatement.CreateDatabase(
+                    new DatabaseDefinition(
+                            checkUserDatabase(name), readDatabaseOptions().resolveCollation(Collation.DEFAULT)),
+                    ifNotExists);
+        }
+        boolean unique = cursor.acceptKeywords("UNIQUE", "INDEX");
+        if (!unique && !cursor.acceptKeywords("INDEX")) {
+            return readCreateTable();
+        }
+        String name = cursor.readIdentifier();
+        clauseParser.acceptIndexType();
+        cursor.expectKeywords("ON");
+        TableName table = readTableName();
+        clauseParser.readCreateIndex(name, unique);
+        return new AlterTable(table, clauseParser.getClauses());
+    }
+
+    private DdlStatement readCreateTable() {
+        expectTableKeyword();
+        boolean ifNotExists = cursor.acceptKeywords("IF", "NOT", "EXISTS");
+        TableName table = readNewTableName();
+        boolean parenthesized = cursor.acceptKeywords("(", "LIKE");
+        if (parenthesized || cursor.acceptKeywords("LIKE")) {
+            TableName source = readTableName();
+            if (parenthesized) {
+                cursor.expectKeywords(")");
+            }
+            return new DdlStatement.CreateTableLike(table, ifNotExists, source);
+        }
+        if (cursor.peekToken(0).hasText("(")) {
+            clauseParser.readElements();
+        }
+        readUntilEnd(clauseParser::readOptions);
+        return new CreateTable(table, ifNotExists, clauseParser.getClauses());
+    }
+
+    private DdlStatement readAlterTable() {
+        expectTableKeyword();
+        TableName table = readTableName();
+        readUntilEnd(() -> clauseParser.readAction(this::readNewTableName));
+        DdlTokens.refuseFeatures(cursor, Map.of("PARTITION", "partitioning"));
+        TableClauses clauses = clauseParser.getClauses();
+        List<TableClause.RenameTable> renames = clauses.listAll(TableClause.RenameTable.class);
+        if (renames.isEmpty() || renames.getLast().target().equals(table)) {
+            return new AlterTable(table, clauses);
+        }
+        if (clauses.clauses().size() > 1) {
+            throw SqlException.unsupported("RENAME TO together with other changes");
+        }
+        return new DdlStatement.RenameTables(
+                List.of(new DdlStatement.Rename(table, renames.getLast().target())));
+    }
+
+    /** Calls {@code elementReader} for each element of a comma-separated list, which may be empty. */
+    private void readUntilEnd(Runnable elementReader) {
+        for (boolean hasElement = !cursor.isAtEnd(); hasElement; hasElement = cursor.acceptKeywords(",")) {
+            elementReader.run();
+        }
+    }
+
+    private DdlStatement readAlterDatabase() {
+        Token next = cursor.peekToken(0);
+        boolean hasName = TokenCursor.isIdentifier(next) && !next.hasText("CHARSET") && !next.hasText("ENCRYPTION");
+        String name = hasName ? cursor.readIdentifier() : TableName.requireDatabase(defaultDatabase);
+        return new DdlStatement.AlterDatabase(checkUserDatabase(name), readDatabaseOptions());
+    }
+
+    private CollationClause readDatabaseOptions() {
+        CollationClause collation = CollationClause.NONE;
+        while (!cursor.isAtEnd()) {
+            collation = collation.mergeWith(clauseParser.readDatabaseOption());
+        }
+        return collation;
+    }
+
+    private DdlStatement readDrop() {
+        if (cursor.acceptAny("DATABASE", "SCHEMA")) {
+            boolean ifExists = cursor.acceptKeywords("IF", "EXISTS");
+            return new DdlStatement.DropDatabase(checkUserDatabase(cursor.readIdentifier()), ifExists);
+        }
+        if (cursor.acceptKeywords("INDEX")) {
+            String name = cursor.readIdentifier();
+            cursor.expectKeywords("ON");
+            TableName table = readTableName();
+            clauseParser.readDropIndex(name);
+            return new AlterTable(table, clauseParser.getClauses());
+        }
+        expectTableKeyword();
+        boolean ifExists = cursor.acceptKeywords("IF", "EXISTS");
+        List<TableName> tables = DdlTokens.readList(cursor, this::readTableName);
+        cursor.acceptAny("RESTRICT", "CASCADE");
+        return new DdlStatement.DropTables(tables, ifExists);
+    }
+
+    private DdlStatement.Rename readRename() {
+        TableName source = readTableName();
+        cursor.expectKeywords("TO");
+        return new DdlStatement.Rename(source, readNewTableName());
+    }
+
+    private TableName readTableName() {
+        TableName table = TableName.readFrom(cursor, defaultDatabase);
+        checkUserDatabase(table.database());
+        return table;
+    }
+
+    private TableName readNewTableName() {
+        TableName table = readTableName();
+        DdlTokens.checkName(table.name(), "table", ErrorCode.INVALID_TABLE_NAME);
+        return table;
+    }
+
+    private static String checkUserDatabase(String name) {
+        if (DatabaseDefinition.isSystemName(name)) {
+            throw new SqlException(
+                    ErrorCode.DATABASE_ACCESS_DENIED, "Access denied to database '" + name + "', which is read-only");
+        }
+        return name;
+    }
+}

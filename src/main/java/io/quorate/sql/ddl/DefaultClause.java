@@ -1,0 +1,71 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Coercion;
+import io.quorate.schema.value.Numbers;
+import java.math.BigInteger;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
+/** The operand of DEFAULT or ON UPDATE, before it is checked against its column. */
+public sealed interface DefaultClause {
+    /** Returns the default of {@code column}, or throws error 1067 or 1101 if this clause is invalid for it. */
+    ColumnDefault resolveDefault(Column column, ZoneId zone);
+
+    private static SqlException createInvalidDefaultError(Column column, @Nullable SqlException cause) {
+        return new SqlException(ErrorCode.INVALID_DEFAULT, "Invalid default value for '" + column.name() + "'", cause);
+    }
+
+    record CurrentTimestamp(int scale) implements DefaultClause {
+        boolean isValidFor(ColumnType type) {
+            return (type.kind() == TypeKind.DATETIME || type.kind() == TypeKind.TIMESTAMP) && type.scale() == scale;
+        }
+
+        @Override
+        public ColumnDefault resolveDefault(Column column, ZoneId zone) {
+            if (!isValidFor(column.type())) {
+                throw createInvalidDefaultError(column, null);
+            }
+            return new ColumnDefault.CurrentTimestamp();
+        }
+    }
+
+    /** A hexadecimal or bit literal: a number for a numeric column, otherwise a byte string. */
+    record HexLiteral(Binary value) implements DefaultClause {
+        @Override
+        public ColumnDefault resolveDefault(Column column, ZoneId zone) {
+            Object literal =
+                    column.type().kind().isNumeric() ? Numbers.narrowInteger(new BigInteger(1, value.bytes())) : value;
+            return new Literal(literal).resolveDefault(column, zone);
+        }
+    }
+
+    record Literal(@Nullable Object value) implements DefaultClause {
+        @Override
+        public ColumnDefault resolveDefault(Column column, ZoneId zone) {
+            if (value != null && column.type().kind().isLargeObject()) {
+                throw new SqlException(
+                        ErrorCode.BLOB_CANNOT_HAVE_DEFAULT,
+                        "BLOB, TEXT, GEOMETRY or JSON column '" + column.name() + "' can't have a default value");
+            }
+            if (column.isAutoIncrement()) {
+                if (value != null) {
+                    throw createInvalidDefaultError(column, null);
+                }
+                return column.defaultValue();
+            }
+            try {
+                Object coerced = Coercion.coerce(value, column, zone, 0);
+                return coerced == null ? new ColumnDefault.None() : new ColumnDefault.Constant(coerced);
+            } catch (SqlException e) {
+                throw e.getCode() == ErrorCode.NOT_SUPPORTED ? e : createInvalidDefaultError(column, e);
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.quorate.sql.ddl;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An element or option of CREATE TABLE, or an action of ALTER TABLE. */
+public sealed interface TableClause {
+    /** A clause that defines a column. */
+    sealed interface ColumnClause extends TableClause {
+        ColumnSpecification column();
+
+        @Nullable
+        Position position();
+    }
+
+    /** AFTER {@code precedingColumn}, or FIRST if that is null. */
+    record Position(@Nullable String precedingColumn) {}
+
+    /** A clause that applies to the existing column {@code name}. */
+    sealed interface ColumnEdit extends TableClause {
+        String name();
+    }
+
+    record AddColumn(ColumnSpecification column, @Nullable Position position) implements ColumnClause {}
+
+    record ChangeColumn(
+            String name,
+            ColumnSpecification column,
+            @Nullable Position position) implements ColumnClause, ColumnEdit {}
+
+    record RenameColumn(String name, String newName) implements ColumnEdit {}
+
+    /** SET DEFAULT, or DROP DEFAULT if {@code defaultValue} is null. */
+    record AlterDefault(String name, @Nullable DefaultClause defaultValue) implements ColumnEdit {}
+
+    record DropColumn(String name) implements TableClause {}
+
+    /** A null {@code name} is derived from the first column. */
+    record AddIndex(@Nullable String name, boolean unique, List<String> columnNames, String comment)
+            implements TableClause {}
+
+    record DropIndex(String name) implements TableClause {}
+
+    record RenameIndex(String name, String newName) implements TableClause {}
+
+    record RenameTable(TableName target) implements TableClause {}
+
+    record SetCollation(CollationClause collation) implements TableClause {}
+
+    /** Gives every text column the table's new collation. */
+    record ConvertColumns() implements TableClause {}
+
+    record SetComment(String comment) implements TableClause {}
+
+    record SetAutoIncrement(long nextValue) implements TableClause {}
+
+    record ForceRewrite() implements TableClause {}
+
+    record RequireInstant() implements TableClause {}
+}

@@ -1,0 +1,40 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.Collation;
+import java.util.List;
+import java.util.Optional;
+
+/** The clauses of one statement, in order. */
+public record TableClauses(List<TableClause> clauses) {
+    <T extends TableClause> List<T> listAll(Class<T> type) {
+        return clauses.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    boolean contains(Class<? extends TableClause> type) {
+        return clauses.stream().anyMatch(type::isInstance);
+    }
+
+    Collation resolveCollation(Collation inherited) {
+        return listAll(TableClause.SetCollation.class).stream()
+                .map(TableClause.SetCollation::collation)
+                .reduce(CollationClause.NONE, CollationClause::mergeWith)
+                .resolveCollation(inherited);
+    }
+
+    String resolveComment(String inherited) {
+        return findLast(TableClause.SetComment.class)
+                .map(TableClause.SetComment::comment)
+                .orElse(inherited);
+    }
+
+    /** Returns the value of the AUTO_INCREMENT option, or 0. */
+    long getAutoIncrement() {
+        return findLast(TableClause.SetAutoIncrement.class)
+                .map(TableClause.SetAutoIncrement::nextValue)
+                .orElse(0L);
+    }
+
+    private <T extends TableClause> Optional<T> findLast(Class<T> type) {
+        return listAll(type).reversed().stream().findFirst();
+    }
+}

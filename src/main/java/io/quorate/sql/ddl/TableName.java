@@ -1,0 +1,30 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.parse.TokenCursor;
+import org.jspecify.annotations.Nullable;
+
+/** A table name with its database resolved. */
+public record TableName(String database, String name) {
+    /** Reads {@code [database.]table}. */
+    public static TableName readFrom(TokenCursor cursor, @Nullable String defaultDatabase) {
+        String first = cursor.readIdentifier();
+        return cursor.acceptKeywords(".")
+                ? new TableName(first, cursor.readIdentifier())
+                : new TableName(requireDatabase(defaultDatabase), first);
+    }
+
+    /** Returns {@code database}, or throws error 1046 if it is null. */
+    public static String requireDatabase(@Nullable String database) {
+        if (database == null) {
+            throw new SqlException(ErrorCode.NO_DATABASE_SELECTED, "No database selected");
+        }
+        return database;
+    }
+
+    @Override
+    public String toString() {
+        return database + "." + name;
+    }
+}

@@ -1,0 +1,164 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Enforces InnoDB's limits on definitions, so that every table can also be created in MySQL. */
+final class TableValidator {
+    private static final int MAX_COLUMN_COUNT = 1017;
+    private static final int MAX_INDEX_COUNT = 64;
+    private static final int MAX_KEY_PART_COUNT = 16;
+    private static final int MAX_KEY_BYTES = 3072;
+    private static final int MAX_ROW_BYTES = 65_535;
+
+    private TableValidator() {}
+
+    static void validateColumns(List<Column> columns) {
+        if (columns.isEmpty()) {
+            throw new SqlException(ErrorCode.TABLE_WITHOUT_COLUMNS, "A table must have at least 1 column");
+        }
+        checkLimit(columns.size(), MAX_COLUMN_COUNT, ErrorCode.TOO_MANY_COLUMNS, "Too many columns");
+        checkDistinctNames(columns);
+    }
+
+    static void validateIndexNames(List<IndexDefinition> indexes) {
+        checkLimit(indexes.size(), MAX_INDEX_COUNT, ErrorCode.TOO_MANY_KEYS, "Too many keys specified");
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        for (IndexDefinition index : indexes) {
+            if (!names.add(index.name())) {
+                throw index.isPrimary()
+                        ? new SqlException(ErrorCode.MULTIPLE_PRIMARY_KEYS, "Multiple primary key defined")
+                        : new SqlException(ErrorCode.DUPLICATE_KEY_NAME, "Duplicate key name '" + index.name() + "'");
+            }
+        }
+        if (!names.contains(IndexDefinition.PRIMARY_NAME)) {
+            throw SqlException.unsupported("tables without a primary key");
+        }
+    }
+
+    /** Makes the primary key columns NOT NULL, and validates the result. */
+    static TableDefinition completeTable(TableDefinition draft, TableClauses clauses) {
+        Predicate<Column> isInPrimaryKey =
+                column -> draft.primaryKey().columnIds().contains(column.id());
+        for (TableClause.ColumnClause clause : clauses.listAll(TableClause.ColumnClause.class)) {
+            Column column =
+                    draft.columns().get(draft.findColumnPosition(clause.column().name()));
+            if (clause.column().isExplicitlyNullable() && isInPrimaryKey.test(column)) {
+                throw new SqlException(
+                        ErrorCode.NULLABLE_PRIMARY_KEY,
+                        "All parts of a PRIMARY KEY must be NOT NULL; if you need NULL in a key, use UNIQUE instead");
+            }
+        }
+        TableDefinition table = draft.withColumns(draft.columns().stream()
+                .map(column -> isInPrimaryKey.test(column) ? column.withNullable(false) : column)
+                .toList());
+        table.indexes().forEach(index -> validateKeyColumns(table.getIndexColumns(index)));
+        validateAutoIncrement(table);
+        long nullBitmapSize =
+                Math.ceilDiv(table.columns().stream().filter(Column::nullable).count(), Byte.SIZE);
+        long rowSize = nullBitmapSize
+                + table.columns().stream()
+                        .mapToLong(column -> getInlineSize(column.type()))
+                        .sum();
+        checkLimit(
+                rowSize,
+                MAX_ROW_BYTES,
+                ErrorCode.ROW_TOO_LARGE,
+                "Row size in bytes, not counting TEXT and BLOB columns, is too large");
+        return table;
+    }
+
+    private static void validateKeyColumns(List<Column> columns) {
+        checkLimit(columns.size(), MAX_KEY_PART_COUNT, ErrorCode.TOO_MANY_KEY_PARTS, "Too many key parts specified");
+        checkDistinctNames(columns);
+        for (Column column : columns) {
+            TypeKind kind = column.type().kind();
+            if (kind == TypeKind.JSON) {
+                throw new SqlException(
+                        ErrorCode.JSON_USED_AS_KEY, "JSON column '" + column.name() + "' cannot be indexed");
+            }
+            if (kind.isLargeObject()) {
+                throw new SqlException(
+                        ErrorCode.BLOB_KEY_WITHOUT_LENGTH,
+                        "BLOB/TEXT column '" + column.name() + "' used in key specification without a key length");
+            }
+            if (getValueSize(column.type()) == 0) {
+                throw new SqlException(
+                        ErrorCode.COLUMN_NOT_INDEXABLE,
+                        "The used storage engine can't index column '" + column.name() + "'");
+            }
+        }
+        long keySize = columns.stream()
+                .mapToLong(column -> getValueSize(column.type()))
+                .sum();
+        checkLimit(keySize, MAX_KEY_BYTES, ErrorCode.KEY_TOO_LONG, "Specified key was too long in bytes");
+    }
+
+    private static void validateAutoIncrement(TableDefinition table) {
+        List<Integer> ids = table.columns().stream()
+                .filter(Column::isAutoIncrement)
+                .map(Column::id)
+                .toList();
+        if (!ids.isEmpty()
+                && table.indexes().stream()
+                        .noneMatch(index -> index.columnIds().subList(0, 1).equals(ids))) {
+            throw new SqlException(
+                    ErrorCode.INVALID_AUTO_INCREMENT_KEY,
+                    "Incorrect table definition; there can be only one auto column and it must be defined as a key");
+        }
+    }
+
+    private static void checkDistinctNames(List<Column> columns) {
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        for (Column column : columns) {
+            if (!names.add(column.name())) {
+                throw new SqlException(
+                        ErrorCode.DUPLICATE_COLUMN_NAME, "Duplicate column name '" + column.name() + "'");
+            }
+        }
+    }
+
+    private static void checkLimit(long actual, int maximum, ErrorCode code, String problem) {
+        if (actual > maximum) {
+            throw new SqlException(code, "%s: actual=%d, maximum=%d".formatted(problem, actual, maximum));
+        }
+    }
+
+    /** Returns the bytes that MySQL reserves for the type in a row. */
+    private static long getInlineSize(ColumnType type) {
+        if (type.kind().isLargeObject()) {
+            return (long) type.kind().getByteWidth() + Long.BYTES;
+        }
+        long size = getValueSize(type);
+        return type.kind() == TypeKind.VARCHAR || type.kind() == TypeKind.VARBINARY
+                ? size + getCounterSize(size)
+                : size;
+    }
+
+    /** Returns the size of the type's largest value in MySQL. */
+    private static long getValueSize(ColumnType type) {
+        return switch (type.kind().getFamily()) {
+            case TEXT, BINARY, JSON -> type.getMaxByteLength();
+            case DECIMAL -> getPackedSize(type.length() - type.scale()) + getPackedSize(type.scale());
+            case ENUM -> getCounterSize(type.enumValues().size());
+            default -> type.kind().getByteWidth() + Math.ceilDiv(type.scale(), 2L);
+        };
+    }
+
+    private static long getPackedSize(int digitCount) {
+        return digitCount / 9 * 4L + Math.ceilDiv(digitCount % 9, 2);
+    }
+
+    private static int getCounterSize(long maxValue) {
+        return maxValue < 256 ? 1 : 2;
+    }
+}

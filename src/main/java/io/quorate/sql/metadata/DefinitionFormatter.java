@@ -1,0 +1,119 @@
+package io.quorate.sql.metadata;
+
+import static java.util.stream.Collectors.joining;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.SqlQuoting;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Text;
+import io.quorate.schema.value.ValueFormat;
+import java.time.ZoneId;
+import java.util.stream.Stream;
+
+/** Prints definitions as MySQL's SHOW CREATE statements do. */
+public final class DefinitionFormatter {
+    /** The engine that clients are told of: they use the name to decide that tables are transactional. */
+    static final String ENGINE = "InnoDB";
+
+    private DefinitionFormatter() {}
+
+    static String formatDatabase(DatabaseDefinition database, boolean ifNotExists) {
+        Collation collation = database.collation();
+        return "CREATE DATABASE %s%s /*!40100 DEFAULT CHARACTER SET %s%s */ /*!80016 DEFAULT ENCRYPTION='N' */"
+                .formatted(
+                        ifNotExists ? "/*!32312 IF NOT EXISTS*/ " : "",
+                        SqlQuoting.quoteIdentifier(database.name()),
+                        collation.getCharacterSet().getSqlName(),
+                        isImplied(collation) ? "" : " COLLATE " + collation.getSqlName());
+    }
+
+    /** Returns the CREATE TABLE statement of {@code table}, with TIMESTAMP defaults in {@code zone}. */
+    public static String formatTable(TableDefinition table, long nextAutoIncrement, ZoneId zone) {
+        Stream<String> columns = table.columns().stream().map(column -> formatColumn(column, table.collation(), zone));
+        Stream<String> indexes = table.indexes().stream().map(index -> formatIndex(table, index));
+        StringBuilder output = new StringBuilder("CREATE TABLE ").append(SqlQuoting.quoteIdentifier(table.name()));
+        output.append(Stream.concat(columns, indexes).collect(joining(",\n  ", " (\n  ", "\n) ENGINE=" + ENGINE)));
+        if (table.findAutoIncrementPosition() >= 0 && nextAutoIncrement != 1) {
+            output.append(" AUTO_INCREMENT=").append(Long.toUnsignedString(nextAutoIncrement));
+        }
+        output.append(" DEFAULT CHARSET=")
+                .append(table.collation().getCharacterSet().getSqlName());
+        if (!isImplied(table.collation())) {
+            output.append(" COLLATE=").append(table.collation().getSqlName());
+        }
+        return output.append(formatComment(" COMMENT=", table.comment())).toString();
+    }
+
+    public static String formatColumn(Column column, Collation tableCollation, ZoneId zone) {
+        ColumnType type = column.type();
+        StringBuilder output = new StringBuilder(SqlQuoting.quoteIdentifier(column.name()))
+                .append(' ')
+                .append(type.toSql());
+        if (type.hasCollation()) {
+            output.append(formatCollation(type.collation(), tableCollation));
+        }
+        if (!column.nullable()) {
+            output.append(" NOT NULL");
+        } else if (type.kind() == TypeKind.TIMESTAMP) {
+            output.append(" NULL");
+        }
+        output.append(
+                switch (column.defaultValue()) {
+                    case ColumnDefault.None() ->
+                        column.nullable()
+                                        && !(type.kind().isString()
+                                                && type.kind().isLargeObject())
+                                ? " DEFAULT NULL"
+                                : "";
+                    case ColumnDefault.Constant(Object value) -> " DEFAULT " + formatLiteral(value, type, zone);
+                    case ColumnDefault.CurrentTimestamp() -> " DEFAULT " + formatCurrentTimestamp(type);
+                    case ColumnDefault.AutoIncrement() -> " AUTO_INCREMENT";
+                });
+        if (column.onUpdateCurrentTimestamp()) {
+            output.append(" ON UPDATE ").append(formatCurrentTimestamp(type));
+        }
+        return output.append(formatComment(" COMMENT ", column.comment())).toString();
+    }
+
+    static String formatCurrentTimestamp(ColumnType type) {
+        return "CURRENT_TIMESTAMP" + (type.scale() == 0 ? "" : "(" + type.scale() + ")");
+    }
+
+    private static String formatCollation(Collation collation, Collation tableCollation) {
+        String clause = " COLLATE " + collation.getSqlName();
+        if (collation != tableCollation) {
+            return " CHARACTER SET " + collation.getCharacterSet().getSqlName() + clause;
+        }
+        return collation.isDefault() ? "" : clause;
+    }
+
+    private static String formatLiteral(Object value, ColumnType type, ZoneId zone) {
+        return value instanceof Binary binary && !new Text(binary.bytes()).isAscii()
+                ? binary.toString()
+                : SqlQuoting.quoteString(ValueFormat.format(value, type.scale(), zone));
+    }
+
+    private static String formatIndex(TableDefinition table, IndexDefinition index) {
+        String key = (index.unique() ? "UNIQUE KEY " : "KEY ") + SqlQuoting.quoteIdentifier(index.name());
+        String columns = table.getIndexColumns(index).stream()
+                .map(column -> SqlQuoting.quoteIdentifier(column.name()))
+                .collect(joining(",", " (", ")"));
+        return (index.isPrimary() ? "PRIMARY KEY" : key) + columns + formatComment(" COMMENT ", index.comment());
+    }
+
+    private static String formatComment(String keyword, String comment) {
+        return comment.isEmpty() ? "" : keyword + SqlQuoting.quoteString(comment);
+    }
+
+    /** Returns whether the character set implies {@code collation} in every MySQL version. */
+    private static boolean isImplied(Collation collation) {
+        return collation.isDefault() && collation != Collation.UTF8MB4_0900_AI_CI;
+    }
+}

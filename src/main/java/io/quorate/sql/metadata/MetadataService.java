@@ -1,0 +1,51 @@
+package io.quorate.sql.metadata;
+
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.sql.DdlService;
+import io.quorate.sql.ResultColumn;
+import io.quorate.sql.RowSet;
+import io.quorate.sql.StatementContext;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers SHOW and DESCRIBE statements, and supplies the system tables to the query planner. Thread-safe. */
+public final class MetadataService {
+    private final Store store;
+    private final DdlService ddlService;
+
+    public MetadataService(Store store, DdlService ddlService) {
+        this.store = store;
+        this.ddlService = ddlService;
+    }
+
+    /** Runs a SHOW or DESCRIBE statement that has no WHERE clause. */
+    public RowSet executeShow(String sql, StatementContext context) {
+        try (ReadView view = store.openReadView()) {
+            return new ShowExecutor(sql, new SystemRows(store, view, context), ddlService).executeStatement();
+        }
+    }
+
+    public boolean isSystemDatabase(String database) {
+        return DatabaseDefinition.isSystemName(database);
+    }
+
+    /** Returns the columns of a system table, or null if it does not exist. */
+    public @Nullable List<ResultColumn> findColumns(String database, String table) {
+        return SystemTables.findTable(database + "." + table)
+                .map(SystemTables.SystemTable::columns)
+                .orElse(null);
+    }
+
+    public List<@Nullable Object[]> readRows(String database, String table, StatementContext context) {
+        SystemTables.SystemTable systemTable =
+                SystemTables.findTable(database + "." + table).orElseThrow();
+        try (ReadView view = store.openReadView()) {
+            return MetadataRow.toArrays(
+                    new SystemRows(store, view, context)
+                            .readRows(systemTable, view.getCatalog().listTables()),
+                    systemTable.listColumnNames());
+        }
+    }
+}

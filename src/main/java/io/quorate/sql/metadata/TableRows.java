@@ -1,0 +1,173 @@
+package io.quorate.sql.metadata;
+
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.Role;
+import io.quorate.store.Keyspace;
+import io.quorate.store.ReadView;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that describe one user table in information_schema. */
+record TableRows(TableDefinition table) {
+    static final String CATALOG = "def";
+
+    private static final int TABLE_FORMAT_VERSION = 10;
+
+    MetadataRow describeTable(ReadView view, long nextAutoIncrement) {
+        Keyspace rows = view.getKeyspace(table.primaryKey().keyspaceId());
+        long rowCount = rows.estimateKeyCount();
+        long dataLength = rows.estimateBytes();
+        MetadataRow row = createRow()
+                .set("TABLE_TYPE", "BASE TABLE")
+                .set("ENGINE", DefinitionFormatter.ENGINE)
+                .set("VERSION", TABLE_FORMAT_VERSION)
+                .set("ROW_FORMAT", "Dynamic")
+                .set("TABLE_ROWS", rowCount)
+                .set("AVG_ROW_LENGTH", rowCount == 0 ? 0 : dataLength / rowCount)
+                .set("DATA_LENGTH", dataLength)
+                .set("MAX_DATA_LENGTH", 0)
+                .set(
+                        "INDEX_LENGTH",
+                        table.secondaryIndexes().stream()
+                                .mapToLong(index ->
+                                        view.getKeyspace(index.keyspaceId()).estimateBytes())
+                                .sum())
+                .set("DATA_FREE", 0)
+                .set("TABLE_COLLATION", table.collation().getSqlName())
+                .setAll("", "CREATE_OPTIONS", "PARTITION_COMMENT", "NODEGROUP")
+                .set("TABLE_COMMENT", table.comment());
+        return table.findAutoIncrementPosition() < 0 ? row : row.set("AUTO_INCREMENT", nextAutoIncrement);
+    }
+
+    Stream<MetadataRow> describeColumns(ZoneId zone, Role role) {
+        return table.columns().stream()
+                .map(column -> describeType(column.type())
+                        .set("COLUMN_NAME", column.name())
+                        .set("ORDINAL_POSITION", table.findColumnPositionById(column.id()) + 1L)
+                        .set("COLUMN_DEFAULT", describeDefault(column, zone))
+                        .set("IS_NULLABLE", column.nullable() ? "YES" : "NO")
+                        .set("COLUMN_KEY", describeKeyMembership(column))
+                        .set("EXTRA", describeExtra(column))
+                        .set("PRIVILEGES", role == Role.READER ? "select" : "select,insert,update,references")
+                        .set("COLUMN_COMMENT", column.comment())
+                        .set("GENERATION_EXPRESSION", ""));
+    }
+
+    /** Returns one row for each column of each index that passes {@code filter}. */
+    Stream<MetadataRow> describeIndexColumns(Predicate<IndexDefinition> filter) {
+        return table.indexes().stream()
+                .filter(filter)
+                .flatMap(index ->
+                        table.getIndexColumns(index).stream().map(column -> describeIndexColumn(index, column)));
+    }
+
+    Stream<MetadataRow> describeConstraints() {
+        return table.indexes().stream()
+                .filter(IndexDefinition::unique)
+                .map(index -> createRow()
+                        .set("CONSTRAINT_NAME", index.name())
+                        .set("CONSTRAINT_TYPE", index.isPrimary() ? "PRIMARY KEY" : "UNIQUE")
+                        .set("ENFORCED", "YES"));
+    }
+
+    private MetadataRow describeIndexColumn(IndexDefinition index, Column column) {
+        long position = index.columnIds().indexOf(column.id()) + 1L;
+        return createRow()
+                .setAll(index.name(), "INDEX_NAME", "CONSTRAINT_NAME")
+                .set("NON_UNIQUE", index.unique() ? 0 : 1)
+                .set("SEQ_IN_INDEX", position)
+                .set("ORDINAL_POSITION", position)
+                .set("COLUMN_NAME", column.name())
+                .set("COLLATION", "A")
+                .set("NULLABLE", column.nullable() ? "YES" : "")
+                .set("INDEX_TYPE", "BTREE")
+                .set("COMMENT", "")
+                .set("INDEX_COMMENT", index.comment())
+                .set("IS_VISIBLE", "YES");
+    }
+
+    private MetadataRow createRow() {
+        return new MetadataRow()
+                .setAll(CATALOG, "TABLE_CATALOG", "CONSTRAINT_CATALOG")
+                .setAll(table.database(), "TABLE_SCHEMA", "INDEX_SCHEMA", "CONSTRAINT_SCHEMA")
+                .set("TABLE_NAME", table.name());
+    }
+
+    private MetadataRow describeType(ColumnType type) {
+        TypeKind kind = type.kind();
+        CharacterSet characterSet = type.collation().getCharacterSet();
+        MetadataRow row = createRow().set("DATA_TYPE", kind.getSqlName()).set("COLUMN_TYPE", type.toSql());
+        if (kind.isString()) {
+            row.set("CHARACTER_MAXIMUM_LENGTH", kind.isLargeObject() ? type.getMaxByteLength() : type.length())
+                    .set("CHARACTER_OCTET_LENGTH", type.getMaxByteLength());
+        } else if (kind == TypeKind.ENUM) {
+            long length = type.enumValues().stream()
+                    .mapToLong(label -> label.codePoints().count())
+                    .max()
+                    .orElseThrow();
+            row.set("CHARACTER_MAXIMUM_LENGTH", length)
+                    .set("CHARACTER_OCTET_LENGTH", length * characterSet.getMaxBytesPerCharacter());
+        } else if (kind.isNumeric()) {
+            row.set("NUMERIC_PRECISION", type.getPrecision());
+        } else if (kind.isTemporal() && kind != TypeKind.DATE) {
+            row.set("DATETIME_PRECISION", type.scale());
+        }
+        if (kind.isExactNumeric()) {
+            row.set("NUMERIC_SCALE", type.scale());
+        }
+        return type.hasCollation()
+                ? row.set("CHARACTER_SET_NAME", characterSet.getSqlName())
+                        .set("COLLATION_NAME", type.collation().getSqlName())
+                : row;
+    }
+
+    private static @Nullable String describeDefault(Column column, ZoneId zone) {
+        return switch (column.defaultValue()) {
+            case ColumnDefault.Constant(Binary binary) -> binary.bytes().length == 0 ? "" : binary.toString();
+            case ColumnDefault.Constant(Object value) ->
+                ValueFormat.format(value, column.type().scale(), zone);
+            case ColumnDefault.CurrentTimestamp() -> DefinitionFormatter.formatCurrentTimestamp(column.type());
+            default -> null;
+        };
+    }
+
+    private String describeKeyMembership(Column column) {
+        if (table.primaryKey().columnIds().contains(column.id())) {
+            return "PRI";
+        }
+        List<IndexDefinition> indexes = table.secondaryIndexes().stream()
+                .filter(index -> index.columnIds().getFirst() == column.id())
+                .toList();
+        if (indexes.stream()
+                .anyMatch(index -> index.unique() && index.columnIds().size() == 1)) {
+            return "UNI";
+        }
+        return indexes.isEmpty() ? "" : "MUL";
+    }
+
+    private static String describeExtra(Column column) {
+        StringJoiner extra = new StringJoiner(" ");
+        if (column.isAutoIncrement()) {
+            extra.add("auto_increment");
+        }
+        if (column.defaultValue() instanceof ColumnDefault.CurrentTimestamp) {
+            extra.add("DEFAULT_GENERATED");
+        }
+        if (column.onUpdateCurrentTimestamp()) {
+            extra.add("on update " + DefinitionFormatter.formatCurrentTimestamp(column.type()));
+        }
+        return extra.toString();
+    }
+}
