@@ -195,7 +195,7 @@ public final class MessageCodec {
                 .writeLong(report.incarnation())
                 .writeLong(report.nonce())
                 .writeByte(READINESS_CODES.indexOf(report.readiness()))
-                .writeLong(report.baseIndex())
+                .writePosition(report.basePosition())
                 .writePosition(report.lastPosition())
                 .writeLong(report.commitIndex())
                 .writeLong(report.appliedIndex());
@@ -207,7 +207,7 @@ public final class MessageCodec {
                 reader.readCounter(),
                 reader.readLong(),
                 reader.readCode(READINESS_CODES),
-                reader.readCounter(),
+                reader.readPosition(),
                 reader.readPosition(),
                 reader.readCounter(),
                 reader.readCounter());

@@ -16,22 +16,22 @@ public record NodeReport(
         long incarnation,
         long nonce,
         Readiness readiness,
-        long baseIndex,
+        LogPosition basePosition,
         LogPosition lastPosition,
         long commitIndex,
         long appliedIndex) {
 
     /** Returns whether entries are missing between the node's tables and its log. */
     public boolean isAwaitingSnapshot() {
-        return appliedIndex < baseIndex;
+        return appliedIndex < basePosition.index();
     }
 
     /**
-     * Returns the position that a candidate must hold to count this node. A node that awaits a snapshot demands none:
-     * it has counted toward no commit since its log was reset to a position that a sufficient set of others held.
+     * Returns the position that a candidate must hold to count this node. A node that awaits a snapshot requires only
+     * its committed base, because its later entries have counted toward no commit.
      */
     public LogPosition getRequiredPosition() {
-        return isAwaitingSnapshot() ? LogPosition.ORIGIN : lastPosition;
+        return isAwaitingSnapshot() ? basePosition : lastPosition;
     }
 
     /** Returns the reported trust, or STALE if {@code member} shows that the reporting incarnation is superseded. */

@@ -140,7 +140,7 @@ final class MembershipChanger {
     }
 
     private @Nullable OperationResult appendChange(Membership updated) {
-        if (!replicas.canReachSufficientSet(updated)) {
+        if (!replicas.canReachSufficientSet(updated, TrustState.STALE)) {
             return OperationResult.refused("the change would leave the group without a reachable majority");
         }
         requestIndex = replicas.appendMembership(updated);

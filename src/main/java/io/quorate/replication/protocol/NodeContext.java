@@ -98,7 +98,7 @@ final class NodeContext {
                 state.incarnation(),
                 trust.getNonce(),
                 getReadiness(),
-                log.getOutline().getBaseIndex(),
+                state.base().position(),
                 log.getOutline().getLastPosition(),
                 log.getCommitIndex(),
                 appliedIndex);

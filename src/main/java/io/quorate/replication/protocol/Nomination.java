@@ -35,7 +35,8 @@ record Nomination(NodeId nominee, long highestEpoch) {
                 .thenComparingLong(report -> backlog.applyAsLong(report) / backlogUnit);
         return set.reports().entrySet().stream()
                 .filter(entry -> isEligible(entry.getValue()))
-                .filter(entry -> entry.getValue().lastPosition().index() >= mostReceived.baseIndex())
+                .filter(entry -> entry.getValue().lastPosition().index()
+                        >= mostReceived.basePosition().index())
                 .min(Map.Entry.<NodeId, NodeReport>comparingByValue(preference).thenComparing(Map.Entry::getKey))
                 .map(Map.Entry::getKey);
     }

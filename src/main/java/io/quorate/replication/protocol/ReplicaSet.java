@@ -114,15 +114,15 @@ final class ReplicaSet {
         });
     }
 
-    /** Returns whether a sufficient set is reachable. A replica counts until its first reply is overdue. */
-    boolean canReachSufficientSet(Membership membership) {
+    /** A replica counts with {@code trustBeforeReply} until its first reply arrives or is overdue. */
+    boolean canReachSufficientSet(Membership membership, TrustState trustBeforeReply) {
         return membership.isSufficient(member -> {
             ReplicaStream stream = streams.get(member.id());
             if (stream == null) {
                 return node.log.getState().trust();
             }
             ReplicaRun run = stream.getRun();
-            TrustState trust = run == null ? TrustState.VERIFIED : run.getTrust(member);
+            TrustState trust = run == null ? trustBeforeReply : run.getTrust(member);
             return stream.isReachable() ? trust : TrustState.STALE;
         });
     }

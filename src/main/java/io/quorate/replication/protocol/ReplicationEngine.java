@@ -293,7 +293,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
                 role.getState(),
                 report.trust(),
                 member == null ? 0 : member.incarnation(),
-                report.baseIndex(),
+                report.basePosition().index(),
                 report.lastPosition(),
                 node.log.getSyncs().getDurableIndex(),
                 report.commitIndex(),

@@ -45,6 +45,7 @@ record ReportSet(Membership membership, NavigableMap<NodeId, NodeReport> reports
     Map.Entry<NodeId, NodeReport> findMostReceived() {
         return Collections.max(
                 reports.entrySet(),
-                Comparator.comparing(entry -> entry.getValue().getRequiredPosition()));
+                Map.Entry.comparingByValue(Comparator.comparing(NodeReport::getRequiredPosition)
+                        .thenComparing(report -> !report.isAwaitingSnapshot())));
     }
 }

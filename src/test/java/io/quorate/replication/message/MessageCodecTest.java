@@ -44,7 +44,8 @@ class MessageCodecTest {
         LogPosition position = new LogPosition(3, 40);
         Membership membership = new Membership(List.of(
                 new Member(new NodeId("n1"), "zone é", true, 7, -8), new Member(new NodeId("n2"), "", false, 0, 9)));
-        NodeReport report = new NodeReport(TrustState.UNVERIFIED, 1, -2, Readiness.DELAYED, 4, position, 5, 6);
+        NodeReport report =
+                new NodeReport(TrustState.UNVERIFIED, 1, -2, Readiness.DELAYED, new LogPosition(2, 4), position, 5, 6);
         List<LogEntry> entries = List.of(
                 new LogEntry(3, 41, EntryKind.DATA, new byte[] {1, 2}),
                 new LogEntry(5, 42, EntryKind.EPOCH_START, new byte[0]),

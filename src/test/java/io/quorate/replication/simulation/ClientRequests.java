@@ -35,12 +35,16 @@ final class ClientRequests {
         }
     }
 
+    boolean hasPendingWrites() {
+        return !writes.isEmpty();
+    }
+
     boolean isServingReads() {
-        return process.applier.getTables().appliedIndex() >= barrierIndex;
+        return process.store.getTables().appliedIndex() >= barrierIndex;
     }
 
     void completeRequests() {
-        Tables tables = process.applier.getTables();
+        Tables tables = process.store.getTables();
         while (!writes.isEmpty() && writes.getFirst().index() <= Math.min(process.commitIndex, tables.appliedIndex())) {
             PendingWrite write = writes.removeFirst();
             checker.checkAcknowledgement(write.index(), write.payload());

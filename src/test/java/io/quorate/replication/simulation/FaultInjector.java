@@ -191,11 +191,11 @@ final class FaultInjector {
         } else if (fault == Fault.RESTORED_MACHINE && (rolledBackMachine == null || rolledBackMachine == target)) {
             target.restoreDisk(scheduler.drawElement(images), DiskCondition.NO_WITNESS);
             rolledBackMachine = target;
-            group.checker.coverage.merge("undetectable rollbacks", 1L, Long::sum);
+            group.checker.countEvent("undetectable rollbacks");
         } else {
             target.restoreDisk(scheduler.drawElement(images), DiskCondition.BEHIND_WITNESS);
         }
-        group.checker.coverage.merge("disks with lost state", 1L, Long::sum);
+        group.checker.countEvent("disks with lost state");
     }
 
     private static void repairMachine(Machine machine) {

@@ -47,7 +47,7 @@ abstract class GroupScenario {
 
     void submitWrites(Machine primary, int writeCount) {
         for (int count = 0; count < writeCount; count++) {
-            group.submitWrite(primary);
+            group.submitWrite(primary, WriteKind.PLAIN);
         }
     }
 

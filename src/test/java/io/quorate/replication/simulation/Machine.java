@@ -15,12 +15,13 @@ final class Machine {
         FAILING_SYNC
     }
 
-    record DiskImage(LogImage log, Tables tables) {}
+    record DiskImage(LogImage log, Tables tables, SimulatedBuild build) {}
 
     final int index;
     final NodeId id;
     LogImage durableLog = new LogImage();
     Tables durableTables = Tables.EMPTY;
+    SimulatedBuild build = SimulatedBuild.NONE;
     long syncMicros = 300;
     long syncCount;
     long clockOffsetMillis;
@@ -82,7 +83,7 @@ final class Machine {
     }
 
     DiskImage copyDisk() {
-        return new DiskImage(durableLog.copy(), durableTables);
+        return new DiskImage(durableLog.copy(), durableTables, build);
     }
 
     /** Stops the node and replaces its disk. {@code condition} is what its next start finds. */
@@ -90,11 +91,12 @@ final class Machine {
         crash();
         durableLog = image.log().copy();
         durableTables = image.tables();
+        build = image.build();
         lowerTrust(condition);
     }
 
     void eraseDisk() {
-        restoreDisk(new DiskImage(new LogImage(), Tables.EMPTY), DiskCondition.EMPTY);
+        restoreDisk(new DiskImage(new LogImage(), Tables.EMPTY, SimulatedBuild.NONE), DiskCondition.EMPTY);
     }
 
     /** Stops the node and flips a bit in a random fsynced entry, so that recovery drops the log from there. */

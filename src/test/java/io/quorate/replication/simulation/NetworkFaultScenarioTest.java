@@ -38,13 +38,13 @@ class NetworkFaultScenarioTest extends GroupScenario {
         long acknowledgedCount = group.checker.getAcknowledgedCount();
 
         n1.process.resume();
-        assertThat(n1.process.clients.submitWrite(group.createPayload()))
+        assertThat(n1.process.clients.submitWrite(WriteKind.PLAIN.createPayload(0)))
                 .as("accepted, with an unknown outcome")
                 .isTrue();
         n1.process.clients.submitRead();
         group.scheduler.runFor(1000);
 
-        assertThat(n1.process.clients.submitWrite(group.createPayload()))
+        assertThat(n1.process.clients.submitWrite(WriteKind.PLAIN.createPayload(0)))
                 .as("accepted after the step-down")
                 .isFalse();
         group.network.healLinks();

@@ -25,7 +25,9 @@ final class NodeProcess implements ReplicationListener {
 
     final Machine machine;
     final SimulatedStorage storage;
+    final SimulatedStore store;
     final SimulatedApplier applier;
+    final MigrationAgent migrationAgent;
     final ClientRequests clients;
     final ReplicationProtocol protocol;
     RoleState roleState = new RoleState(Role.REPLICA, 0, null);
@@ -44,6 +46,8 @@ final class NodeProcess implements ReplicationListener {
         this.machine = machine;
         scheduler = group.scheduler;
         storage = new SimulatedStorage(scheduler, machine, this);
+        store = new SimulatedStore(group, machine);
+        migrationAgent = new MigrationAgent(group, this);
         applier = new SimulatedApplier(group, this);
         clients = new ClientRequests(group.checker, this);
         LogImage log = machine.durableLog;
@@ -97,8 +101,9 @@ final class NodeProcess implements ReplicationListener {
         if (paused || machine.process != this) {
             return;
         }
-        protocol.setReadiness(
-                machine.getDiskFault() == Machine.DiskFault.FULL ? Readiness.UNABLE : applier.getReadiness());
+        migrationAgent.poll();
+        Readiness applyReadiness = store.isBlocked() ? Readiness.DELAYED : Readiness.READY;
+        protocol.setReadiness(machine.getDiskFault() == Machine.DiskFault.FULL ? Readiness.UNABLE : applyReadiness);
         long delayMicros = 1000L * protocol.poll(scheduler.getNowMillis() + machine.clockOffsetMillis);
         applier.scheduleApply();
         clients.completeRequests();
@@ -148,6 +153,7 @@ final class NodeProcess implements ReplicationListener {
             clients.abandonUncommitted();
         }
         roleState = state;
+        migrationAgent.onRoleChanged();
         group.roleChangeListener.accept(machine);
     }
 

@@ -109,7 +109,8 @@ class PromotionScenarioTest extends GroupScenario {
         Stream.of(n3, n4, n5).forEach(Machine::crash);
         group.scheduler.runFor(10);
 
-        assertThat(n1.process.clients.submitWrite(group.createPayload())).isFalse();
+        assertThat(n1.process.clients.submitWrite(WriteKind.PLAIN.createPayload(0)))
+                .isFalse();
         OperationResult result = group.runOperation(n2, ReplicationProtocol::requestFailover);
         assertThat(result.outcome()).isEqualTo(REFUSED);
         assertThat(result.detail()).contains("no majority: 2 of 5");

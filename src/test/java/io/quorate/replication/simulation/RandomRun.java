@@ -5,6 +5,7 @@ import io.quorate.replication.TrustState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** One seeded run: clients, operators and faults act at random; then the faults end and the group must recover. */
 final class RandomRun {
@@ -15,13 +16,16 @@ final class RandomRun {
     private final Scheduler scheduler;
     private final List<Machine> members;
     private final boolean replacesNodes;
+    private final MigrationOperator migrationOperator;
     private NodeReplacement replacement;
 
     private RandomRun(long seed) {
         group = new SimulatedGroup(seed, List.of(5, 5, 5, 3, 5, 4, 5, 3, 5, 5).get(Math.floorMod(seed, 10)));
         scheduler = group.scheduler;
         members = new ArrayList<>(group.machines);
+        migrationOperator = new MigrationOperator(group);
         replacesNodes = scheduler.drawChance(0.25);
+        group.buildFailureProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.2));
         group.encodesMessages = scheduler.drawChance(0.1);
         group.retainedEntryCount = scheduler.drawElement(List.of(0, 10, 100_000));
         group.network.latencyMicros = scheduler.drawElement(List.of(100, 1000, 10_000));
@@ -47,6 +51,7 @@ final class RandomRun {
         FaultInjector faults = new FaultInjector(group);
         group.roleChangeListener = faults::onRoleChanged;
         double faultProbability = scheduler.drawElement(List.of(0.05, 0.15, 0.4));
+        double migrationRequestProbability = scheduler.drawElement(List.of(0.0, 0.25));
         long maxStepMillis = scheduler.drawElement(List.of(20, 200, 600));
         for (int step = 0; step < STEP_COUNT; step++) {
             sendClientRequests();
@@ -54,13 +59,17 @@ final class RandomRun {
             while (scheduler.drawChance(faultProbability)) {
                 faults.injectFault();
             }
+            if (scheduler.drawChance(migrationRequestProbability)) {
+                executeOnPrimary(migrationOperator::sendRandomRequest);
+            }
             if (scheduler.drawChance(0.05)) {
                 sendOperatorRequest();
             }
         }
         faults.repairAll();
         scheduler.trace("all", "faults end", "");
-        leaveSufficientSet(faults);
+        trustDisksIfRequired(faults);
+        stopUnneededNodes(faults);
         checkLiveness();
         group.checker.coverage.put("events", scheduler.getEventCount());
         return group.checker.coverage;
@@ -71,7 +80,7 @@ final class RandomRun {
         for (Machine machine : group.machines) {
             if (machine.process != null && machine.process.roleState.role() == Role.PRIMARY) {
                 for (long count = scheduler.drawLogUniform(10) - 1; count > 0; count--) {
-                    group.submitWrite(machine);
+                    group.submitWrite(machine, WriteKind.PLAIN);
                 }
                 if (scheduler.drawChance(0.3)) {
                     machine.execute(process -> process.clients.submitRead());
@@ -97,20 +106,45 @@ final class RandomRun {
         }
     }
 
+    private void executeOnPrimary(Consumer<NodeProcess> request) {
+        Machine primary = group.findPrimary();
+        if (primary != null) {
+            primary.execute(request);
+        }
+    }
+
+    private boolean areMigrationsFinished() {
+        Machine primary = group.findPrimary();
+        return primary != null && primary.process.store.getTables().layout().findQueueHead() == null;
+    }
+
     private boolean isReplacementFinished() {
         return replacement == null || replacement.isFinished();
     }
 
-    /** Trusts intact disks only if the rules require it. Otherwise stops, for good, nodes that are not needed. */
-    private void leaveSufficientSet(FaultInjector faults) {
-        List<Machine> intact = new ArrayList<>(group.machines);
-        intact.removeIf(faults::hasLostState);
+    private List<Machine> listIntactMachines(FaultInjector faults) {
+        return group.machines.stream()
+                .filter(machine -> machine.isRunning() && !faults.hasLostState(machine))
+                .toList();
+    }
+
+    /** Repeats, because a membership change can raise the number of verified nodes that the rules require. */
+    private void trustDisksIfRequired(FaultInjector faults) {
+        List<Machine> intact = listIntactMachines(faults);
         if (!isSufficient(intact)) {
             intact.forEach(machine -> machine.execute(process -> process.protocol.trustDisk()));
-            group.checker.coverage.merge("runs that needed trust-disk", 1L, Long::sum);
+            group.checker.countEvent("uses of trust-disk");
+        }
+        scheduler.scheduleMillis(5000, () -> trustDisksIfRequired(faults));
+    }
+
+    /** Leaves a sufficient set. Where builds fail, a migration may need any node to form a ready majority. */
+    private void stopUnneededNodes(FaultInjector faults) {
+        if (replacement != null || group.buildFailureProbability > 0) {
             return;
         }
-        for (int attempt = scheduler.random.nextInt(4); attempt > 0 && replacement == null; attempt--) {
+        List<Machine> intact = new ArrayList<>(listIntactMachines(faults));
+        for (int attempt = scheduler.random.nextInt(4); attempt > 0; attempt--) {
             Machine machine = scheduler.drawElement(members);
             if (machine.isRunning()
                     && isSufficient(
@@ -145,6 +179,7 @@ final class RandomRun {
                 () -> checker.getAcknowledgedCount() > acknowledgedCount
                         && checker.getConfirmedReadCount() > confirmedReadCount);
         group.waitUntil("the replacement", this::isReplacementFinished);
+        group.waitUntil("the end of every migration", this::areMigrationsFinished);
         long commitIndex = checker.getCommitIndex();
         for (Machine machine : members) {
             group.waitUntil(
@@ -155,6 +190,7 @@ final class RandomRun {
 
     private void sendClientRequestsPeriodically() {
         sendClientRequests();
+        executeOnPrimary(migrationOperator::releaseMigration);
         scheduler.scheduleMillis(50, this::sendClientRequestsPeriodically);
     }
 }

@@ -30,6 +30,10 @@ final class SafetyChecker {
         }
     }
 
+    void countEvent(String name) {
+        coverage.merge(name, 1L, Long::sum);
+    }
+
     long getCommitIndex() {
         return history.size();
     }
@@ -73,7 +77,7 @@ final class SafetyChecker {
 
     void checkEpochStart(RoleState state, LogImage log) {
         require(startedEpochs.add(state.epoch()), "P2: an epoch started twice", state);
-        coverage.merge("promotions", 1L, Long::sum);
+        countEvent("promotions");
         for (long index = log.state.base().position().index() + 1; index <= history.size(); index++) {
             if (getCommitted(index).commitEpoch() < state.epoch()) {
                 require(
@@ -97,7 +101,7 @@ final class SafetyChecker {
                 "P1: an acknowledged write is not committed at its index",
                 index);
         visibleIndex = Math.max(visibleIndex, index);
-        coverage.merge("acknowledged writes", 1L, Long::sum);
+        countEvent("acknowledged writes");
     }
 
     void checkPrimaryRead(long visibleIndexAtArrival, long readIndex) {
@@ -105,7 +109,7 @@ final class SafetyChecker {
                 readIndex >= visibleIndexAtArrival,
                 "P2: a read on a primary misses an earlier write",
                 visibleIndexAtArrival);
-        coverage.merge("confirmed reads", 1L, Long::sum);
+        countEvent("confirmed reads");
     }
 
     void checkReplicaRead(NodeId node, Tables tables) {

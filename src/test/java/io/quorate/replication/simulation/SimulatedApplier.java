@@ -1,7 +1,5 @@
 package io.quorate.replication.simulation;
 
-import io.quorate.replication.Readiness;
-
 /** Applies committed entries in batches, flushes the tables, trims the log, and installs snapshots. */
 final class SimulatedApplier {
     private static final int MAX_BATCH_ENTRY_COUNT = 20;
@@ -11,7 +9,7 @@ final class SimulatedApplier {
     private final Scheduler scheduler;
     private final NodeProcess process;
     private final Machine machine;
-    private Tables tables;
+    private final SimulatedStore store;
     private boolean applyScheduled;
     private long requiredSnapshotIndex;
 
@@ -20,21 +18,18 @@ final class SimulatedApplier {
         this.process = process;
         scheduler = group.scheduler;
         machine = process.machine;
-        tables = machine.durableTables;
+        store = process.store;
     }
 
-    Tables getTables() {
-        return tables;
-    }
-
-    Readiness getReadiness() {
-        return Readiness.READY;
+    private long getAppliedIndex() {
+        return store.getTables().appliedIndex();
     }
 
     private boolean canApply() {
         return !machine.applyPaused
-                && tables.appliedIndex() < process.commitIndex
-                && tables.appliedIndex() >= requiredSnapshotIndex;
+                && getAppliedIndex() < process.commitIndex
+                && getAppliedIndex() >= requiredSnapshotIndex
+                && !store.isBlocked();
     }
 
     void scheduleApply() {
@@ -47,37 +42,43 @@ final class SimulatedApplier {
     private void applyBatch() {
         applyScheduled = false;
         for (int count = 0; count < MAX_BATCH_ENTRY_COUNT && canApply(); count++) {
-            tables = tables.applyEntry(process.storage.getVisibleLog().getEntry(tables.appliedIndex() + 1));
+            store.applyEntry(process.storage.getVisibleLog().getEntry(getAppliedIndex() + 1));
         }
         reportApplied();
+        if (store.isBlocked()) {
+            group.checker.countEvent("nodes left out of a cut-over");
+            if (machine.build.failed()) {
+                requireSnapshot(getAppliedIndex() + 1);
+            }
+        }
         if (scheduler.drawChance(FLUSH_PROBABILITY) && machine.getDiskFault() == Machine.DiskFault.NONE) {
-            machine.durableTables = tables;
-            process.protocol.trimLog(tables.appliedIndex() - group.retainedEntryCount);
+            store.flush();
+            process.protocol.trimLog(getAppliedIndex() - group.retainedEntryCount);
         }
     }
 
     private void reportApplied() {
-        group.checker.checkTables(tables);
-        process.protocol.onApplied(tables.appliedIndex());
+        group.checker.checkTables(store.getTables());
+        group.migrationChecker.checkTables(store.getTables());
+        process.protocol.onApplied(getAppliedIndex());
     }
 
     void requireSnapshot(long minimumIndex) {
-        requiredSnapshotIndex = minimumIndex;
+        requiredSnapshotIndex = Math.max(requiredSnapshotIndex, minimumIndex);
         process.scheduleMicros(1000 * scheduler.drawLogUniform(2000), () -> installSnapshot(minimumIndex));
     }
 
     private void installSnapshot(long minimumIndex) {
-        if (minimumIndex != requiredSnapshotIndex || tables.appliedIndex() >= minimumIndex) {
+        if (minimumIndex != requiredSnapshotIndex || getAppliedIndex() >= minimumIndex) {
             return;
         }
         Machine source = scheduler.drawElement(group.machines);
         if (source.isRunning()
                 && group.network.isConnected(machine, source)
-                && source.process.applier.tables.appliedIndex() >= minimumIndex) {
-            tables = source.process.applier.tables;
-            machine.durableTables = tables;
-            scheduler.trace(machine, "installs a snapshot", tables);
-            group.checker.coverage.merge("snapshots", 1L, Long::sum);
+                && source.process.applier.getAppliedIndex() >= minimumIndex) {
+            store.installSnapshot(source.process.store.getTables());
+            scheduler.trace(machine, "installs a snapshot at index", getAppliedIndex());
+            group.checker.countEvent("snapshots");
             reportApplied();
         } else {
             process.scheduleMicros(50_000, () -> installSnapshot(minimumIndex));

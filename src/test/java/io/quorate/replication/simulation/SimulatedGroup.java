@@ -8,7 +8,6 @@ import io.quorate.replication.ReplicationSettings;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.replication.Role;
 import io.quorate.replication.TrustState;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,8 +33,10 @@ final class SimulatedGroup {
     final Scheduler scheduler;
     final SimulatedNetwork network;
     final SafetyChecker checker = new SafetyChecker();
+    final MigrationChecker migrationChecker = new MigrationChecker(checker);
     final List<Machine> machines = new ArrayList<>();
     long retainedEntryCount = 100_000;
+    double buildFailureProbability;
     boolean encodesMessages = true;
     Consumer<Machine> roleChangeListener = _ -> {};
 
@@ -117,20 +118,20 @@ final class SimulatedGroup {
         return findPrimary();
     }
 
-    /** Returns a payload that no other write has. */
-    byte[] createPayload() {
-        return ByteBuffer.allocate(Long.BYTES).putLong(++writeCount).array();
-    }
-
-    void submitWrite(Machine machine) {
-        machine.execute(process -> process.clients.submitWrite(createPayload()));
+    /** Submits a payload that no other write has, unless a cut-over holds writes. */
+    void submitWrite(Machine machine, WriteKind kind) {
+        machine.execute(process -> {
+            if (!process.migrationAgent.isHoldingWrites()) {
+                process.clients.submitWrite(kind.createPayload(++writeCount));
+            }
+        });
     }
 
     /** Returns whether {@code machine} is verified and serves reads of everything up to {@code index}. */
     boolean hasCaughtUp(Machine machine, long index) {
         return machine.getTrust() == TrustState.VERIFIED
                 && machine.process.clients.isServingReads()
-                && machine.process.applier.getTables().appliedIndex() >= index;
+                && machine.process.store.getTables().appliedIndex() >= index;
     }
 
     void isolate(Machine... isolated) {

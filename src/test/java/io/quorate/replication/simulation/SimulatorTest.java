@@ -30,6 +30,9 @@ class SimulatorTest {
                         "confirmed reads",
                         "promotions",
                         "snapshots",
+                        "cut-overs",
+                        "migration rollbacks",
+                        "nodes left out of a cut-over",
                         "replacements",
                         "disks with lost state",
                         "undetectable rollbacks"))
@@ -46,8 +49,8 @@ class SimulatorTest {
                 createDefect(
                         "promotion by applied index",
                         "io.quorate.replication.message.NodeReport",
-                        "LogPosition.ORIGIN : lastPosition",
-                        "LogPosition.ORIGIN : new LogPosition(lastPosition.epoch(), Math.min(appliedIndex, lastPosition.index()))"),
+                        "basePosition : lastPosition",
+                        "basePosition : new LogPosition(lastPosition.epoch(), Math.min(appliedIndex, lastPosition.index()))"),
                 createDefect(
                         "acknowledgement before fsync",
                         PROTOCOL + "AppendReceiver",
@@ -83,6 +86,16 @@ class SimulatorTest {
                         PROTOCOL + "LocalTrust",
                         "&& member.nonce() == nonce",
                         ""),
+                createDefect(
+                        "a cut-over without a ready majority",
+                        "io.quorate.migration.cutover.CutOverDecider",
+                        "count > voters.size() / 2",
+                        "count >= voters.size() / 2"),
+                createDefect(
+                        "a left-out node applies the cut-over",
+                        "io.quorate.migration.MigrationStateMachine",
+                        "!environment.prepareCutOver(running, index)",
+                        "false"),
                 createDefect(
                         "a read without confirmation",
                         PROTOCOL + "ReadConfirmer",

@@ -1,0 +1,175 @@
+package io.quorate.replication.simulation;
+
+import io.quorate.migration.BuildReport;
+import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationEntry;
+import io.quorate.migration.Stage;
+import io.quorate.migration.cutover.CutOverDecider;
+import io.quorate.migration.cutover.Decision;
+import io.quorate.migration.cutover.VoterState;
+import io.quorate.replication.Member;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.Role;
+import io.quorate.replication.RoleState;
+import io.quorate.schema.ErrorCode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Replaces the threads of {@code node.migration} in one process: advances the build, reports it and, on the primary,
+ * executes the decisions of the production {@link CutOverDecider}.
+ */
+final class MigrationAgent {
+    private static final int STEP_INTERVAL_MILLIS = 50;
+    private static final int REPORT_TIMEOUT_MILLIS = 500;
+
+    private record Round(long epoch, long number) {}
+
+    private record Report(long incarnation, Round round, BuildReport build, long receiveMillis) {}
+
+    private record DeciderKey(long epoch, long buildId) {}
+
+    private final SimulatedGroup group;
+    private final NodeProcess process;
+    private final Machine machine;
+    private final Map<NodeId, Report> reports = new HashMap<>();
+    private final Map<DeciderKey, CutOverDecider> deciders = new HashMap<>();
+    private Round lastRound = new Round(0, 0);
+    private long roundCount;
+    private boolean stepScheduled;
+
+    /** The decided cut-over, while writes are held and the pending ones are applied. */
+    private MigrationEntry.CutOver heldCutOver;
+
+    MigrationAgent(SimulatedGroup group, NodeProcess process) {
+        this.group = group;
+        this.process = process;
+        machine = process.machine;
+    }
+
+    boolean isHoldingWrites() {
+        return heldCutOver != null;
+    }
+
+    void onRoleChanged() {
+        heldCutOver = null;
+    }
+
+    void poll() {
+        TableLayout layout = process.store.getTables().layout();
+        if (heldCutOver != null && !process.clients.hasPendingWrites()) {
+            if (machine.build.isComplete(heldCutOver.buildId()) && !layout.hasConflict()) {
+                process.clients.submitWrite(heldCutOver.encode());
+            }
+            heldCutOver = null;
+        }
+        if (!stepScheduled && layout.findQueueHead() != null) {
+            stepScheduled = true;
+            process.scheduleMicros(1000L * STEP_INTERVAL_MILLIS, this::runStep);
+        }
+    }
+
+    private void runStep() {
+        stepScheduled = false;
+        TableLayout layout = process.store.getTables().layout();
+        Migration migration = layout.findQueueHead();
+        boolean deciding = process.roleState.role() == Role.PRIMARY && heldCutOver == null;
+        if (migration != null && migration.stage() instanceof Stage.Running) {
+            advanceBuild(migration);
+            sendReport(layout);
+            if (deciding) {
+                decideNextStep(migration, layout);
+            }
+        } else if (migration != null && deciding) {
+            process.clients.submitWrite(
+                    new MigrationEntry.Start(migration.getId(), MigrationOperator.createPlan(layout)).encode());
+        }
+    }
+
+    private void advanceBuild(Migration migration) {
+        if (machine.getDiskFault() == Machine.DiskFault.NONE
+                && (!migration.controls().paused() || process.store.isBlocked())) {
+            process.store.flush();
+            machine.build = machine.build.advance(STEP_INTERVAL_MILLIS);
+        }
+        if (machine.build.isComplete(machine.build.buildId())) {
+            group.migrationChecker.recordCompleteBuild(machine.build.buildId(), machine.id);
+        }
+    }
+
+    private void sendReport(TableLayout layout) {
+        RoleState role = process.roleState;
+        Member self = process.membership.findMember(machine.id);
+        if (self != null && role.primary() != null) {
+            Round round = lastRound.epoch() == role.epoch() ? lastRound : new Round(role.epoch(), 0);
+            BuildReport build = machine.build.createReport(layout.hasConflict());
+            sendMessage(
+                    role.primary(),
+                    agent -> agent.reports.put(
+                            machine.id, new Report(self.incarnation(), round, build, group.scheduler.getNowMillis())));
+        }
+    }
+
+    private void sendMessage(NodeId recipient, Consumer<MigrationAgent> delivery) {
+        if (recipient.equals(machine.id)) {
+            delivery.accept(this);
+        } else {
+            group.network.send(
+                    machine, group.getMachine(recipient), false, peer -> delivery.accept(peer.migrationAgent));
+        }
+    }
+
+    private void decideNextStep(Migration migration, TableLayout layout) {
+        long buildId = layout.getBuildId();
+        if (layout.hasConflict()
+                && machine.build.isComplete(buildId)
+                && !migration.spec().waitOnConflict()) {
+            rollBack(migration, "a row does not fit");
+            return;
+        }
+        long epoch = process.roleState.epoch();
+        List<Member> voters =
+                process.membership.members().stream().filter(Member::voter).toList();
+        List<VoterState> states =
+                voters.stream().map(voter -> getVoterState(voter, buildId)).toList();
+        CutOverDecider decider = deciders.computeIfAbsent(
+                new DeciderKey(epoch, buildId), _ -> new CutOverDecider(machine.id.name(), () -> ++roundCount));
+        switch (decider.decideNextStep(
+                states, migration.controls(), Duration.ZERO, 1000 * group.scheduler.getNowMicros())) {
+            case Decision.Wait _ -> {}
+            case Decision.Reconfirm(long number) ->
+                voters.forEach(voter -> sendMessage(voter.id(), agent -> agent.lastRound = new Round(epoch, number)));
+            case Decision.Rollback(String reason) -> rollBack(migration, reason);
+            case Decision.Switchover(String target) ->
+                process.protocol.requestSwitchover(epoch, new NodeId(target), _ -> {});
+            case Decision.CutOver(List<String> leftOutNodes) -> {
+                group.migrationChecker.checkCutOverDecision(buildId, voters);
+                heldCutOver = new MigrationEntry.CutOver(migration.getId(), buildId, Instant.EPOCH, leftOutNodes);
+            }
+        }
+    }
+
+    private VoterState getVoterState(Member voter, long buildId) {
+        Report report = reports.get(voter.id());
+        boolean current = report != null
+                && report.incarnation() == voter.incarnation()
+                && report.round().epoch() == process.roleState.epoch()
+                && report.build().buildId() == buildId
+                && group.scheduler.getNowMillis() - report.receiveMillis() < REPORT_TIMEOUT_MILLIS;
+        return new VoterState(
+                voter.id().name(),
+                current ? report.build() : null,
+                current ? report.round().number() : 0,
+                Duration.ZERO);
+    }
+
+    void rollBack(Migration migration, String reason) {
+        process.clients.submitWrite(new MigrationEntry.Rollback(
+                        migration.getId(), migration.attempt(), Instant.EPOCH, ErrorCode.STORAGE_ERROR, reason)
+                .encode());
+    }
+}

@@ -1,0 +1,63 @@
+package io.quorate.replication.simulation;
+
+import static io.quorate.replication.simulation.SafetyChecker.require;
+
+import io.quorate.replication.Member;
+import io.quorate.replication.NodeId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks that every node ends each migration in the same way, and that each cut-over was permitted. */
+final class MigrationChecker {
+    private final SafetyChecker checker;
+    private final Map<Long, TableLayout> layoutsByIndex = new HashMap<>();
+    private final Map<Long, String> outcomesByBuildId = new HashMap<>();
+    private final Map<Long, Set<NodeId>> completeNodesByBuildId = new HashMap<>();
+
+    MigrationChecker(SafetyChecker checker) {
+        this.checker = checker;
+    }
+
+    void checkTables(Tables tables) {
+        TableLayout expected = layoutsByIndex.putIfAbsent(tables.appliedIndex(), tables.layout());
+        require(
+                expected == null || expected.equals(tables.layout()),
+                "P3: nodes have different layouts at one index",
+                tables);
+    }
+
+    void recordCompleteBuild(long buildId, NodeId node) {
+        completeNodesByBuildId.computeIfAbsent(buildId, _ -> new HashSet<>()).add(node);
+    }
+
+    void checkCutOverDecision(long buildId, List<Member> voters) {
+        Set<NodeId> completeNodes = completeNodesByBuildId.getOrDefault(buildId, Set.of());
+        long completeCount = voters.stream()
+                .filter(voter -> completeNodes.contains(voter.id()))
+                .count();
+        require(
+                completeCount > voters.size() / 2,
+                "P4: a cut-over is decided before a majority is ready",
+                completeNodes);
+    }
+
+    void checkCutOver(long buildId, SimulatedBuild build, TableLayout layout) {
+        require(build.isComplete(buildId), "P4: a node cuts over to an incomplete shadow table", build);
+        require(!layout.hasConflict(), "P4: a cut-over drops a row that does not fit", buildId);
+        checkOutcome(buildId, "cut-overs");
+    }
+
+    void checkOutcome(long buildId, String outcome) {
+        String previous = outcomesByBuildId.putIfAbsent(buildId, outcome);
+        require(
+                previous == null || previous.equals(outcome),
+                "P4: a migration is both completed and rolled back",
+                buildId);
+        if (previous == null) {
+            checker.countEvent(outcome);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.quorate.replication.simulation;
+
+import io.quorate.migration.Controls;
+import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationEntry;
+import io.quorate.migration.MigrationPlan;
+import io.quorate.migration.MigrationSpec;
+import io.quorate.schema.TableDefinition;
+import io.quorate.store.StoreFixture;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+
+/** Starts and controls migrations at random, and adds and fixes rows that do not fit. */
+final class MigrationOperator {
+    private static final int MAX_MIGRATION_COUNT = 3;
+    private static final TableDefinition SOURCE = StoreFixture.ITEMS.assignKeyspaceIds(() -> 0);
+
+    private final SimulatedGroup group;
+    private final Scheduler scheduler;
+
+    MigrationOperator(SimulatedGroup group) {
+        this.group = group;
+        scheduler = group.scheduler;
+    }
+
+    static MigrationPlan createPlan(TableLayout layout) {
+        return new MigrationPlan(layout.version(), SOURCE, StoreFixture.ITEMS, 0);
+    }
+
+    void sendRandomRequest(NodeProcess primary) {
+        TableLayout layout = primary.store.getTables().layout();
+        if (layout.migrations().isEmpty() || scheduler.drawChance(layout.findQueueHead() == null ? 0.6 : 0.1)) {
+            MigrationSpec spec = new MigrationSpec(
+                    "m" + scheduler.random.nextInt(MAX_MIGRATION_COUNT),
+                    SOURCE.id(),
+                    SOURCE.database(),
+                    SOURCE.name(),
+                    "ALTER TABLE items FORCE",
+                    SOURCE.database(),
+                    ZoneOffset.UTC,
+                    null,
+                    scheduler.drawChance(0.5));
+            Controls controls = new Controls(false, 0, scheduler.drawChance(0.2));
+            primary.clients.submitWrite(
+                    new MigrationEntry.Submit(spec, controls, Instant.EPOCH, createPlan(layout)).encode());
+            return;
+        }
+        Migration migration = scheduler.drawElement(layout.migrations());
+        switch (scheduler.random.nextInt(8)) {
+            case 0 -> primary.migrationAgent.rollBack(migration, "cancelled");
+            case 1 ->
+                primary.clients.submitWrite(
+                        new MigrationEntry.Retry(migration.getId(), migration.attempt(), Instant.EPOCH).encode());
+            case 2, 3 -> sendControl(primary, migration, scheduler.drawElement(List.of(Controls.Action.values())));
+            case 4 -> group.submitWrite(primary.machine, WriteKind.ADD_CONFLICT);
+            default -> group.submitWrite(primary.machine, WriteKind.FIX_CONFLICT);
+        }
+    }
+
+    /** Removes every reason for which a migration waits for the operator. */
+    void releaseMigration(NodeProcess primary) {
+        Migration migration = primary.store.getTables().layout().findQueueHead();
+        if (migration != null) {
+            group.submitWrite(primary.machine, WriteKind.FIX_CONFLICT);
+            if (!migration.controls().allowsCutOver()) {
+                sendControl(
+                        primary,
+                        migration,
+                        migration.controls().paused() ? Controls.Action.RESUME : Controls.Action.COMPLETE);
+            }
+        }
+    }
+
+    private static void sendControl(NodeProcess primary, Migration migration, Controls.Action action) {
+        primary.clients.submitWrite(new MigrationEntry.Control(migration.getId(), action, 0).encode());
+    }
+}

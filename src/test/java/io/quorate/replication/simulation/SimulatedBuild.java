@@ -1,0 +1,27 @@
+package io.quorate.replication.simulation;
+
+import io.quorate.migration.BuildReport;
+import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.migration.shadow.ShadowProgress.Phase;
+import java.time.Duration;
+
+/** A node's durable progress on one shadow table. The property tests of the real builder cover its content. */
+record SimulatedBuild(long buildId, long remainingMillis, boolean failed) {
+    static final SimulatedBuild NONE = new SimulatedBuild(0, 0, false);
+
+    SimulatedBuild advance(long elapsedMillis) {
+        return new SimulatedBuild(buildId, Math.max(0, remainingMillis - elapsedMillis), failed);
+    }
+
+    boolean isComplete(long expectedBuildId) {
+        return buildId == expectedBuildId && remainingMillis == 0 && !failed;
+    }
+
+    BuildReport createReport(boolean hasConflict) {
+        Phase finalPhase = hasConflict ? Phase.BLOCKED : Phase.READY;
+        Phase phase = remainingMillis > 0 ? Phase.BACKFILL : finalPhase;
+        ShadowProgress progress =
+                new ShadowProgress(failed ? Phase.FAILED : phase, 0, 0, 0, null, 0, failed ? "injected failure" : null);
+        return new BuildReport(buildId, progress, failed ? null : Duration.ofMillis(remainingMillis));
+    }
+}

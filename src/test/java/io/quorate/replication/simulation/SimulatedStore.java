@@ -1,0 +1,138 @@
+package io.quorate.replication.simulation;
+
+import io.quorate.migration.Controls;
+import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationEntry;
+import io.quorate.migration.MigrationEnvironment;
+import io.quorate.migration.MigrationStateMachine;
+import io.quorate.migration.Stage;
+import io.quorate.replication.EntryKind;
+import io.quorate.replication.LogEntry;
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.SqlException;
+import io.quorate.store.ApplyResult;
+import io.quorate.store.PayloadKind;
+
+/** Applies entries to {@link Tables}, with the production {@link MigrationStateMachine}. */
+final class SimulatedStore implements MigrationEnvironment {
+
+    private final SimulatedGroup group;
+    private final Machine machine;
+    private Tables tables;
+    private MigrationStateMachine stateMachine;
+    private long layoutVersion;
+    private boolean blocked;
+
+    SimulatedStore(SimulatedGroup group, Machine machine) {
+        this.group = group;
+        this.machine = machine;
+        loadTables(machine.durableTables);
+    }
+
+    private void loadTables(Tables loaded) {
+        tables = loaded;
+        blocked = false;
+        layoutVersion = loaded.layout().version();
+        stateMachine = new MigrationStateMachine(this, loaded.layout().migrations());
+        resumeBuild(loaded.layout().getBuildId());
+    }
+
+    private void resumeBuild(long buildId) {
+        if (buildId != machine.build.buildId()) {
+            machine.build = new SimulatedBuild(
+                    buildId,
+                    group.scheduler.drawLogUniform(5000),
+                    group.scheduler.drawChance(group.buildFailureProbability));
+        }
+    }
+
+    /** A snapshot has no shadow table, so a running build restarts. */
+    void installSnapshot(Tables snapshot) {
+        machine.build = SimulatedBuild.NONE;
+        loadTables(snapshot);
+        flush();
+    }
+
+    void flush() {
+        machine.durableTables = tables;
+    }
+
+    Tables getTables() {
+        return tables;
+    }
+
+    /** Returns whether the next entry is a cut-over for which the shadow table was incomplete, and still is. */
+    boolean isBlocked() {
+        return blocked && !machine.build.isComplete(tables.layout().getBuildId());
+    }
+
+    void applyEntry(LogEntry entry) {
+        TableLayout layout = tables.layout();
+        byte[] payload = entry.payload();
+        if (entry.kind() == EntryKind.DATA && !WriteKind.isWrite(payload)) {
+            blocked = applyMigrationEntry(entry) instanceof ApplyResult.Blocked;
+            layout = new TableLayout(
+                    layoutVersion,
+                    layout.hasConflict(),
+                    stateMachine.getMigrations().listAll());
+        } else if (entry.kind() == EntryKind.DATA && !WriteKind.PLAIN.matches(payload)) {
+            layout = new TableLayout(layoutVersion, WriteKind.ADD_CONFLICT.matches(payload), layout.migrations());
+        }
+        if (!blocked) {
+            tables = new Tables(entry.index(), Tables.extendDigest(tables.digest(), entry), layout);
+        }
+    }
+
+    private ApplyResult applyMigrationEntry(LogEntry entry) {
+        ByteReader reader = new ByteReader(entry.payload());
+        PayloadKind.readHeader(reader);
+        try {
+            return stateMachine.applyEntry(entry.index(), MigrationEntry.decode(reader));
+        } catch (SqlException e) {
+            group.checker.countEvent("rejected migration entries");
+            return ApplyResult.APPLIED;
+        }
+    }
+
+    @Override
+    public long getLayoutVersion(long tableId) {
+        return layoutVersion;
+    }
+
+    @Override
+    public long allocateKeyspaceId() {
+        return tables.appliedIndex() + 1;
+    }
+
+    /** {@link #applyEntry} saves all migrations together. */
+    @Override
+    public void saveMigration(Migration migration) {}
+
+    @Override
+    public void deleteMigration(String id) {}
+
+    @Override
+    public void openBuild(Migration migration, Stage.Running stage) {
+        resumeBuild(stage.buildId());
+    }
+
+    /** {@link MigrationAgent} reads the controls at each step. */
+    @Override
+    public void setControls(Stage.Running stage, Controls controls) {}
+
+    @Override
+    public boolean prepareCutOver(Stage.Running stage, long index) {
+        return machine.build.isComplete(stage.buildId());
+    }
+
+    @Override
+    public long cutOver(Stage.Running stage) {
+        group.migrationChecker.checkCutOver(stage.buildId(), machine.build, tables.layout());
+        return ++layoutVersion;
+    }
+
+    @Override
+    public void discardBuild(Stage.Running stage) {
+        group.migrationChecker.checkOutcome(stage.buildId(), "migration rollbacks");
+    }
+}
