@@ -9,6 +9,6 @@ package io.quorate.log;
  * @param cacheBytes the payload size of the most recent durable entries that stay in memory
  */
 public record LogSettings(int segmentBytes, long retentionBytes, long replayBytes, int cacheBytes) {
-    public static final LogSettings SMALL = new LogSettings(4 << 20, 256 << 20, 32 << 20, 1 << 20);
+    public static final LogSettings SMALL = new LogSettings(4 << 20, 128 << 20, 32 << 20, 1 << 20);
     public static final LogSettings STANDARD = new LogSettings(16 << 20, 1 << 30, 96 << 20, 2 << 20);
 }

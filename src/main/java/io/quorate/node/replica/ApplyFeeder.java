@@ -21,7 +21,12 @@ final class ApplyFeeder {
 
     private record CommitTime(long lastIndex, long nanos) {}
 
-    private final LogStorage log;
+    /** Has the contract of {@link LogStorage#readEntries}. */
+    interface EntrySource {
+        List<LogEntry> readEntries(long fromIndex, int maxBytes);
+    }
+
+    private final EntrySource log;
     private final ApplyLoop applyLoop;
     /** When the entries above {@code queuedIndex} were committed. */
     private final Deque<CommitTime> commitTimes = new ArrayDeque<>();
@@ -31,7 +36,7 @@ final class ApplyFeeder {
     private volatile long commitIndex;
     private volatile @Nullable CommitTime oldestCommitTime;
 
-    ApplyFeeder(LogStorage log, ApplyLoop applyLoop) {
+    ApplyFeeder(EntrySource log, ApplyLoop applyLoop) {
         this.log = log;
         this.applyLoop = applyLoop;
     }
@@ -87,6 +92,9 @@ final class ApplyFeeder {
     void queueEntries(long snapshotIndex) {
         long appliedIndex = applyLoop.getAppliedIndex();
         queuedIndex = Math.max(queuedIndex, appliedIndex);
+        while (!pendingCommits.isEmpty() && pendingCommits.getFirst().index() <= queuedIndex) {
+            pendingCommits.removeFirst().callback().complete(PendingCommit.createSnapshotError());
+        }
         while (!commitTimes.isEmpty()) {
             CommitTime oldest = commitTimes.getFirst();
             if (oldest.lastIndex() <= queuedIndex) {

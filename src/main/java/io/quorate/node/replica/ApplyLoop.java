@@ -217,7 +217,7 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
 
     private static @Nullable SqlException findError(@Nullable ApplyResult result) {
         if (result == null) {
-            return CommitPipeline.createUnknownOutcome("the node installed a snapshot");
+            return PendingCommit.createSnapshotError();
         }
         return result instanceof ApplyResult.Rejected(SqlException error) ? error : null;
     }

@@ -72,7 +72,7 @@ public final class ReplicationDriver implements AutoCloseable {
         log = new DurableLog(
                 dependencies.logFiles(), executor, new DiskInputs(), dependencies.pacer()::recordSyncLatency);
         transport = new PeerTransport(dependencies.network(), new PeerInputs());
-        feeder = new ApplyFeeder(log, applyLoop);
+        feeder = new ApplyFeeder(log::readEntries, applyLoop);
         promotions = new PromotionRecorder(node, dependencies.events());
         protocol = new ReplicationEngine(
                 id, ReplicationSettings.DEFAULT, recovered, log, transport, new ProtocolEffects(), new SecureRandom());

@@ -1,0 +1,262 @@
+package io.quorate.node;
+
+import static io.quorate.testing.ClusterFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.NodeStatus.Trust;
+import io.quorate.cluster.local.LocalProcess;
+import io.quorate.log.LogSettings;
+import io.quorate.node.DiskFaultInjector.Fault;
+import io.quorate.platform.Directories;
+import io.quorate.testing.ClusterFixture;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Old, empty, damaged, full and failing disks under real processes. Every test ends with all rows on all nodes. */
+class DiskFaultIT {
+    private static final String GROUP = "g1";
+    /** Several times the duration of a promotion. */
+    private static final Duration REFUSAL_PERIOD = Duration.ofSeconds(2);
+
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1);
+
+    @TempDir
+    private Path temporaryDirectory;
+
+    private int acknowledgedRowCount;
+    private String primary;
+    private List<String> replicas;
+    private String faultyNode;
+
+    @BeforeEach
+    void createTable() throws SQLException {
+        CLUSTER.executeSql(
+                GROUP,
+                "DROP DATABASE IF EXISTS shop",
+                "CREATE DATABASE shop",
+                "CREATE TABLE shop.items (id INT PRIMARY KEY, content LONGBLOB)");
+        insertRows(10);
+        primary = CLUSTER.waitForPrimary(GROUP);
+        replicas = CLUSTER.listReplicas(GROUP);
+        faultyNode = replicas.getFirst();
+    }
+
+    @AfterEach
+    void verifyRowsOnEveryNode() {
+        CLUSTER.getCluster().startAll(ClusterFixture.TIMEOUT);
+        CLUSTER.waitUntilHealthy(GROUP);
+        CLUSTER.getConfig()
+                .listNodes()
+                .forEach(node ->
+                        waitUntil(node.id() + " has every row", () -> countRows(node.id()) == acknowledgedRowCount));
+    }
+
+    @ParameterizedTest(name = "witness deleted: {0}")
+    @ValueSource(booleans = {false, true})
+    void oldDiskCannotElectLogWithoutAcknowledgedWrites(boolean witnessDeleted) throws Exception {
+        CLUSTER.getProcess(faultyNode).kill();
+        copyDirectory(getDataDirectory(), temporaryDirectory.resolve("image"));
+        CLUSTER.startProcess(faultyNode);
+        commitOnThreeNodesAndKillAll();
+
+        Directories.deleteRecursively(getDataDirectory());
+        copyDirectory(temporaryDirectory.resolve("image"), getDataDirectory());
+        if (witnessDeleted) {
+            Directories.deleteRecursively(CLUSTER.getCluster().getWitnessDirectory(faultyNode));
+        }
+        assertNoPromotionWithFaultyNode(witnessDeleted ? Trust.UNVERIFIED : Trust.STALE);
+    }
+
+    @ParameterizedTest(name = "deleted: data/{0}")
+    @ValueSource(strings = {"", "log/state", "tables"})
+    void nodeWithLostFilesDoesNotVote(String deletedPath) throws Exception {
+        commitOnThreeNodesAndKillAll();
+        Directories.deleteRecursively(getDataDirectory().resolve(deletedPath));
+        assertNoPromotionWithFaultyNode(Trust.STALE);
+    }
+
+    @ParameterizedTest(name = "overwritten: {0}")
+    @ValueSource(strings = {".*\\.segment", ".*\\.sst", "MANIFEST.*"})
+    void damagedFilesAreRepairedFromPeers(String namePattern) throws Exception {
+        CLUSTER.getProcess(faultyNode).stop();
+        try (Stream<Path> files = Files.find(
+                getDataDirectory(),
+                3,
+                (path, _) -> path.getFileName().toString().matches(namePattern))) {
+            for (Path file : files.toList()) {
+                Files.writeString(file, "x".repeat((int) Files.size(file)));
+            }
+        }
+        insertRows(10);
+        Files.delete(CLUSTER.getProcess(faultyNode).getLogFile());
+        CLUSTER.startProcess(faultyNode);
+        assertThat(readNodeLog()).contains("disk=DAMAGED, trust=STALE");
+    }
+
+    @Test
+    void failedFsyncStopsPrimaryAndGroupContinues() throws Exception {
+        promoteFaultyNode().startFault(Fault.FAILED_FSYNC);
+        writeUntilFailover();
+        waitUntil(
+                faultyNode + " has stopped",
+                () -> !CLUSTER.getProcess(faultyNode).isRunning());
+        assertThat(readNodeLog()).contains("cannot write or fsync the log: IOException: Input/output error");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STALLED_FSYNC", "FULL_DISK"})
+    void primaryStepsDownWithoutItsDiskAndRejoinsWithoutRestart(Fault fault) throws Exception {
+        DiskFaultInjector injector = promoteFaultyNode();
+        injector.startFault(fault);
+        writeUntilFailover();
+        injector.endFault(fault);
+        waitUntil(faultyNode + " can be promoted again", this::switchOverToFaultyNode);
+        insertRows(10);
+    }
+
+    @Test
+    void nodeBehindTrimmedLogInstallsSnapshotDuringMigration() throws Exception {
+        CLUSTER.runJsonCommand(
+                "migration",
+                "start",
+                "ALTER TABLE items MODIFY id BIGINT",
+                "--database=shop",
+                "--id=widen",
+                "--postpone-cut-over");
+        CLUSTER.getProcess(faultyNode).kill();
+        int contentBytes = 1 << 20;
+        // Each update logs at least the new content.
+        CLUSTER.executeSql(
+                GROUP,
+                LongStream.range(0, LogSettings.SMALL.retentionBytes() / contentBytes + 10)
+                        .mapToObj(round -> "UPDATE shop.items SET content = REPEAT('%d', %d) WHERE id = 1"
+                                .formatted(round % 10, contentBytes))
+                        .toArray(String[]::new));
+        insertRows(10);
+        waitUntil(
+                "the primary has trimmed its log",
+                () -> measureLogBytes(primary) < LogSettings.SMALL.retentionBytes() * 5 / 4);
+
+        CLUSTER.startProcess(faultyNode);
+        waitUntil(faultyNode + " can be promoted", this::switchOverToFaultyNode);
+        assertThat(readNodeLog()).contains("installed a snapshot");
+        insertRows(10);
+        CLUSTER.runJsonCommand("migration", "complete", "widen");
+        waitUntil(
+                "the migration has completed",
+                () -> CLUSTER.runJsonCommand("migration", "show", "widen")
+                        .get("state")
+                        .asString()
+                        .equals("completed"));
+        CLUSTER.executeSql(GROUP, "UPDATE shop.items SET id = 5000000000 WHERE id = 2");
+    }
+
+    /** Leaves acknowledged rows on only the primary, the faulty node and one more replica. */
+    private void commitOnThreeNodesAndKillAll() throws SQLException {
+        CLUSTER.waitUntilHealthy(GROUP);
+        replicas.subList(2, 4).forEach(id -> CLUSTER.getProcess(id).kill());
+        insertRows(10);
+        List<LocalProcess> processes = Stream.of(primary, faultyNode, replicas.get(1))
+                .map(CLUSTER::getProcess)
+                .toList();
+        processes.forEach(LocalProcess::kill);
+    }
+
+    private void assertNoPromotionWithFaultyNode(Trust expectedTrust) throws InterruptedException {
+        List<String> startedNodes = List.of(faultyNode, replicas.get(2), replicas.get(3));
+        startedNodes.forEach(id -> CLUSTER.getProcess(id).start());
+        startedNodes.forEach(CLUSTER::startProcess);
+        Thread.sleep(REFUSAL_PERIOD);
+
+        GroupView group = CLUSTER.readGroup(GROUP);
+        assertThat(group.listStatuses()).hasSize(3).allMatch(status -> status.primary() == null && !status.isServing());
+        assertThat(group.findNode(faultyNode).orElseThrow().status().trust()).isEqualTo(expectedTrust);
+        assertThatThrownBy(() -> countRows(faultyNode)).hasMessageContaining("serves no reads");
+    }
+
+    private DiskFaultInjector promoteFaultyNode() throws Exception {
+        DiskFaultInjector injector =
+                new DiskFaultInjector(CLUSTER.getProcess(faultyNode), getDataDirectory(), temporaryDirectory);
+        CLUSTER.waitUntilHealthy(GROUP);
+        waitUntil(faultyNode + " is promoted", this::switchOverToFaultyNode);
+        return injector;
+    }
+
+    private boolean switchOverToFaultyNode() {
+        return CLUSTER.runCommand("switchover", GROUP, "--to", faultyNode, "--yes")
+                        .exitCode()
+                == 0;
+    }
+
+    private void writeUntilFailover() throws SQLException {
+        waitUntil("another node has committed a write", () -> {
+            try {
+                CLUSTER.executeSql(GROUP, "UPDATE shop.items SET content = '" + System.nanoTime() + "' WHERE id = 1");
+                return !CLUSTER.waitForPrimary(GROUP).equals(faultyNode);
+            } catch (SQLException _) {
+                return false;
+            }
+        });
+        insertRows(10);
+    }
+
+    private void insertRows(int rowCount) throws SQLException {
+        CLUSTER.executeSql(
+                GROUP,
+                IntStream.rangeClosed(1, rowCount)
+                        .mapToObj(offset ->
+                                "INSERT INTO shop.items (id) VALUES (" + (acknowledgedRowCount + offset) + ")")
+                        .toArray(String[]::new));
+        acknowledgedRowCount += rowCount;
+    }
+
+    private static int countRows(String node) throws SQLException {
+        try (Connection connection = CLUSTER.connectToNode(node);
+                ResultSet result = connection.createStatement().executeQuery("SELECT COUNT(*) FROM shop.items")) {
+            result.next();
+            return result.getInt(1);
+        }
+    }
+
+    private static long measureLogBytes(String node) {
+        Path directory = new DataDirectory(CLUSTER.getConfig().getNode(node).dataDirectory()).getLogDirectory();
+        return Stream.of(directory.toFile().listFiles()).mapToLong(File::length).sum();
+    }
+
+    private Path getDataDirectory() {
+        return CLUSTER.getConfig().getNode(faultyNode).dataDirectory();
+    }
+
+    private String readNodeLog() throws IOException {
+        return Files.readString(CLUSTER.getProcess(faultyNode).getLogFile());
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}

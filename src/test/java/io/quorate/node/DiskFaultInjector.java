@@ -1,0 +1,62 @@
+package io.quorate.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.quorate.cluster.local.LocalProcess;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Restarts a node with a preloaded library that makes its system calls on the data directory fail or stall. */
+final class DiskFaultInjector {
+    private static final Path COMPILER = Path.of("/usr/bin/cc");
+
+    enum Fault {
+        FAILED_FSYNC,
+        STALLED_FSYNC,
+        FULL_DISK
+    }
+
+    private final Path directory;
+
+    DiskFaultInjector(LocalProcess process, Path dataDirectory, Path directory) throws Exception {
+        assumeTrue(Files.isExecutable(COMPILER), COMPILER + " is not installed");
+        this.directory = directory;
+        long pid = process.findHandle().orElseThrow().pid();
+        ProcessBuilder builder = new ProcessBuilder(
+                        Files.readString(Path.of("/proc/" + pid + "/cmdline")).split("\0"))
+                .redirectErrorStream(true)
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(process.getLogFile().toFile()));
+        builder.environment().put("LD_PRELOAD", compileLibrary().toString());
+        builder.environment().put("QUORATE_FAULT_DIRECTORY", directory.toString());
+        builder.environment()
+                .put("QUORATE_FAULT_PREFIX", dataDirectory.toRealPath().toString());
+        process.kill();
+        Files.writeString(
+                process.getLogFile().resolveSibling("pid"),
+                Long.toString(builder.start().pid()));
+    }
+
+    private Path compileLibrary() throws Exception {
+        Path source =
+                Path.of(DiskFaultInjector.class.getResource("disk-faults.c").toURI());
+        Path library = directory.resolve("disk-faults.so");
+        Process compiler = new ProcessBuilder(
+                        COMPILER.toString(), "-shared", "-fPIC", "-o", library.toString(), source.toString())
+                .start();
+        String errors = new String(compiler.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(compiler.waitFor()).as(errors).isZero();
+        return library;
+    }
+
+    void startFault(Fault fault) throws IOException {
+        Files.createFile(directory.resolve(fault.name()));
+    }
+
+    void endFault(Fault fault) throws IOException {
+        Files.delete(directory.resolve(fault.name()));
+    }
+}

@@ -1,0 +1,119 @@
+package io.quorate.node.replica;
+
+import static io.quorate.testing.ClusterFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.replication.EntryKind;
+import io.quorate.replication.LogEntry;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.store.Store;
+import io.quorate.store.StoreException;
+import io.quorate.store.StoreOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The test's thread plays the replication thread, over a log of entries without payloads. */
+@Timeout(120)
+class ApplyLoopTest {
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private Store store;
+    private ApplyLoop applyLoop;
+    private ApplyFeeder feeder;
+
+    @BeforeEach
+    void startApply(@TempDir Path directory) {
+        store = Store.open(directory, StoreOptions.SMALL);
+        applyLoop = new ApplyLoop(store, new Pacer(), _ -> {}, failure::complete);
+        feeder = new ApplyFeeder(
+                (index, _) -> List.of(new LogEntry(1, index, EntryKind.EPOCH_START, new byte[0])), applyLoop);
+        applyLoop.start(() -> {});
+    }
+
+    @AfterEach
+    void stopApply() {
+        applyLoop.close();
+        store.close();
+    }
+
+    @Test
+    void stepDownCompletesCommittedEntriesAndReportsTheRestUnknown() {
+        CompletableFuture<SqlException> committed = addPendingCommit(1);
+        CompletableFuture<SqlException> uncommitted = addPendingCommit(2);
+        feeder.advanceCommitIndex(1);
+        feeder.failUncommitted("fenced");
+        feeder.advanceCommitIndex(2);
+        feeder.queueEntries(0);
+
+        assertThat(committed.join()).isNull();
+        assertThat(store.getAppliedIndex()).isPositive();
+        assertThat(uncommitted.join().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void completesCommitsThatSnapshotCovers() {
+        CompletableFuture<SqlException> covered = addPendingCommit(1);
+        CompletableFuture<SqlException> later = addPendingCommit(2);
+        feeder.advanceCommitIndex(2);
+        applyLoop
+                .submit(_ -> {
+                    store.getApplier().skipEntry(1);
+                    return true;
+                })
+                .join();
+        feeder.queueEntries(1);
+
+        assertThat(covered.join().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(later.join()).isNull();
+    }
+
+    @Test
+    void queuesNothingUntilRequiredSnapshotIsInstalled() {
+        feeder.advanceCommitIndex(10);
+        feeder.queueEntries(5);
+        assertThat(feeder.hasUnqueuedEntries()).isTrue();
+        assertThat(applyLoop.submit(_ -> store.getAppliedIndex()).join()).isZero();
+    }
+
+    @Test
+    void runsTasksDuringDelayAndAppliesAtOnceWhenItIsCleared() {
+        applyLoop.setDelayNanos(Duration.ofHours(1).toNanos());
+        feeder.advanceCommitIndex(10);
+        feeder.queueEntries(0);
+        for (int round = 0; round < 2; round++) {
+            assertThat(applyLoop.submit(_ -> store.getAppliedIndex()).join()).isZero();
+        }
+        assertThat(feeder.measureApplyLag()).isPositive();
+
+        applyLoop.setDelayNanos(0);
+        waitUntil("the entries are applied", () -> store.getAppliedIndex() == 10);
+        assertThat(feeder.measureApplyLag()).isZero();
+    }
+
+    @Test
+    void failedTaskStopsTheNodeAndFailsLaterTasks() {
+        IllegalStateException error = new IllegalStateException("invariant");
+        CompletableFuture<Object> failed = applyLoop.submit(_ -> {
+            throw error;
+        });
+
+        assertThat(failure.join()).isSameAs(error);
+        assertThatThrownBy(failed::join).hasCauseInstanceOf(StoreException.class);
+        assertThatThrownBy(() -> applyLoop.submit(_ -> true).join()).hasCauseInstanceOf(StoreException.class);
+    }
+
+    private CompletableFuture<SqlException> addPendingCommit(long index) {
+        CompletableFuture<SqlException> outcome = new CompletableFuture<>();
+        feeder.addPendingCommit(new PendingCommit(index, System.nanoTime(), outcome::complete));
+        return outcome;
+    }
+}

@@ -1,0 +1,148 @@
+package io.quorate.node.snapshot;
+
+import static io.quorate.testing.ClusterFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.node.peer.PeerFixture;
+import io.quorate.node.peer.PeerNetwork;
+import io.quorate.node.peer.RequestChannel;
+import io.quorate.replication.MalformedDataException;
+import io.quorate.replication.NodeId;
+import io.quorate.store.Store;
+import io.quorate.store.StoreCheckpoint;
+import io.quorate.store.StoreOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SnapshotTransferTest {
+    private static final NodeId SOURCE = new NodeId("g1-n1");
+    private static final int SOURCE_INDEX = 3;
+
+    private final byte[] value = new byte[1 << 20];
+
+    @TempDir
+    private Path directory;
+
+    private PeerFixture fixture;
+    private Store source;
+    private SnapshotServer server;
+    private PeerNetwork targetNetwork;
+
+    @BeforeEach
+    void startSource() {
+        fixture = new PeerFixture(directory);
+        source = Store.open(directory.resolve("source"), StoreOptions.SMALL);
+        new Random(1).nextBytes(value);
+        for (int index = 1; index <= SOURCE_INDEX; index++) {
+            source.getApplier().skipEntry(index);
+            source.getApplier().getBatch().putMetadata("key" + index, value);
+            source.getApplier().writeBatch();
+            source.flush();
+        }
+        server = new SnapshotServer(source, directory.resolve("outgoing"), fixture.startNetwork(SOURCE));
+        targetNetwork = fixture.startNetwork(new NodeId("g1-n2"));
+    }
+
+    @AfterEach
+    void stopSource() {
+        fixture.close();
+        server.close();
+        source.close();
+    }
+
+    @Test
+    void skipsUnreachableSourceAndLeavesNoFiles() {
+        try (Store target = Store.open(directory.resolve("target"), StoreOptions.SMALL);
+                SnapshotInstaller installer = createInstaller(target)) {
+            installer.requestSnapshot(2, List.of(new NodeId("g1-n3"), SOURCE));
+            waitUntil("the snapshot is installed", () -> target.getAppliedIndex() == SOURCE_INDEX);
+
+            assertThat(target.readMetadata("key1")).isEqualTo(value);
+            waitUntil(
+                    "both sides have deleted their files",
+                    () -> !Files.exists(directory.resolve("incoming"))
+                            && directory.resolve("outgoing").toFile().list().length == 0);
+        }
+    }
+
+    @Test
+    void resumesWithoutDownloadingCompleteFilesAgain() throws IOException {
+        Path completeFile = interruptDownloadAfterFirstFile();
+        Files.setLastModifiedTime(completeFile, FileTime.fromMillis(0));
+
+        Path copy = downloadSnapshot(1, () -> false);
+        assertThat(Files.getLastModifiedTime(copy.resolve(completeFile.getFileName()))
+                        .toMillis())
+                .isZero();
+        assertThat(new StoreCheckpoint(copy).readAppliedIndex()).isEqualTo(SOURCE_INDEX);
+    }
+
+    @Test
+    void discardsCopyWithDamagedFile() throws IOException {
+        Path completeFile = interruptDownloadAfterFirstFile();
+        byte[] content = Files.readAllBytes(completeFile);
+        content[content.length / 2] ^= 1;
+        Files.write(completeFile, content);
+
+        try (Store target = Store.open(directory.resolve("target"), StoreOptions.SMALL);
+                SnapshotInstaller installer = createInstaller(target)) {
+            installer.requestSnapshot(1, List.of(SOURCE));
+            waitUntil("the snapshot is installed", () -> target.getAppliedIndex() == SOURCE_INDEX);
+            assertThat(target.readMetadata("key1")).isEqualTo(value);
+        }
+    }
+
+    @Test
+    void refusesSnapshotBelowMinimumIndex() {
+        assertThatThrownBy(() -> downloadSnapshot(4, () -> false)).hasMessage("applied index=3, required index=4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"../state", "..", "/state", "a/b", ""})
+    void rejectsFileNameOutsideSnapshot(String name) {
+        byte[] request = new SnapshotMessage.Read(1, name, 0).encode();
+        assertThatThrownBy(() -> SnapshotMessage.decode(request)).isInstanceOf(MalformedDataException.class);
+    }
+
+    private SnapshotInstaller createInstaller(Store target) {
+        return new SnapshotInstaller(
+                target,
+                directory.resolve("incoming"),
+                targetNetwork,
+                snapshot ->
+                        CompletableFuture.completedFuture(target.getApplier().installSnapshot(snapshot)));
+    }
+
+    private Path interruptDownloadAfterFirstFile() throws IOException {
+        AtomicInteger responseCount = new AtomicInteger();
+        assertThatThrownBy(() -> downloadSnapshot(1, () -> responseCount.incrementAndGet() > 8))
+                .hasMessageContaining("cancelled");
+        try (Stream<Path> files = Files.walk(directory.resolve("incoming"))) {
+            return files.filter(path -> path.toString().endsWith(".sst"))
+                    .findAny()
+                    .orElseThrow();
+        }
+    }
+
+    private Path downloadSnapshot(long minimumIndex, BooleanSupplier isCancelled) throws IOException {
+        try (RequestChannel channel = targetNetwork.openRequestChannel(SOURCE, SnapshotMessage.SERVICE)) {
+            return new SnapshotDownload(channel, directory.resolve("incoming"), SOURCE, isCancelled)
+                    .downloadSnapshot(minimumIndex);
+        }
+    }
+}
