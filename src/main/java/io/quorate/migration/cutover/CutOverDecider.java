@@ -68,7 +68,7 @@ public final class CutOverDecider {
         List<VoterState> ready = voters.stream().filter(VoterState::isReady).toList();
         if (!isMajority(ready.size(), voters) || !controls.allowsCutOver()) {
             majorityReadyNanos = OptionalLong.empty();
-            return new Decision.Wait("%d of %d nodes are ready".formatted(ready.size(), voters.size()));
+            return new Decision.Wait(describeReadiness(voters));
         }
         majorityReadyNanos = OptionalLong.of(majorityReadyNanos.orElse(nowNanos));
         Duration waitedTime = Duration.ofNanos(nowNanos - majorityReadyNanos.orElseThrow());
@@ -139,6 +139,19 @@ public final class CutOverDecider {
 
     private static List<String> listNodes(List<VoterState> voters, Predicate<VoterState> filter) {
         return voters.stream().filter(filter).map(VoterState::node).toList();
+    }
+
+    /** Describes the progress toward a ready majority, with the remedy if the reporting voters cannot form one. */
+    private static String describeReadiness(List<VoterState> voters) {
+        String readiness = "%d of %d nodes are ready"
+                .formatted(listNodes(voters, VoterState::isReady).size(), voters.size());
+        List<String> failed = listNodes(voters, VoterState::isFailed);
+        List<String> silent = listNodes(voters, voter -> voter.report() == null);
+        if (failed.isEmpty() || isMajority(voters.size() - failed.size() - silent.size(), voters)) {
+            return readiness;
+        }
+        return "%s; the build failed on %s, and there is no report from %s; start or replace a node, or cancel and retry the migration"
+                .formatted(readiness, String.join(", ", failed), String.join(", ", silent));
     }
 
     private static String describeFailures(List<VoterState> failed) {

@@ -1,0 +1,82 @@
+package io.quorate.node.migration;
+
+import io.quorate.cluster.Names;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.migration.DryRunReport;
+import io.quorate.migration.BuildEstimate;
+import io.quorate.migration.MigrationPlan;
+import io.quorate.migration.MigrationSpec;
+import io.quorate.migration.shadow.ConflictScan;
+import io.quorate.migration.shadow.ShadowPlan;
+import io.quorate.sql.metadata.DefinitionFormatter;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+
+/** Reports what a migration would do, from the primary's data, and changes nothing. Thread-safe. */
+final class DryRunner {
+    /** The rate at which one worker produces verified table files; see journal/migration-control.md. */
+    private static final long BUILD_BYTES_PER_SECOND = 20L << 20;
+
+    private final String group;
+    private final MigrationService.LocalResources local;
+    private final MigrationPlanner planner;
+    // A scan outlives a client that times out, so repeated requests must not accumulate.
+    private final Semaphore scanPermit = new Semaphore(1);
+
+    DryRunner(String group, MigrationService.LocalResources local, MigrationPlanner planner) {
+        this.group = group;
+        this.local = local;
+        this.planner = planner;
+    }
+
+    /** Blocks for a scan of the table, unless the change is metadata-only or would be refused. */
+    DryRunReport createReport(MigrationSpec spec, long maxRowsPerSecond) {
+        MigrationPlan plan = planner.planChange(spec, Instant.now());
+        MigrationPlan.Method method = plan.getMethod();
+        BuildEstimate estimate = BuildEstimate.estimateBuild(local.store(), plan, spec.zone());
+        Optional<String> refusal = planner.findDiskShortage(estimate);
+        boolean builds = method != MigrationPlan.Method.METADATA;
+        return new DryRunReport(
+                group,
+                plan.source().getQualifiedName(),
+                Names.formatConstant(method),
+                method == MigrationPlan.Method.REWRITE,
+                estimate.rowCount(),
+                estimate.getRequiredBytes(),
+                builds ? estimateSeconds(estimate, maxRowsPerSecond) : 0,
+                builds && refusal.isEmpty() ? scanForConflicts(plan, spec.zone()) : List.of(),
+                refusal.orElse(null),
+                DefinitionFormatter.formatTable(plan.source(), 1, ZoneOffset.UTC));
+    }
+
+    private double estimateSeconds(BuildEstimate estimate, long maxRowsPerSecond) {
+        double seconds = (double) estimate.builtBytes()
+                / (BUILD_BYTES_PER_SECOND * local.pacer().getWorkerCount());
+        return maxRowsPerSecond == 0 ? seconds : Math.max(seconds, (double) estimate.rowCount() / maxRowsPerSecond);
+    }
+
+    private List<String> scanForConflicts(MigrationPlan plan, ZoneId zone) {
+        if (!scanPermit.tryAcquire()) {
+            throw OperationException.ofRefusal(
+                    "cannot start a dry run in group " + group + ": another one is still scanning");
+        }
+        try {
+            ShadowPlan shadowPlan = new ShadowPlan(0, plan.source(), plan.target(), zone);
+            return ConflictScan.findConflicts(
+                            local.store(),
+                            local.pacer(),
+                            local.directory().resolve("dry-run"),
+                            shadowPlan,
+                            MigrationDriver.MAX_LISTED_CONFLICTS)
+                    .stream()
+                    .map(MigrationDriver::describeConflict)
+                    .toList();
+        } finally {
+            scanPermit.release();
+        }
+    }
+}

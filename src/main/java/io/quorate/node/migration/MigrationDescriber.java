@@ -1,0 +1,198 @@
+package io.quorate.node.migration;
+
+import io.quorate.cluster.Names;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.GroupMigration.NodeProgress;
+import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.migration.BuildReport;
+import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationPlan;
+import io.quorate.migration.MigrationSpec;
+import io.quorate.migration.Migrations;
+import io.quorate.migration.Stage;
+import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.node.migration.MigrationMessage.Report;
+import io.quorate.replication.Member;
+import io.quorate.schema.ErrorCode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Combines a migration's replicated state with the reports of the nodes. Only the primary has those. Thread-safe. */
+final class MigrationDescriber {
+    private record Status(State state, @Nullable String waitReason) {}
+
+    private final String group;
+    private final Supplier<Migrations> migrations;
+    private final ReportExchange reports;
+    private final MigrationDrivers drivers;
+
+    MigrationDescriber(
+            String group, Supplier<Migrations> migrations, ReportExchange reports, MigrationDrivers drivers) {
+        this.group = group;
+        this.migrations = migrations;
+        this.reports = reports;
+        this.drivers = drivers;
+    }
+
+    List<GroupMigration> describeAll() {
+        return migrations.get().listAll().stream().map(this::describeMigration).toList();
+    }
+
+    GroupMigration describeMigration(Migration migration) {
+        MigrationSpec spec = migration.spec();
+        Stage stage = migration.stage();
+        List<NodeProgress> nodes = describeNodes(stage);
+        List<String> conflicts = drivers.findDriver(migration).stream()
+                .filter(_ -> !migration.isFinished())
+                .flatMap(driver -> driver.getConflicts().stream())
+                .map(MigrationDriver::describeConflict)
+                .toList();
+        Status status = determineStatus(migration, nodes, !conflicts.isEmpty());
+        return new GroupMigration(
+                spec.id(),
+                group,
+                spec.database(),
+                spec.table(),
+                spec.statement(),
+                status.state(),
+                migration.attempt(),
+                stage instanceof Stage.RolledBack rolledBack
+                        ? describeError(rolledBack.code(), rolledBack.reason())
+                        : null,
+                status.waitReason(),
+                migration.submittedAt(),
+                toSeconds(migration.getElapsedTime(Instant.now())),
+                stage instanceof Stage.Completed
+                        ? 1
+                        : findMajorityValue(nodes, NodeProgress::progress, Comparator.reverseOrder())
+                                .orElse(0.0),
+                migration.isFinished()
+                        ? null
+                        : findMajorityValue(nodes, NodeProgress::etaSeconds, Comparator.naturalOrder())
+                                .orElse(null),
+                migration.controls().postponeCutOver(),
+                migration.controls().maxRowsPerSecond(),
+                stage instanceof Stage.Completed completed ? completed.schemaVersion() : null,
+                conflicts,
+                nodes);
+    }
+
+    static String describeError(ErrorCode code, String message) {
+        return "ERROR %d (%s): %s".formatted(code.getNumber(), code.getSqlState(), message);
+    }
+
+    private Status determineStatus(Migration migration, List<NodeProgress> nodes, boolean hasConflicts) {
+        String id = migration.getId();
+        return switch (migration.stage()) {
+            case Stage.Completed _ -> new Status(State.COMPLETED, null);
+            case Stage.RolledBack _ -> new Status(State.ROLLED_BACK, null);
+            case Stage.Queued _, Stage.Running _
+            when migration.controls().paused() ->
+                new Status(State.PAUSED, "paused; run 'quorate migration resume " + id + "'");
+            case Stage.Queued _ ->
+                new Status(
+                        State.QUEUED,
+                        migrations
+                                .get()
+                                .findQueueHead(migration.spec().tableId())
+                                .filter(head -> !head.getId().equals(id))
+                                .map(head -> "queued behind migration " + head.getId())
+                                .orElse(null));
+            case Stage.Running _
+            when hasConflicts ->
+                new Status(
+                        State.BLOCKED,
+                        "rows do not fit the new layout; update or delete them, and the migration continues");
+            case Stage.Running _ -> determineRunningStatus(migration, nodes);
+        };
+    }
+
+    private Status determineRunningStatus(Migration migration, List<NodeProgress> nodes) {
+        String waitReason = drivers.findDriver(migration)
+                .map(MigrationDriver::getWaitReason)
+                .orElse(null);
+        String readyPhase = Names.formatConstant(ShadowProgress.Phase.READY);
+        if (nodes.stream().filter(node -> node.phase().equals(readyPhase)).count() <= nodes.size() / 2) {
+            return new Status(State.RUNNING, waitReason);
+        }
+        if (migration.controls().postponeCutOver()) {
+            return new Status(
+                    State.READY, "cut-over postponed; run 'quorate migration complete " + migration.getId() + "'");
+        }
+        return new Status(State.READY, waitReason);
+    }
+
+    private List<NodeProgress> describeNodes(Stage stage) {
+        Stream<Member> voters = reports.listVoters().stream();
+        return switch (stage) {
+            case Stage.Queued _, Stage.RolledBack _ -> List.of();
+            case Stage.Running running ->
+                voters.map(voter -> describeBuild(voter, running, false)).toList();
+            case Stage.Completed completed ->
+                voters.map(voter -> describeAfterCutOver(voter, completed)).toList();
+        };
+    }
+
+    /** A node counts as left out until it has applied the cut-over. */
+    private NodeProgress describeAfterCutOver(Member voter, Stage.Completed completed) {
+        String node = voter.id().name();
+        boolean leftOut = completed.leftOutNodes().contains(node);
+        return reports.findReport(voter)
+                        .filter(report -> report.appliedIndex() >= completed.logIndex())
+                        .isPresent()
+                ? new NodeProgress(node, "completed", null, null, 1.0, null, null, false)
+                : describeBuild(voter, completed.build(), leftOut);
+    }
+
+    private NodeProgress describeBuild(Member voter, Stage.Running running, boolean leftOut) {
+        String node = voter.id().name();
+        Report report = reports.findReport(voter).orElse(null);
+        if (report == null) {
+            return new NodeProgress(node, "unreachable", null, null, null, null, "no recent report", leftOut);
+        }
+        if (running.plan().getMethod() == MigrationPlan.Method.METADATA) {
+            return new NodeProgress(
+                    node, Names.formatConstant(ShadowProgress.Phase.READY), null, null, 1.0, 0.0, null, leftOut);
+        }
+        BuildReport build = report.findBuild(running.buildId()).orElse(null);
+        if (build == null) {
+            String reason = "has not applied the start: applied_index=%d, start_index=%d"
+                    .formatted(report.appliedIndex(), running.buildId());
+            return new NodeProgress(node, "pending", null, null, null, null, reason, leftOut);
+        }
+        ShadowProgress progress = build.progress();
+        Double etaSeconds = build.remainingTime() == null ? null : toSeconds(build.remainingTime());
+        return new NodeProgress(
+                node,
+                Names.formatConstant(progress.phase()),
+                progress.copiedRowCount(),
+                progress.estimatedRowCount(),
+                progress.fraction(),
+                etaSeconds,
+                progress.waitReason(),
+                leftOut);
+    }
+
+    /** Returns the value that a majority of {@code nodes} reaches or exceeds, where {@code order} puts the best first. */
+    private static Optional<Double> findMajorityValue(
+            List<NodeProgress> nodes, Function<NodeProgress, @Nullable Double> property, Comparator<Double> order) {
+        return nodes.stream()
+                .map(property)
+                .filter(Objects::nonNull)
+                .sorted(order)
+                .skip(nodes.size() / 2)
+                .findFirst();
+    }
+
+    private static double toSeconds(Duration duration) {
+        return duration.toMillis() / 1000.0;
+    }
+}

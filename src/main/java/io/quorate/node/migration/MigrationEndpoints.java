@@ -1,0 +1,184 @@
+package io.quorate.node.migration;
+
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.OperationException.Kind;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationApi.ControlRequest;
+import io.quorate.cluster.admin.migration.MigrationRequest;
+import io.quorate.cluster.http.HttpRoutes;
+import io.quorate.migration.Controls;
+import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationEntry;
+import io.quorate.migration.MigrationSpec;
+import io.quorate.migration.Migrations;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.CommitService;
+import java.time.Instant;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/** Serves {@link MigrationApi} on the primary. The handlers block their HTTP worker thread. */
+final class MigrationEndpoints {
+    private static final Pattern ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+
+    private final CommitService commitService;
+    private final Supplier<Migrations> migrations;
+    private final MigrationPlanner planner;
+    private final EntryCommitter committer;
+    private final MigrationSubmitter submitter;
+    private final MigrationDescriber describer;
+
+    MigrationEndpoints(
+            CommitService commitService,
+            Supplier<Migrations> migrations,
+            MigrationPlanner planner,
+            EntryCommitter committer,
+            MigrationSubmitter submitter,
+            MigrationDescriber describer) {
+        this.commitService = commitService;
+        this.migrations = migrations;
+        this.planner = planner;
+        this.committer = committer;
+        this.submitter = submitter;
+        this.describer = describer;
+    }
+
+    void registerEndpoints(HttpRoutes routes, DryRunner dryRunner) {
+        routes.addEndpoint(MigrationApi.START, request -> runOnPrimary(epoch -> startMigration(epoch, request)));
+        routes.addEndpoint(MigrationApi.CONTROL, request -> runOnPrimary(epoch -> controlMigration(epoch, request)));
+        routes.addEndpoint(
+                MigrationApi.DRY_RUN,
+                request -> runOnPrimary(_ -> dryRunner.createReport(createSpec(request), request.maxRowsPerSecond())));
+        routes.addEndpoint(MigrationApi.SHOW, request -> runOnPrimary(_ -> showMigration(request.id())));
+        routes.addEndpoint(
+                MigrationApi.LIST, _ -> runOnPrimary(_ -> new MigrationApi.MigrationList(describer.describeAll())));
+    }
+
+    private GroupMigration startMigration(long epoch, MigrationRequest request) {
+        checkId(request.id());
+        checkRate(request.maxRowsPerSecond());
+        MigrationSpec existing =
+                migrations.get().findById(request.id()).map(Migration::spec).orElse(null);
+        if (existing == null) {
+            Controls controls = new Controls(false, request.maxRowsPerSecond(), request.postponeCutOver());
+            submitter.submitMigration(epoch, createSpec(request), controls).join();
+        } else if (!existing.statement().equals(request.statement().strip())
+                || !existing.defaultDatabase().equals(request.database())) {
+            throw OperationException.ofRefusal(
+                    "cannot start migration %s: the id belongs to \"%s\" in database %s; choose another id"
+                            .formatted(request.id(), existing.statement(), existing.defaultDatabase()));
+        }
+        return showMigration(request.id());
+    }
+
+    private MigrationSpec createSpec(MigrationRequest request) {
+        boolean waitOnConflict = request.onConflict() == MigrationRequest.OnConflict.WAIT;
+        return planner.createSpec(
+                request.id(), request.database(), request.statement().strip(), waitOnConflict);
+    }
+
+    private GroupMigration controlMigration(long epoch, ControlRequest request) {
+        checkRate(request.maxRowsPerSecond());
+        String id = request.id();
+        Migration migration = getMigration(id);
+        if (request.expectedAttempt() != 0 && request.expectedAttempt() != migration.attempt()) {
+            return showMigration(id);
+        }
+        return switch (request.action()) {
+            case PAUSE, RESUME, THROTTLE, COMPLETE ->
+                commitControl(
+                        epoch,
+                        id,
+                        new MigrationEntry.Control(
+                                id, Controls.Action.valueOf(request.action().name()), request.maxRowsPerSecond()));
+            case CANCEL ->
+                commitControl(
+                        epoch,
+                        id,
+                        new MigrationEntry.Rollback(
+                                id,
+                                migration.attempt(),
+                                Instant.now(),
+                                ErrorCode.QUERY_INTERRUPTED,
+                                "Migration " + id + " was cancelled by an operator"));
+            case RETRY -> commitControl(epoch, id, new MigrationEntry.Retry(id, migration.attempt(), Instant.now()));
+            case REVERT -> revertMigration(epoch, migration.spec());
+        };
+    }
+
+    private GroupMigration commitControl(long epoch, String id, MigrationEntry entry) {
+        committer.commitPayload(epoch, entry.encode()).join();
+        return showMigration(id);
+    }
+
+    private GroupMigration revertMigration(long epoch, MigrationSpec original) {
+        MigrationSpec spec = original.createInverse(MigrationApi.getRevertId(original.id()));
+        checkId(spec.id());
+        if (migrations
+                .get()
+                .findById(spec.id())
+                .filter(existing -> existing.spec().hasSameChange(spec))
+                .isEmpty()) {
+            // A revert that has to queue is not planned at its submission, but an impossible one is refused now.
+            planner.planChange(spec, Instant.now());
+            submitter.submitMigration(epoch, spec, Controls.DEFAULT).join();
+        }
+        return showMigration(spec.id());
+    }
+
+    private GroupMigration showMigration(String id) {
+        return describer.describeMigration(getMigration(id));
+    }
+
+    private Migration getMigration(String id) {
+        return migrations
+                .get()
+                .findById(id)
+                .orElseThrow(() -> new OperationException(
+                        Kind.NOT_FOUND, "migration " + id + " does not exist; run 'quorate migration list'"));
+    }
+
+    private static void checkId(String id) {
+        if (!ID_PATTERN.matcher(id).matches()) {
+            throw OperationException.ofInvalidInput(
+                    "invalid migration id '" + id + "': expected 1 to 128 letters, digits, '.', '_' or '-'");
+        }
+    }
+
+    private static void checkRate(long maxRowsPerSecond) {
+        if (maxRowsPerSecond < 0) {
+            throw OperationException.ofInvalidInput("invalid max_rows_per_second=" + maxRowsPerSecond
+                    + ": expected a positive number, or 0 for no limit");
+        }
+    }
+
+    /** Passes the epoch to {@code operation} once a majority has confirmed it, so that no answer is outdated. */
+    private <T> T runOnPrimary(LongFunction<T> operation) {
+        try {
+            long epoch = commitService.getWritableEpoch();
+            if (epoch == CommitService.NO_EPOCH) {
+                throw commitService.createWriteRefusal();
+            }
+            committer.confirmPrimary(epoch).join();
+            return operation.apply(epoch);
+        } catch (SqlException e) {
+            throw convertError(e);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof SqlException cause ? convertError(cause) : e;
+        }
+    }
+
+    private static OperationException convertError(SqlException error) {
+        return switch (error.getCode()) {
+            case WRITE_REFUSED -> new OperationException(Kind.NOT_PRIMARY, error.getMessage());
+            case OUTCOME_UNKNOWN -> new OperationException(Kind.OUTCOME_UNKNOWN, error.getMessage());
+            case INVALID_ARGUMENTS -> OperationException.ofRefusal(error.getMessage());
+            default ->
+                OperationException.ofRefusal(MigrationDescriber.describeError(error.getCode(), error.getMessage()));
+        };
+    }
+}

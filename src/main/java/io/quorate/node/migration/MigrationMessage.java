@@ -1,0 +1,113 @@
+package io.quorate.node.migration;
+
+import io.quorate.migration.BuildReport;
+import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A message between the migration services of a group. Any message may be lost. */
+sealed interface MigrationMessage {
+    int FORMAT_VERSION = 1;
+
+    /** From the primary: asks for an immediate report. */
+    record Reconfirm(long epoch, long round) implements MigrationMessage {}
+
+    /**
+     * To the primary of {@code epoch}.
+     *
+     * @param confirmedRound the last round received in {@code epoch} before the report was made, or 0
+     */
+    record Report(
+            long epoch,
+            long incarnation,
+            long confirmedRound,
+            long appliedIndex,
+            Duration applyLag,
+            long availableDiskBytes,
+            List<BuildReport> builds)
+            implements MigrationMessage {
+        Optional<BuildReport> findBuild(long buildId) {
+            return builds.stream().filter(build -> build.buildId() == buildId).findAny();
+        }
+    }
+
+    long epoch();
+
+    default byte[] encode() {
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(FORMAT_VERSION);
+        writer.writeBoolean(this instanceof Report);
+        writer.writeVarLong(epoch());
+        switch (this) {
+            case Reconfirm reconfirm -> writer.writeVarLong(reconfirm.round());
+            case Report report -> {
+                writer.writeVarLong(report.incarnation());
+                writer.writeVarLong(report.confirmedRound());
+                writer.writeVarLong(report.appliedIndex());
+                writer.writeVarLong(report.applyLag().toMillis());
+                writer.writeLong(report.availableDiskBytes());
+                writer.writeList(report.builds(), build -> writeBuild(build, writer));
+            }
+        }
+        return writer.toByteArray();
+    }
+
+    static MigrationMessage decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        reader.checkFormatVersion("migration message", FORMAT_VERSION);
+        if (!reader.readBoolean()) {
+            return new Reconfirm(reader.readVarLong(), reader.readVarLong());
+        }
+        return new Report(
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                Duration.ofMillis(reader.readVarLong()),
+                reader.readLong(),
+                reader.readList(() -> readBuild(reader)));
+    }
+
+    private static void writeBuild(BuildReport build, ByteWriter writer) {
+        ShadowProgress progress = build.progress();
+        writer.writeVarLong(build.buildId());
+        writer.writeString(progress.phase().name());
+        writer.writeVarLong(progress.copiedRowCount());
+        writer.writeVarLong(progress.estimatedRowCount());
+        writer.writeLong(Double.doubleToLongBits(progress.fraction()));
+        writeOptionalString(progress.waitReason(), writer);
+        writer.writeVarInt(progress.conflictCount());
+        writeOptionalString(progress.failure(), writer);
+        writer.writeBoolean(build.remainingTime() != null);
+        if (build.remainingTime() != null) {
+            writer.writeVarLong(build.remainingTime().toMillis());
+        }
+    }
+
+    private static BuildReport readBuild(ByteReader reader) {
+        long buildId = reader.readVarLong();
+        ShadowProgress progress = new ShadowProgress(
+                ShadowProgress.Phase.valueOf(reader.readString()),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                Double.longBitsToDouble(reader.readLong()),
+                readOptionalString(reader),
+                reader.readVarInt(),
+                readOptionalString(reader));
+        return new BuildReport(
+                buildId, progress, reader.readBoolean() ? Duration.ofMillis(reader.readVarLong()) : null);
+    }
+
+    private static void writeOptionalString(@Nullable String value, ByteWriter writer) {
+        writer.writeString(value == null ? "" : value);
+    }
+
+    private static @Nullable String readOptionalString(ByteReader reader) {
+        String value = reader.readString();
+        return value.isEmpty() ? null : value;
+    }
+}

@@ -1,0 +1,139 @@
+package io.quorate.node.migration;
+
+import io.quorate.migration.BuildEstimate;
+import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationPlan;
+import io.quorate.migration.MigrationSpec;
+import io.quorate.migration.Migrations;
+import io.quorate.migration.Stage;
+import io.quorate.replication.Member;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableChange;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.ddl.AlterPlan;
+import io.quorate.sql.ddl.AlterTable;
+import io.quorate.sql.ddl.DdlParser;
+import io.quorate.store.Catalog;
+import io.quorate.store.Store;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Plans a migration against the current catalog, and checks that it can run. Failures are {@code SqlException}s. */
+final class MigrationPlanner {
+    private final Store store;
+    private final Supplier<Migrations> migrations;
+    private final ReportExchange reports;
+
+    MigrationPlanner(Store store, Supplier<Migrations> migrations, ReportExchange reports) {
+        this.store = store;
+        this.migrations = migrations;
+        this.reports = reports;
+    }
+
+    /** Returns the specification of an operator's {@code statement}, which is evaluated in UTC. */
+    MigrationSpec createSpec(String id, String database, String statement, boolean waitOnConflict) {
+        AlterTable alter = DdlParser.parseAlterTable(statement, database);
+        TableDefinition table = store.getCatalog()
+                .getTable(alter.table().database(), alter.table().name());
+        return new MigrationSpec(
+                id,
+                table.id(),
+                table.database(),
+                table.name(),
+                statement,
+                database,
+                ZoneOffset.UTC,
+                null,
+                waitOnConflict);
+    }
+
+    /** Like {@link #planChange}, and also refuses a build that does not fit on the disks of a majority. */
+    MigrationPlan planStart(MigrationSpec spec, Instant time) {
+        MigrationPlan plan = planChange(spec, time);
+        findDiskShortage(BuildEstimate.estimateBuild(store, plan, spec.zone())).ifPresent(shortage -> {
+            throw new SqlException(ErrorCode.DISK_FULL, "cannot start migration " + spec.id() + ": " + shortage);
+        });
+        return plan;
+    }
+
+    MigrationPlan planChange(MigrationSpec spec, Instant time) {
+        Catalog catalog = store.getCatalog();
+        TableDefinition source = catalog.findTable(spec.tableId());
+        if (source == null) {
+            throw spec.createMissingTableError();
+        }
+        long layoutVersion = catalog.getLayoutVersion(spec.tableId());
+        if (spec.revertedId() != null) {
+            return new MigrationPlan(layoutVersion, source, planInverse(spec.revertedId(), source), 0);
+        }
+        AlterPlan plan = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
+                .planChange(source, time, spec.zone());
+        return new MigrationPlan(layoutVersion, source, plan.target(), plan.autoIncrement());
+    }
+
+    private TableDefinition planInverse(String id, TableDefinition current) {
+        if (!(migrations.get().findById(id).map(Migration::stage).orElse(null) instanceof Stage.Completed completed)) {
+            throw createRevertRefusal(
+                    id, "it is not completed; 'quorate migration cancel " + id + "' stops an unfinished one");
+        }
+        MigrationPlan original = completed.build().plan();
+        if (!removeLayoutIdentity(current).equals(removeLayoutIdentity(original.target()))) {
+            throw createRevertRefusal(
+                    id, "table " + current.getQualifiedName() + " has changed since; revert the later changes first");
+        }
+        TableChange change = new TableChange(original.source(), current);
+        change.findDataLoss().ifPresent(loss -> {
+            throw createRevertRefusal(id, loss);
+        });
+        return change.planInverse()
+                .withName(original.source().database(), original.source().name());
+    }
+
+    /** Removes the ids in which two equal layouts differ after a change and its revert. */
+    private static TableDefinition removeLayoutIdentity(TableDefinition table) {
+        List<IndexDefinition> indexes = table.indexes().stream()
+                .map(index -> index.withKeyspaceId(IndexDefinition.UNASSIGNED))
+                .toList();
+        return new TableDefinition(
+                table.id(),
+                table.database(),
+                table.name(),
+                table.columns(),
+                indexes,
+                0,
+                table.collation(),
+                table.comment());
+    }
+
+    private static SqlException createRevertRefusal(String id, String reason) {
+        return new SqlException(ErrorCode.INVALID_ARGUMENTS, "cannot revert migration " + id + ": " + reason);
+    }
+
+    /** Describes the nodes that lack space if the others are no majority. A node without a report may have space. */
+    Optional<String> findDiskShortage(BuildEstimate estimate) {
+        long requiredBytes = estimate.getRequiredBytes();
+        List<Member> voters = reports.listVoters();
+        List<String> fullNodes = voters.stream()
+                .flatMap(voter -> reports
+                        .findReport(voter)
+                        .filter(report -> requiredBytes > 0 && report.availableDiskBytes() < requiredBytes)
+                        .map(report -> voter.id() + " has " + formatBytes(report.availableDiskBytes()))
+                        .stream())
+                .toList();
+        if (voters.size() - fullNodes.size() > voters.size() / 2) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "it needs about %s of disk space on a majority of the nodes, but %s; free some space and start it again"
+                        .formatted(formatBytes(requiredBytes), String.join(", ", fullNodes)));
+    }
+
+    private static String formatBytes(long bytes) {
+        return Math.ceilDiv(Math.max(bytes, 0), 1 << 20) + " MiB";
+    }
+}

@@ -1,0 +1,152 @@
+package io.quorate.node.migration;
+
+import io.quorate.cluster.Names;
+import io.quorate.cluster.admin.GroupEvent;
+import io.quorate.cluster.http.HttpRoutes;
+import io.quorate.migration.DiskSpace;
+import io.quorate.migration.LocalBuilds;
+import io.quorate.migration.Migration;
+import io.quorate.migration.Migrations;
+import io.quorate.migration.Stage;
+import io.quorate.migration.StoredMigrations;
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.node.peer.PeerMessenger;
+import io.quorate.node.replica.Replica;
+import io.quorate.sql.CommitService;
+import io.quorate.sql.DdlService;
+import io.quorate.sql.TableHold;
+import io.quorate.store.ApplyExecutor;
+import io.quorate.store.Store;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Wires the migration components of a node. Its thread makes a step after every event (an applied entry, a change of a
+ * local build, a message, a change of role) and periodically: it reports to the primary and, there, drives migrations.
+ */
+public final class MigrationService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MigrationService.class);
+
+    /** The node's access to its group. */
+    public record GroupAccess(
+            String name,
+            Replica replica,
+            CommitService commitService,
+            PeerMessenger messenger,
+            Consumer<GroupEvent> eventRecorder) {}
+
+    /** The node's resources for builds; {@code directory} is on the file system of the store. */
+    public record LocalResources(
+            Store store, ApplyExecutor applyExecutor, Pacer pacer, Path directory, DiskSpace diskSpace) {}
+
+    private final GroupAccess group;
+    private final LocalResources local;
+    private final StepScheduler scheduler = new StepScheduler("migration-control", this::runStep);
+    private final MigrationWaiters waiters = new MigrationWaiters();
+    private final LeftOutRecovery leftOutRecovery = new LeftOutRecovery();
+    private final LocalBuilds builds;
+    private final StoredMigrations storedMigrations;
+    private final ReportExchange reports;
+    private final MigrationDrivers drivers;
+    private final MigrationEndpoints endpoints;
+    private final DryRunner dryRunner;
+    private final DdlService ddlService;
+
+    /** Loads the migrations of the store and resumes their builds. Apply must not have started. */
+    public MigrationService(GroupAccess group, LocalResources local, LongFunction<TableHold> writeGate) {
+        this.group = group;
+        this.local = local;
+        builds = new LocalBuilds(
+                local.store(), local.applyExecutor(), local.pacer(), local.directory(), scheduler::requestStep);
+        storedMigrations = StoredMigrations.register(local.store(), builds, this::handleChange);
+        reports = new ReportExchange(group.replica(), group.messenger(), builds);
+        Supplier<Migrations> migrations = storedMigrations::getMigrations;
+        EntryCommitter committer = new EntryCommitter(group.commitService(), writeGate);
+        MigrationPlanner planner = new MigrationPlanner(local.store(), migrations, reports);
+        MigrationSubmitter submitter = new MigrationSubmitter(migrations, planner, committer);
+        drivers = new MigrationDrivers(new MigrationDriver.Services(
+                group.replica(), planner, committer, reports, builds, scheduler::requestStep));
+        MigrationDescriber describer = new MigrationDescriber(group.name(), migrations, reports, drivers);
+        endpoints = new MigrationEndpoints(group.commitService(), migrations, planner, committer, submitter, describer);
+        dryRunner = new DryRunner(group.name(), local, planner);
+        ddlService = new ReplicatedDdlService(local.store(), migrations, committer, submitter, waiters, describer);
+    }
+
+    public DdlService getDdlService() {
+        return ddlService;
+    }
+
+    public void registerEndpoints(HttpRoutes routes) {
+        endpoints.registerEndpoints(routes, dryRunner);
+    }
+
+    public void start() {
+        group.messenger().setMessageHandler((sender, message) -> {
+            reports.receiveMessage(sender, message);
+            scheduler.requestStep();
+        });
+        group.replica().addStateListener(scheduler::requestStep);
+        scheduler.start();
+    }
+
+    private Duration runStep() {
+        long availableDiskBytes = local.diskSpace().getAvailableBytes();
+        reports.sendReport(availableDiskBytes);
+        long epoch = group.commitService().getWritableEpoch();
+        Migrations migrations = storedMigrations.getMigrations();
+        drivers.advanceMigrations(epoch, migrations);
+        waiters.failEndedEpochs(group.commitService()::getWritableEpoch);
+        builds.adaptToDiskSpace(availableDiskBytes);
+        builds.findBlockedCutOver()
+                .filter(blocked ->
+                        leftOutRecovery.prefersSnapshot(blocked, local.store().estimateTableBytes(), System.nanoTime()))
+                .ifPresent(blocked -> group.replica().requestSnapshot(blocked.logIndex()));
+        return migrations.listUnfinished().isEmpty() ? ReportExchange.IDLE_INTERVAL : ReportExchange.ACTIVE_INTERVAL;
+    }
+
+    private void handleChange(Migration migration) {
+        waiters.reportChange(migration);
+        scheduler.requestStep();
+        if (migration.stage() instanceof Stage.Finished finished) {
+            GroupEvent event = createEvent(migration, finished);
+            LOG.info(
+                    "migration {}: {} at log index {}: {}",
+                    migration.getId(),
+                    Names.formatConstant(event.type()),
+                    event.logIndex(),
+                    event.cause());
+            group.eventRecorder().accept(event);
+        }
+    }
+
+    /** The cause of a rollback has only the error number, because the message can contain values of rows. */
+    private GroupEvent createEvent(Migration migration, Stage.Finished finished) {
+        String table =
+                "table " + migration.spec().database() + "." + migration.spec().table();
+        String cause = switch (finished) {
+            case Stage.RolledBack rolledBack ->
+                "%s, error %d (%s)"
+                        .formatted(table, rolledBack.code().getNumber(), Names.formatConstant(rolledBack.code()));
+            case Stage.Completed completed when completed.leftOutNodes().isEmpty() -> table;
+            case Stage.Completed completed -> table + ", without " + String.join(", ", completed.leftOutNodes());
+        };
+        GroupEvent.Type type =
+                finished instanceof Stage.Completed ? GroupEvent.Type.CUT_OVER : GroupEvent.Type.ROLLBACK;
+        long durationMillis = migration.getElapsedTime(finished.time()).toMillis();
+        return new GroupEvent(
+                finished.time(), group.name(), finished.logIndex(), type, migration.getId(), cause, durationMillis);
+    }
+
+    /** Call it after apply has stopped and before the store closes. */
+    @Override
+    public void close() {
+        scheduler.close();
+        waiters.failEndedEpochs(() -> CommitService.NO_EPOCH);
+        builds.close();
+    }
+}

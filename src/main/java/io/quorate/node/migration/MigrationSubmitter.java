@@ -1,0 +1,38 @@
+package io.quorate.node.migration;
+
+import io.quorate.migration.Controls;
+import io.quorate.migration.MigrationEntry;
+import io.quorate.migration.MigrationSpec;
+import io.quorate.migration.Migrations;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Submits new migrations on the primary. Thread-safe. */
+final class MigrationSubmitter {
+    private final Supplier<Migrations> migrations;
+    private final MigrationPlanner planner;
+    private final EntryCommitter committer;
+
+    MigrationSubmitter(Supplier<Migrations> migrations, MigrationPlanner planner, EntryCommitter committer) {
+        this.migrations = migrations;
+        this.planner = planner;
+        this.committer = committer;
+    }
+
+    /**
+     * Completes once the submission is applied. A migration that need not queue is planned first, on the calling
+     * thread, so that an invalid change throws {@code SqlException} and leaves no record.
+     */
+    CompletableFuture<@Nullable Void> submitMigration(long epoch, MigrationSpec spec, Controls controls) {
+        Instant now = Instant.now();
+        boolean mustQueue = migrations.get().findQueueHead(spec.tableId()).isPresent();
+        MigrationEntry.Submit entry =
+                new MigrationEntry.Submit(spec, controls, now, mustQueue ? null : planner.planStart(spec, now));
+        List<Long> heldTableIds = entry.includesCutOver() ? List.of(spec.tableId()) : List.of();
+        byte[] payload = entry.encode();
+        return committer.runWithWritesHeld(heldTableIds, () -> committer.commitPayload(epoch, payload));
+    }
+}

@@ -1,0 +1,123 @@
+package io.quorate.node.migration;
+
+import io.quorate.migration.BuildReport;
+import io.quorate.migration.LocalBuilds;
+import io.quorate.migration.cutover.VoterState;
+import io.quorate.node.migration.MigrationMessage.Reconfirm;
+import io.quorate.node.migration.MigrationMessage.Report;
+import io.quorate.node.peer.PeerMessenger;
+import io.quorate.node.replica.Replica;
+import io.quorate.replication.Member;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.RoleState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends this node's reports to the primary and, on the primary, keeps the last report of each node. Thread-safe. */
+final class ReportExchange {
+    private static final Logger LOG = LoggerFactory.getLogger(ReportExchange.class);
+
+    static final Duration ACTIVE_INTERVAL = Duration.ofMillis(50);
+    static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Duration ACTIVE_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
+
+    private record ReceivedReport(Report report, long timeNanos) {
+        boolean isRecent() {
+            Duration timeout = report.builds().isEmpty() ? IDLE_TIMEOUT : ACTIVE_TIMEOUT;
+            return System.nanoTime() - timeNanos < timeout.toNanos();
+        }
+    }
+
+    private final Replica replica;
+    private final PeerMessenger messenger;
+    private final LocalBuilds builds;
+    private final Map<NodeId, ReceivedReport> reports = new ConcurrentHashMap<>();
+    private volatile Reconfirm lastReconfirm = new Reconfirm(0, 0);
+
+    ReportExchange(Replica replica, PeerMessenger messenger, LocalBuilds builds) {
+        this.replica = replica;
+        this.messenger = messenger;
+        this.builds = builds;
+    }
+
+    void receiveMessage(NodeId sender, byte[] bytes) {
+        try {
+            switch (MigrationMessage.decode(bytes)) {
+                case Reconfirm reconfirm -> lastReconfirm = reconfirm;
+                case Report report -> reports.put(sender, new ReceivedReport(report, System.nanoTime()));
+            }
+        } catch (RuntimeException e) {
+            LOG.warn("ignoring a migration message from {}: {}", sender, e.toString());
+        }
+    }
+
+    void sendReport(long availableDiskBytes) {
+        RoleState role = replica.getRoleState();
+        Member self = replica.getMembership().findMember(replica.getNodeId());
+        NodeId primary = role.primary();
+        if (self == null || primary == null) {
+            return;
+        }
+        // The round is read before the builds, so that a report never confirms a round with older state.
+        Reconfirm reconfirm = lastReconfirm;
+        long round = reconfirm.epoch() == role.epoch() ? reconfirm.round() : 0;
+        List<BuildReport> buildReports = builds.listReports();
+        Report report = new Report(
+                role.epoch(),
+                self.incarnation(),
+                round,
+                replica.getAppliedIndex(),
+                replica.getApplyLag(),
+                availableDiskBytes,
+                buildReports);
+        reports.put(self.id(), new ReceivedReport(report, System.nanoTime()));
+        if (!primary.equals(self.id())) {
+            messenger.sendMessage(primary, report.encode());
+        }
+    }
+
+    void requestReports(long epoch, long round) {
+        byte[] message = new Reconfirm(epoch, round).encode();
+        listVoters().stream()
+                .map(Member::id)
+                .filter(id -> !id.equals(replica.getNodeId()))
+                .forEach(id -> messenger.sendMessage(id, message));
+    }
+
+    List<Member> listVoters() {
+        return replica.getMembership().members().stream().filter(Member::voter).toList();
+    }
+
+    /** Returns the last report of {@code member} if it is recent, and from the current epoch and incarnation. */
+    Optional<Report> findReport(Member member) {
+        return Optional.ofNullable(reports.get(member.id()))
+                .filter(ReceivedReport::isRecent)
+                .map(ReceivedReport::report)
+                .filter(report -> report.incarnation() == member.incarnation()
+                        && report.epoch() == replica.getRoleState().epoch());
+    }
+
+    List<VoterState> listVoterStates(long buildId) {
+        return listVoters().stream()
+                .map(voter -> findReport(voter)
+                        .map(report -> new VoterState(
+                                voter.id().name(),
+                                report.findBuild(buildId).orElse(null),
+                                report.confirmedRound(),
+                                report.applyLag()))
+                        .orElseGet(() -> new VoterState(voter.id().name(), null, 0, Duration.ZERO)))
+                .toList();
+    }
+
+    Optional<BuildReport> findLocalBuild(long buildId) {
+        return Optional.ofNullable(reports.get(replica.getNodeId()))
+                .flatMap(received -> received.report().findBuild(buildId));
+    }
+}

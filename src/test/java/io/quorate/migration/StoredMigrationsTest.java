@@ -1,0 +1,275 @@
+package io.quorate.migration;
+
+import static io.quorate.store.StoreFixture.assertRejected;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.migration.MigrationEntry.CutOver;
+import io.quorate.migration.MigrationEntry.Retry;
+import io.quorate.migration.MigrationEntry.Rollback;
+import io.quorate.migration.MigrationEntry.Start;
+import io.quorate.migration.MigrationEntry.Submit;
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.TableChange;
+import io.quorate.schema.TableDefinition;
+import io.quorate.store.ApplyExecutor;
+import io.quorate.store.ApplyResult;
+import io.quorate.store.Batch;
+import io.quorate.store.CatalogChange;
+import io.quorate.store.KeyspaceName;
+import io.quorate.store.StoreFixture;
+import io.quorate.testing.ClusterFixture;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the state machine and real builds on one store. The test thread is the apply thread. */
+class StoredMigrationsTest implements ApplyExecutor {
+    private static final Instant TIME = Instant.ofEpochMilli(1_000);
+    private static final Controls PAUSED = new Controls(true, 7, false);
+
+    @TempDir
+    Path directory;
+
+    private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    private StoreFixture fixture;
+    private LocalBuilds builds;
+    private StoredMigrations stored;
+
+    @BeforeEach
+    void openStore() {
+        fixture = new StoreFixture(directory.resolve("store"));
+        LongStream.range(0, 50).forEach(id -> fixture.changeRow(null, fixture.encodeRow(id, id % 5, "label" + id)));
+        registerMigrations();
+    }
+
+    @AfterEach
+    void closeStore() {
+        builds.close();
+        fixture.close();
+    }
+
+    @Test
+    void completesMetadataChangeInOneEntry() {
+        applyEntry(new Submit(createSpec("m1"), Controls.DEFAULT, TIME, createPlan(false)));
+
+        assertThat(getStage("m1")).isInstanceOf(Stage.Completed.class);
+        assertThat(fixture.getStore().getNextAutoIncrement(fixture.getTable().id()))
+                .isEqualTo(500);
+    }
+
+    @Test
+    void blocksAtCutOverUntilThePausedBuildHasFinished() {
+        List<String> expectedRows = fixture.readRows();
+        TableDefinition source = fixture.getTable();
+        CutOver cutOver = submitRewrite("m1", PAUSED);
+
+        assertThat(applyEntry(cutOver)).isEqualTo(ApplyResult.BLOCKED);
+        assertThat(fixture.getTable()).isEqualTo(source);
+        assertThat(builds.findBlockedCutOver().orElseThrow().logIndex())
+                .isEqualTo(fixture.getStore().getAppliedIndex() + 1);
+
+        applyWhenUnblocked(cutOver);
+        assertThat(fixture.getTable().primaryKey()).isNotEqualTo(source.primaryKey());
+        assertThat(fixture.readRows()).isEqualTo(expectedRows);
+        assertRejected(applyEntry(createRollback("m1", 1)), ErrorCode.INVALID_ARGUMENTS);
+        waitUntilSpaceIsReclaimed();
+    }
+
+    @Test
+    void rejectsEntriesOfAnEarlierAttempt() {
+        CutOver firstCutOver = submitRewrite("m1", PAUSED);
+        applyEntry(createRollback("m1", 1));
+        assertRejected(applyEntry(firstCutOver), ErrorCode.INVALID_ARGUMENTS);
+
+        applyEntry(new Retry("m1", 1, TIME));
+        applyEntry(new Start("m1", createPlan(true)));
+        assertRejected(applyEntry(firstCutOver), ErrorCode.INVALID_ARGUMENTS);
+        assertRejected(applyEntry(createRollback("m1", 1)), ErrorCode.INVALID_ARGUMENTS);
+
+        applyEntry(createRollback("m1", 2));
+        applyEntry(new Retry("m1", 1, TIME));
+        assertThat(getStage("m1")).isInstanceOf(Stage.RolledBack.class);
+        waitUntilSpaceIsReclaimed();
+    }
+
+    @Test
+    void queuesMigrationsOfOneTableAndRejectsOutdatedPlans() {
+        CutOver cutOver = submitRewrite("m1", Controls.DEFAULT);
+        MigrationPlan outdatedPlan = createPlan(false);
+        applyEntry(new Submit(createSpec("m2"), Controls.DEFAULT, TIME, outdatedPlan));
+        assertThat(getStage("m2")).isInstanceOf(Stage.Queued.class);
+        assertRejected(applyEntry(new Start("m2", outdatedPlan)), ErrorCode.INVALID_ARGUMENTS);
+
+        applyWhenUnblocked(cutOver);
+        assertRejected(applyEntry(new Start("m2", outdatedPlan)), ErrorCode.INVALID_ARGUMENTS);
+        assertRejected(fixture.changeCatalog(new CatalogChange.DropDatabase("shop")), ErrorCode.LOCK_NOWAIT);
+        assertThat(applyEntry(new Start("m2", createPlan(false)))).isEqualTo(ApplyResult.APPLIED);
+    }
+
+    @Test
+    void rollsBackIfTheNewTableNameIsTakenAtTheCutOver() {
+        fixture.changeCatalog(new CatalogChange.CreateTable(StoreFixture.ITEMS.withName("shop", "taken"), 0));
+        MigrationPlan plan = createPlan(false);
+        applyEntry(new Submit(
+                createSpec("m1"),
+                Controls.DEFAULT,
+                TIME,
+                new MigrationPlan(
+                        plan.layoutVersion(), plan.source(), plan.target().withName("shop", "taken"), 0)));
+
+        assertThat(getStage("m1"))
+                .isInstanceOfSatisfying(
+                        Stage.RolledBack.class,
+                        stage -> assertThat(stage.code()).isEqualTo(ErrorCode.TABLE_EXISTS));
+    }
+
+    @Test
+    void boundsUnfinishedAndRetainedMigrations() {
+        for (int i = 0; i < MigrationStateMachine.MAX_RETAINED_COUNT; i++) {
+            applyEntry(new Submit(createSpec("finished" + i), Controls.DEFAULT, TIME, createPlan(false)));
+        }
+        for (int i = 0; i < MigrationStateMachine.MAX_UNFINISHED_COUNT; i++) {
+            applyEntry(new Submit(createSpec("queued" + i), Controls.DEFAULT, TIME, null));
+        }
+        assertRejected(
+                applyEntry(new Submit(createSpec("excess"), Controls.DEFAULT, TIME, null)),
+                ErrorCode.INVALID_ARGUMENTS);
+
+        flushAndRestart();
+        assertThat(stored.getMigrations().listAll()).hasSize(MigrationStateMachine.MAX_RETAINED_COUNT);
+        assertThat(stored.getMigrations().findById("finished0")).isEmpty();
+    }
+
+    @Test
+    void recoversEveryStageAndResumesTheRunningBuild() {
+        applyWhenUnblocked(submitRewrite("completed", Controls.DEFAULT));
+        submitRewrite("cancelled", PAUSED);
+        applyEntry(createRollback("cancelled", 1));
+        CutOver cutOver = submitRewrite("running", PAUSED);
+        applyEntry(
+                new Submit(createSpec("completed").createInverse("queued"), new Controls(false, 0, true), TIME, null));
+        List<Migration> expectedMigrations = stored.getMigrations().listAll();
+        fixture.getStore().openKeyspaces(List.of(new KeyspaceName.Local(1, "orphan")));
+        assertThat(directory.resolve("migration/1/orphan").toFile().mkdirs()).isTrue();
+
+        flushAndRestart();
+
+        assertThat(stored.getMigrations().listAll()).hasSize(4).isEqualTo(expectedMigrations);
+        applyWhenUnblocked(cutOver);
+        assertThat(fixture.readRows()).hasSize(50);
+        waitUntilSpaceIsReclaimed();
+    }
+
+    @Test
+    void suspendsBuildOnLowDiskSpaceAndRestartsItWithTheWritesItMissed() {
+        CutOver cutOver = submitRewrite("m1", PAUSED);
+        runTasksUntil("the build has files", () -> listBuildDirectories().length > 0);
+
+        builds.adaptToDiskSpace(-1);
+        waitUntilSpaceIsReclaimed();
+        fixture.changeRow(null, fixture.encodeRow(99, 0, "missed"));
+        builds.adaptToDiskSpace(1);
+        runTasksUntil("no task is pending", tasks::isEmpty);
+        assertThat(builds.listReports().getFirst().progress().waitReason()).contains("low disk space");
+
+        runTasksUntil("the cut-over is applied", () -> {
+            builds.adaptToDiskSpace(1L << 30);
+            return applyEntry(cutOver).equals(ApplyResult.APPLIED);
+        });
+        assertThat(fixture.readRows()).hasSize(51).contains("[99, 0, missed]");
+    }
+
+    @Override
+    public <T> CompletableFuture<T> submit(Function<Batch, T> task) {
+        return CompletableFuture.supplyAsync(
+                () -> fixture.getStore().getApplier().runTask(task), tasks::add);
+    }
+
+    private void registerMigrations() {
+        builds = new LocalBuilds(fixture.getStore(), this, new Pacer(), directory.resolve("migration"), () -> {});
+        stored = StoredMigrations.register(fixture.getStore(), builds, _ -> {});
+    }
+
+    private void flushAndRestart() {
+        fixture.getStore().flush();
+        builds.close();
+        tasks.clear();
+        fixture.crashAndReopen();
+        registerMigrations();
+    }
+
+    private MigrationSpec createSpec(String id) {
+        return new MigrationSpec(
+                id,
+                fixture.getTable().id(),
+                "shop",
+                "items",
+                "ALTER TABLE items FORCE",
+                "shop",
+                ZoneOffset.UTC,
+                null,
+                false);
+    }
+
+    private MigrationPlan createPlan(boolean rewrite) {
+        TableDefinition table = fixture.getTable();
+        return new MigrationPlan(
+                fixture.getStore().getCatalog().getLayoutVersion(table.id()),
+                table,
+                new TableChange(table, table).planTarget(rewrite),
+                500);
+    }
+
+    private static Rollback createRollback(String id, int attempt) {
+        return new Rollback(id, attempt, TIME, ErrorCode.QUERY_INTERRUPTED, "cancelled");
+    }
+
+    /** Returns the entry that cuts the submitted migration over. */
+    private CutOver submitRewrite(String id, Controls controls) {
+        applyEntry(new Submit(createSpec(id), controls, TIME, createPlan(true)));
+        return new CutOver(id, fixture.getStore().getAppliedIndex(), TIME, List.of("n5"));
+    }
+
+    private ApplyResult applyEntry(MigrationEntry entry) {
+        return fixture.applyPayload(entry.encode());
+    }
+
+    private void applyWhenUnblocked(CutOver cutOver) {
+        runTasksUntil("the cut-over is applied", () -> applyEntry(cutOver).equals(ApplyResult.APPLIED));
+    }
+
+    private Stage getStage(String id) {
+        return stored.getMigrations().findById(id).orElseThrow().stage();
+    }
+
+    private String[] listBuildDirectories() {
+        return directory.resolve("migration").toFile().list();
+    }
+
+    private void waitUntilSpaceIsReclaimed() {
+        runTasksUntil(
+                "all temporary data is deleted",
+                () -> fixture.listUnreferencedKeyspaces().isEmpty() && listBuildDirectories().length == 0);
+    }
+
+    private void runTasksUntil(String description, Callable<Boolean> condition) {
+        ClusterFixture.waitUntil(description, () -> {
+            for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+                task.run();
+            }
+            return condition.call();
+        });
+    }
+}

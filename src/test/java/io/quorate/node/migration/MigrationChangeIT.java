@@ -1,0 +1,93 @@
+package io.quorate.node.migration;
+
+import static io.quorate.node.migration.MigratingTable.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.log.LogSettings;
+import io.quorate.testing.ClusterFixture;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Runs each kind of change on real processes, with writes before and after a failover and the cut-over. */
+class MigrationChangeIT {
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1);
+
+    private static final List<String> CHANGES = List.of(
+            "ADD COLUMN priority SMALLINT NOT NULL DEFAULT 3 AFTER id",
+            "DROP COLUMN note",
+            "RENAME COLUMN note TO remark, MODIFY zip VARCHAR(8) NOT NULL FIRST",
+            "ALTER COLUMN quantity SET DEFAULT 1, MODIFY channel ENUM('web','shop','phone') NOT NULL",
+            "DROP KEY by_quantity, RENAME KEY by_code TO by_item_code",
+            "MODIFY quantity BIGINT UNSIGNED NOT NULL",
+            "MODIFY code VARCHAR(12) NOT NULL, MODIFY price DECIMAL(14,4) NOT NULL",
+            "MODIFY channel ENUM('phone','shop','web') NOT NULL",
+            "MODIFY note VARCHAR(16) CHARACTER SET utf8mb4 DEFAULT 'café'",
+            "MODIFY code VARCHAR(20) COLLATE utf8mb4_bin NOT NULL",
+            "MODIFY quantity VARCHAR(12), MODIFY zip INT NOT NULL",
+            "ADD KEY by_price (price, channel)",
+            "ADD UNIQUE KEY by_zip (zip)",
+            "ADD COLUMN priority SMALLINT NOT NULL DEFAULT 3, ADD KEY by_priority (priority, zip)",
+            "MODIFY id BIGINT UNSIGNED NOT NULL",
+            "DROP PRIMARY KEY, ADD PRIMARY KEY (channel, code), ADD UNIQUE KEY by_id (id)");
+
+    @Test
+    void runsAllKindsOfChangeTogetherThroughAFailover() throws SQLException {
+        Map<String, MigratingTable> tables = new LinkedHashMap<>();
+        for (String change : CHANGES) {
+            MigratingTable table = new MigratingTable(CLUSTER, change);
+            table.startMigration(change, "--postpone-cut-over", "--max-rows-per-second=20");
+            table.writeRandomRows();
+            tables.put(change, table);
+        }
+        tables.get(CHANGES.getFirst()).failOver();
+        for (MigratingTable table : tables.values()) {
+            table.runControl("throttle", "--max-rows-per-second=0").assertExitCode(0);
+            table.writeRandomRows();
+            table.waitForState(State.READY);
+            table.runControl("complete").assertExitCode(0);
+            table.writeRandomRows();
+            table.waitForState(State.COMPLETED);
+            table.assertEqualsExpected();
+        }
+    }
+
+    @Test
+    void rebuildsShadowTableOnNodeThatInstallsASnapshot() throws SQLException, IOException {
+        String change = "MODIFY quantity VARCHAR(12)";
+        MigratingTable table = new MigratingTable(CLUSTER, change);
+        table.startMigration(change, "--postpone-cut-over");
+        table.waitForState(State.READY);
+        String replica = CLUSTER.listReplicas(GROUP).getFirst();
+        CLUSTER.getProcess(replica).kill();
+        table.writeRandomRows();
+        exceedLogRetention(table);
+
+        CLUSTER.startProcess(replica);
+        CLUSTER.waitUntilHealthy(GROUP);
+        table.writeRandomRows();
+        table.runControl("complete", "--wait").assertExitCode(0);
+
+        table.assertEqualsExpected();
+        assertThat(Files.readString(CLUSTER.getProcess(replica).getLogFile())).contains("installed");
+    }
+
+    private static void exceedLogRetention(MigratingTable table) throws SQLException {
+        int valueBytes = 1_000_000;
+        table.executeSql(
+                "CREATE TABLE filler (id INT PRIMARY KEY, content MEDIUMBLOB)", "INSERT INTO filler VALUES (1, '')");
+        // Each update logs the old and the new value.
+        long updateCount = LogSettings.SMALL.retentionBytes() * 5 / 4 / (2L * valueBytes);
+        table.executeSql(LongStream.range(0, updateCount)
+                .mapToObj(i -> "UPDATE filler SET content = REPEAT('%d', %d)".formatted(i % 10, valueBytes))
+                .toArray(String[]::new));
+    }
+}

@@ -1,0 +1,224 @@
+package io.quorate.store;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.codec.KeyCodec;
+import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.value.Text;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Measures the CPU time of apply, of RocksDB's background threads and of reads, on the table and the request mix of
+ * the main job, without replication or SQL. Arguments: directory, row count, write count, entries per batch.
+ */
+final class ApplyBenchmark {
+    private static final int CHUNK_SIZE = 50_000;
+    private static final int READ_COUNT = 500_000;
+    private static final LocalDateTime START_TIME = LocalDateTime.of(2025, 1, 1, 0, 0);
+    private static final Collation COLLATION = Collation.UTF8MB4_0900_AI_CI;
+    private static final TableDefinition ORDERS = new TableDefinition(
+            0,
+            "shop",
+            "orders",
+            List.of(
+                    Column.of(1, "id", ColumnType.BIGINT, false), Column.of(2, "customer_id", ColumnType.INT, false),
+                    Column.of(3, "status", ColumnType.of(TypeKind.TINYINT), false),
+                            Column.of(4, "amount", ColumnType.ofDecimal(10, 2), false),
+                    Column.of(5, "revision", ColumnType.INT, false),
+                            Column.of(6, "created_at", ColumnType.of(TypeKind.DATETIME, 0, 3), false),
+                    Column.of(7, "reference", ColumnType.ofVarchar(24, COLLATION), false),
+                            Column.of(8, "instructions", ColumnType.ofVarchar(255, COLLATION), true)),
+            List.of(
+                    new IndexDefinition(IndexDefinition.UNASSIGNED, IndexDefinition.PRIMARY_NAME, true, List.of(1)),
+                    new IndexDefinition(IndexDefinition.UNASSIGNED, "by_customer", false, List.of(2, 6)),
+                    new IndexDefinition(IndexDefinition.UNASSIGNED, "by_reference", true, List.of(7))),
+            9,
+            COLLATION,
+            "");
+
+    private final SplittableRandom random = new SplittableRandom();
+    private final Store store;
+    private final TableDefinition table;
+    private final RowCodec codec;
+    // By row id. A revision of 0 means that the row does not exist.
+    private final int[] revisions;
+    private final int[] customerIds;
+    private int rowCount;
+    private long logIndex = 1;
+
+    private ApplyBenchmark(Store store, int maxRowCount) {
+        this.store = store;
+        List<CatalogChange> changes = List.of(
+                new CatalogChange.CreateDatabase(new DatabaseDefinition("shop", COLLATION)),
+                new CatalogChange.CreateTable(ORDERS, 0));
+        store.getApplier().apply(logIndex, new CatalogEntry(changes, List.of(), null).encode());
+        store.getApplier().writeBatch();
+        table = store.getCatalog().getTable("shop", "orders");
+        codec = new RowCodec(table);
+        revisions = new int[maxRowCount];
+        customerIds = new int[maxRowCount];
+    }
+
+    static void main(String[] arguments) throws IOException {
+        int rowCount = Integer.parseInt(arguments[1]);
+        int writeCount = Integer.parseInt(arguments[2]);
+        try (Store store = Store.open(Path.of(arguments[0]), StoreOptions.STANDARD)) {
+            ApplyBenchmark benchmark = new ApplyBenchmark(store, rowCount + writeCount);
+            benchmark.measureWrites("load", rowCount, 500, benchmark::createInsert);
+            benchmark.measureWrites("mix", writeCount, Integer.parseInt(arguments[3]), benchmark::createMixedWrite);
+            benchmark.measureReads();
+        }
+    }
+
+    private void measureWrites(String phase, int writeCount, int batchSize, Supplier<byte[]> payloads)
+            throws IOException {
+        long backgroundNanos = -readBackgroundCpuNanos();
+        long applyNanos = 0;
+        long longestBatchNanos = 0;
+        for (int written = 0; written < writeCount; written += CHUNK_SIZE) {
+            List<byte[]> chunk = Stream.generate(payloads)
+                    .limit(Math.min(CHUNK_SIZE, writeCount - written))
+                    .toList();
+            applyNanos -= readThreadCpuNanos();
+            for (int start = 0; start < chunk.size(); start += batchSize) {
+                long startNanos = System.nanoTime();
+                chunk.subList(start, Math.min(start + batchSize, chunk.size()))
+                        .forEach(payload -> store.getApplier().apply(++logIndex, payload));
+                store.getApplier().writeBatch();
+                longestBatchNanos = Math.max(longestBatchNanos, System.nanoTime() - startNanos);
+            }
+            applyNanos += readThreadCpuNanos();
+        }
+        backgroundNanos += readBackgroundCpuNanos();
+        System.out.printf(
+                "%s: apply_ns=%d background_ns=%d longest_batch_ms=%d%n",
+                phase, applyNanos / writeCount, backgroundNanos / writeCount, longestBatchNanos / 1_000_000);
+    }
+
+    private void measureReads() {
+        KeyCodec primaryKeys = new KeyCodec(table, table.primaryKey());
+        KeyCodec customerKeys = new KeyCodec(table, table.indexes().get(1));
+        measureReads(
+                "point",
+                view -> view.get(table.primaryKey().keyspaceId(), primaryKeys.encodePrefix((long) chooseRow())));
+        measureReads("range", view -> {
+            byte[] prefix = customerKeys.encodePrefix((long) customerIds[chooseRow()]);
+            try (Cursor cursor = view.openCursor(
+                    table.indexes().get(1).keyspaceId(), prefix, KeyCodec.getPrefixEnd(prefix), false)) {
+                while (cursor.next()) {
+                    cursor.getKey();
+                }
+            }
+        });
+    }
+
+    private void measureReads(String kind, Consumer<ReadView> read) {
+        long startNanos = readThreadCpuNanos();
+        for (int i = 0; i < READ_COUNT; i++) {
+            try (ReadView view = store.openReadView()) {
+                read.accept(view);
+            }
+        }
+        System.out.printf("%s: read_ns=%d%n", kind, (readThreadCpuNanos() - startNanos) / READ_COUNT);
+    }
+
+    private byte[] createInsert() {
+        int id = rowCount++;
+        revisions[id] = 1;
+        customerIds[id] = chooseCustomer();
+        return createPayload(null, encodeRow(id));
+    }
+
+    private byte[] createMixedWrite() {
+        int percentile = random.nextInt(100);
+        if (percentile < 15) {
+            return createInsert();
+        }
+        int id = chooseRow();
+        byte[] before = encodeRow(id);
+        revisions[id] = percentile < 20 ? 0 : revisions[id] + 1;
+        if (percentile >= 80) {
+            customerIds[id] = chooseCustomer();
+        }
+        return createPayload(before, encodeRow(id));
+    }
+
+    private int chooseCustomer() {
+        return random.nextInt(revisions.length / 10);
+    }
+
+    /** Half of the ids are uniform; the others have a frequency inverse to their rank, and are scattered. */
+    private int chooseRow() {
+        long rank = (long) Math.pow(rowCount, random.nextDouble());
+        return random.nextBoolean()
+                ? random.nextInt(rowCount)
+                : (int) (rank * 2_654_435_761L % Integer.highestOneBit(rowCount));
+    }
+
+    private byte[] encodeRow(int id) {
+        if (revisions[id] == 0) {
+            return null;
+        }
+        SplittableRandom values = new SplittableRandom(id);
+        return codec.encodeRow(new Object[] {
+            (long) id,
+            (long) customerIds[id],
+            1L,
+            BigDecimal.valueOf(revisions[id], 2),
+            (long) revisions[id],
+            START_TIME.plusSeconds(id),
+            createText(values, 16),
+            createText(values, 150)
+        });
+    }
+
+    private static Text createText(SplittableRandom values, int length) {
+        byte[] bytes = new byte[length / 2];
+        values.nextBytes(bytes);
+        return Text.of(HexFormat.of().formatHex(bytes));
+    }
+
+    private byte[] createPayload(byte[] before, byte[] after) {
+        WriteEntryBuilder builder = new WriteEntryBuilder();
+        builder.startTable(table.id(), 1, before == null ? rowCount : 0);
+        builder.addRowChange(before, after);
+        return builder.build(null);
+    }
+
+    private static long readThreadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    private static long readBackgroundCpuNanos() throws IOException {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            return threads.mapToLong(ApplyBenchmark::readRocksDbThreadNanos).sum();
+        }
+    }
+
+    private static long readRocksDbThreadNanos(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm")).startsWith("rocksdb")
+                    ? Long.parseLong(
+                            Files.readString(thread.resolve("schedstat")).split(" ", 2)[0])
+                    : 0;
+        } catch (IOException threadHasEnded) {
+            return 0;
+        }
+    }
+}
