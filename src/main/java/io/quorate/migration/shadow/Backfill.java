@@ -49,20 +49,23 @@ final class Backfill {
     List<Segment> scanTable() throws IOException {
         context.progress().setEstimatedRowCount(context.keyspaces().source().estimateKeyCount());
         List<KeyRange> ranges = context.planRanges("scan", context.keyspaces().source(), null);
-        return context.workers().runAll(ranges, this::scanRange).stream()
+        return context.workers().runAll(ranges, (number, range) -> scanRange(number, range, ranges.size())).stream()
                 .flatMap(List::stream)
                 .toList();
     }
 
-    private List<Segment> scanRange(int rangeNumber, KeyRange range) throws IOException {
+    private List<Segment> scanRange(int rangeNumber, KeyRange range, int rangeCount) throws IOException {
         List<Segment> segments = new ArrayList<>();
+        long rangeRowCount = 0;
         List<KeyRange> remainder = List.of(range);
         while (!remainder.isEmpty()) {
             String name = "scan-" + rangeNumber + "-" + segments.size();
             KeyRange segmentRange = remainder.getFirst();
             ByteReader result =
                     context.tasks().runTask(name, (meter, output) -> scanSegment(name, segmentRange, meter, output));
-            context.progress().addCopiedRows(result.readVarLong());
+            long rowCount = result.readVarLong();
+            rangeRowCount += rowCount;
+            context.progress().addCopiedRows(rowCount);
             remainder = KeyRange.readRanges(result);
             segments.add(new Segment(
                     context.readFilePaths(result),
@@ -71,6 +74,7 @@ final class Backfill {
                                     result, context.tasks().getDirectory()))
                             .toList()));
         }
+        context.progress().addCompletedRange(rangeRowCount, rangeCount);
         return segments;
     }
 

@@ -8,6 +8,7 @@ import io.quorate.platform.Directories;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -20,12 +21,15 @@ import java.util.stream.Stream;
 final class BuildPipeline implements AutoCloseable {
     private static final long CONFLICT_POLL_NANOS = MILLISECONDS.toNanos(20);
     private static final int CONFLICTS_PER_CHECK = 50;
+    /** A drop stalls apply briefly, so it waits until a prompt cut-over is unlikely. */
+    private static final long DELTA_RETENTION_NANOS = MILLISECONDS.toNanos(5000);
 
     private final BuildContext context;
     private final BuildEnvironment environment;
     private final Capture capture;
     private final ExecutorService flushExecutor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("backfill-flush").daemon().factory());
+    private boolean isDeltaDropped;
 
     BuildPipeline(BuildContext context) {
         this.context = context;
@@ -42,11 +46,10 @@ final class BuildPipeline implements AutoCloseable {
         context.progress().startPhase(Phase.CATCH_UP);
         new CatchUp(context).applyDelta();
         while (true) {
+            waitUntilVerificationIsDue();
             context.progress().startPhase(Phase.VERIFY);
             verifyShadowTable();
             context.progress().startPhase(Phase.READY);
-            context.keyspaces().delta().drop();
-            recheckConflicts();
         }
     }
 
@@ -65,7 +68,7 @@ final class BuildPipeline implements AutoCloseable {
         // Read on the apply thread, so that the flush and the view are certain to include this state.
         BuildState state = environment.callOnApplyThread(_ -> capture.getState());
         String name = "verify-" + state.stepId();
-        Path checkpoint = context.tasks().getDirectory().resolve(name);
+        Path checkpoint = context.tasks().getDirectory().resolve("checkpoint");
         if (!context.tasks().isCompleted(name) && compareTables(name, checkpoint)) {
             context.tasks().runStep(name, _ -> {});
         }
@@ -77,10 +80,16 @@ final class BuildPipeline implements AutoCloseable {
                 capture.writeState(state.enterStage(Stage.DIRECT), batch);
             }
         });
-        if (!hasPassed) {
-            // A restart must not resume on the deleted checkpoint.
-            environment.store().flush();
+        if (hasPassed) {
+            Directories.deleteRecursively(checkpoint);
+        } else {
+            deleteSupersededCheckpoint(checkpoint);
         }
+    }
+
+    private void deleteSupersededCheckpoint(Path checkpoint) {
+        // A restart must not return to the state that uses the checkpoint.
+        environment.store().flush();
         Directories.deleteRecursively(checkpoint);
     }
 
@@ -98,7 +107,9 @@ final class BuildPipeline implements AutoCloseable {
             }
         }
         context.tasks().runStep(name + "-checkpoint", _ -> {
-            Directories.deleteRecursively(checkpoint);
+            if (Files.exists(checkpoint)) {
+                deleteSupersededCheckpoint(checkpoint);
+            }
             environment.store().createCheckpoint(checkpoint);
         });
         List<Keyspace> verified = Stream.concat(
@@ -110,10 +121,19 @@ final class BuildPipeline implements AutoCloseable {
         }
     }
 
-    /** Removes resolved conflicts, and returns when there are none and another verification is due. */
-    private void recheckConflicts() {
+    /** Removes resolved conflicts until there are none and the shadow table is not verified. */
+    private void waitUntilVerificationIsDue() {
+        environment.runOnApplyThread(batch -> capture.checkConflicts(0, 0, batch));
+        if (capture.getConflictCount() > 0) {
+            context.progress().startPhase(Phase.READY);
+        }
+        long startNanos = System.nanoTime();
         while (capture.isVerified() || capture.getConflictCount() > 0) {
             capture.checkNotFailed();
+            if (!isDeltaDropped && capture.isVerified() && System.nanoTime() - startNanos > DELTA_RETENTION_NANOS) {
+                context.keyspaces().delta().drop();
+                isDeltaDropped = true;
+            }
             int previousCount = capture.getConflictCount();
             if (previousCount > 0) {
                 environment.runOnApplyThread(

@@ -80,7 +80,9 @@ final class Capture implements CaptureHook {
     }
 
     void writeState(BuildState nextState, Batch batch) {
-        batch.putLocalMetadata(BuildState.getMetadataKey(environment.plan()), nextState.encode());
+        if (failure == null) {
+            batch.putLocalMetadata(BuildState.getMetadataKey(environment.plan()), nextState.encode());
+        }
         state = nextState;
     }
 
@@ -96,7 +98,20 @@ final class Capture implements CaptureHook {
 
     @Override
     public void captureChange(Batch batch, byte[] primaryKey, byte @Nullable [] before, byte @Nullable [] after) {
-        recorder.recordChange(state, batch, primaryKey, before, after);
+        if (failure != null) {
+            return;
+        }
+        try {
+            recorder.recordChange(state, batch, primaryKey, before, after);
+        } catch (RuntimeException e) {
+            failBuild(e, batch);
+        }
+    }
+
+    /** A failure must not stop apply. It deletes the state, so that a restart does not resume the build. */
+    private void failBuild(RuntimeException cause, Batch batch) {
+        failure = cause;
+        batch.deleteLocalMetadata(BuildState.getMetadataKey(environment.plan()));
     }
 
     @Override
@@ -106,7 +121,7 @@ final class Capture implements CaptureHook {
 
     void addSuspect(Suspect suspect, Batch batch) {
         conflicts.addSuspect(suspect, batch);
-        if (!isCheckScheduled) {
+        if (!isCheckScheduled && (isShadowComplete || suspect.kind() == Suspect.Kind.UNFIT)) {
             isCheckScheduled = true;
             var _ = environment.submitToApplyThread(taskBatch -> {
                 isCheckScheduled = false;
@@ -128,8 +143,7 @@ final class Capture implements CaptureHook {
             conflicts.checkNewSuspects(isShadowComplete, batch);
             found = conflicts.recheckConflicts(recheckLimit, resultLimit, batch);
         } catch (RuntimeException e) {
-            // A damaged shadow table fails the build; it must not stop apply.
-            failure = e;
+            failBuild(e, batch);
             return List.of();
         }
         if (conflicts.pollOverflow() && state.stage() == Stage.DIRECT) {

@@ -1,6 +1,7 @@
 package io.quorate.migration.shadow;
 
 import io.quorate.migration.shadow.ShadowProgress.Phase;
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +16,7 @@ final class ProgressTracker {
     private static final double VERIFY_START = 0.75;
 
     private final BuildEnvironment environment;
+    private final LongSummaryStatistics completedRanges = new LongSummaryStatistics();
     private Phase phase = Phase.BACKFILL;
     private long phaseStartNanos = System.nanoTime();
     private double phaseFraction;
@@ -33,7 +35,13 @@ final class ProgressTracker {
     synchronized void addCopiedRows(long rowCount) {
         copiedRowCount += rowCount;
         estimatedRowCount = Math.max(estimatedRowCount, copiedRowCount);
-        phaseFraction = copiedRowCount / (estimatedRowCount + 1.0);
+        phaseFraction = Math.max(phaseFraction, copiedRowCount / (estimatedRowCount + 1.0));
+    }
+
+    /** Improves the estimate, for which RocksDB counts every version of a row, with one of the ranges. */
+    synchronized void addCompletedRange(long rowCount, int rangeCount) {
+        completedRanges.accept(rowCount);
+        estimatedRowCount = Math.max(copiedRowCount, Math.round(completedRanges.getAverage() * rangeCount));
     }
 
     synchronized void addPhaseFraction(double fraction) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,8 @@ import org.slf4j.LoggerFactory;
 public final class ShadowBuilder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShadowBuilder.class);
     private static final int MAX_ATTEMPTS = 2;
+    /** Keeps the flush and the drops away from the writes that were held for the cut-over. */
+    private static final int CLEANUP_DELAY_MILLIS = 250;
 
     private record Attempt(ShadowKeyspaces keyspaces, Capture capture) {}
 
@@ -38,6 +41,7 @@ public final class ShadowBuilder implements AutoCloseable {
     private final Path directory;
     private final ExecutorService buildThread;
     private final CompletableFuture<Boolean> cleanup = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> closeRequest = new CompletableFuture<>();
     private volatile @Nullable Attempt attempt;
     private volatile ProgressTracker progress;
     private volatile @Nullable String failure;
@@ -130,6 +134,7 @@ public final class ShadowBuilder implements AutoCloseable {
     @Override
     public void close() {
         environment.throttle().cancel();
+        closeRequest.complete(true);
         buildThread.close();
         releaseAttempt();
     }
@@ -149,6 +154,9 @@ public final class ShadowBuilder implements AutoCloseable {
     }
 
     private void cleanUp(Predicate<Keyspace> shouldDrop) {
+        closeRequest
+                .completeOnTimeout(false, CLEANUP_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
         try {
             deleteAttempt(shouldDrop);
         } catch (RuntimeException e) {

@@ -23,6 +23,9 @@ final class CrashTrigger implements Runnable {
 
     @Override
     public synchronized void run() {
+        if (Thread.currentThread().getName().equals(TestNode.APPLY_THREAD_NAME)) {
+            return;
+        }
         long previousBytes = manifestBytes;
         manifestBytes = findManifest().length();
         if (manifestBytes > previousBytes && --remainingSteps <= 0) {

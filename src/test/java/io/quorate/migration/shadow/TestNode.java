@@ -24,10 +24,12 @@ import java.util.function.Function;
 /** A real store with one table, an apply thread, and a log in memory that survives the store's crashes. */
 final class TestNode implements ApplyExecutor, AutoCloseable {
     static final String DATABASE = "test";
+    static final String APPLY_THREAD_NAME = "apply";
 
     private final Path directory;
     private final List<byte[]> log = new ArrayList<>();
-    private final ExecutorService applyThread = Executors.newSingleThreadExecutor();
+    private final ExecutorService applyThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name(APPLY_THREAD_NAME).factory());
     private final TableDefinition source;
     private volatile Store store;
     private volatile ShadowBuilder builder;

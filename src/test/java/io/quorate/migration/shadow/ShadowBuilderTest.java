@@ -1,0 +1,202 @@
+package io.quorate.migration.shadow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.migration.pacing.Throttle;
+import io.quorate.migration.shadow.ShadowProgress.Phase;
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableDefinition;
+import io.quorate.store.Keyspace;
+import io.quorate.store.KeyspaceName;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rewrites {@code t(id, value)} and adds a unique index on {@code value}. */
+class ShadowBuilderTest {
+    private static final int ROW_COUNT = 1000;
+    private static final long ROWS_KEYSPACE_ID = 100;
+    private static final IndexDefinition PRIMARY_KEY =
+            new IndexDefinition(IndexDefinition.UNASSIGNED, IndexDefinition.PRIMARY_NAME, true, List.of(0));
+
+    private final Throttle throttle = new Throttle(new Pacer(2));
+    private BuildScenario scenario;
+    private TestNode node;
+
+    @BeforeEach
+    void createTable(@TempDir Path directory) {
+        List<Column> columns =
+                List.of(Column.of(0, "id", ColumnType.INT, false), Column.of(1, "value", ColumnType.INT, true));
+        TableDefinition table = new TableDefinition(
+                0, TestNode.DATABASE, "t", columns, List.of(PRIMARY_KEY), 2, Collation.UTF8MB4_BIN, "");
+        scenario = new BuildScenario(
+                directory,
+                new Random(1),
+                table,
+                source -> source.withColumns(
+                                List.of(columns.getFirst(), columns.getLast().withNullable(false)))
+                        .withIndexes(List.of(
+                                PRIMARY_KEY.withKeyspaceId(ROWS_KEYSPACE_ID),
+                                new IndexDefinition(ROWS_KEYSPACE_ID + 1, "by_value", true, List.of(1)))),
+                true);
+        node = scenario.node;
+        for (int id = 0; id < ROW_COUNT; id++) {
+            node.addChange(null, encodeRow(id, id));
+        }
+        node.commitChanges();
+    }
+
+    @AfterEach
+    void closeScenario() {
+        scenario.close();
+    }
+
+    @Test
+    void isNotReadyWhileDuplicateWrittenAfterVerificationExists() {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+
+        writeChange(null, encodeRow(5000, 17));
+        assertThat(node.confirmReady()).isFalse();
+        assertThat(findConflicts())
+                .containsExactly(
+                        new Conflict(ErrorCode.DUPLICATE_ENTRY, "5000", "Duplicate entry '17' for key 't.by_value'"));
+
+        writeChange(encodeRow(17, 17), null);
+        assertThat(node.confirmReady()).isTrue();
+    }
+
+    @Test
+    void namesRowAndColumnThatDoNotFit() {
+        writeChange(encodeRow(42, 42), new ModelTable(node.getSource()).encodeRow(Map.of(0, "42")));
+        openBuilder(() -> {});
+        waitForPhase(Phase.BLOCKED);
+
+        assertThat(findConflicts()).singleElement().satisfies(conflict -> {
+            assertThat(conflict.row()).isEqualTo("42");
+            assertThat(conflict.message()).contains("'value'");
+        });
+    }
+
+    @Test
+    void rebuildsAfterVerificationMismatch() {
+        openBuilder(createCorruptingListener(1));
+        scenario.waitUntil(node::confirmReady);
+
+        assertThat(node.getBuilder().getProgress().failure()).contains("entry_count=1001", "expected entry_count=1000");
+    }
+
+    @Test
+    void failsAndReclaimsSpaceAfterSecondMismatch() {
+        openBuilder(createCorruptingListener(2));
+        waitForPhase(Phase.FAILED);
+
+        assertThat(node.confirmReady()).isFalse();
+        assertBuildIsDeleted();
+    }
+
+    @Test
+    void copiesNothingWhilePausedUnlessUrgent() throws InterruptedException {
+        throttle.setControls(true, 0, false);
+        openBuilder(() -> {});
+        Thread.sleep(500);
+        assertThat(node.getBuilder().getProgress().copiedRowCount()).isZero();
+        assertThat(node.getBuilder().getProgress().waitReason()).isEqualTo("paused");
+
+        throttle.setControls(true, 1, true);
+        scenario.waitUntil(node::confirmReady);
+        assertThat(node.getBuilder().getProgress().copiedRowCount()).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void keepsRowsCopiedUnderRateLimitAcrossRestart() {
+        throttle.setControls(false, 10, false);
+        openBuilder(() -> {});
+        scenario.waitUntil(() -> node.getBuilder().getProgress().copiedRowCount() > 0);
+        long copiedRowCount = node.getBuilder().getProgress().copiedRowCount();
+        assertThat(copiedRowCount).isLessThan(ROW_COUNT / 2);
+
+        node.crashAndReopenStore();
+        Throttle pausedThrottle = new Throttle(new Pacer(2));
+        pausedThrottle.setControls(true, 0, false);
+        node.openBuilder(scenario.plan, BuildLimits.createDefault(2), pausedThrottle, () -> {});
+        scenario.waitUntil(() -> node.getBuilder().getProgress().copiedRowCount() >= copiedRowCount);
+    }
+
+    @Test
+    void reclaimsSpaceWhenDiscarded() {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+        assertThat(openShadowRows().hasData()).isTrue();
+
+        node.submit(batch -> {
+                    node.getBuilder().discard(batch);
+                    return true;
+                })
+                .join();
+        scenario.waitUntil(node.getBuilder()::isCleanedUp);
+        assertBuildIsDeleted();
+    }
+
+    /** Returns a listener that adds a row to the shadow table before each of the first verifications. */
+    private Runnable createCorruptingListener(int corruptionCount) {
+        AtomicReference<Phase> previousPhase = new AtomicReference<>();
+        AtomicInteger remaining = new AtomicInteger(corruptionCount);
+        return () -> {
+            scenario.waitUntil(() -> node.getBuilder() != null);
+            Phase phase = node.getBuilder().getProgress().phase();
+            if (previousPhase.getAndSet(phase) != phase && phase == Phase.VERIFY && remaining.getAndDecrement() > 0) {
+                node.submit(batch -> {
+                            batch.put(openShadowRows(), new byte[] {1}, encodeRow(-1, -1));
+                            return true;
+                        })
+                        .join();
+            }
+        };
+    }
+
+    private void assertBuildIsDeleted() {
+        assertThat(node.getBuildDirectory()).doesNotExist();
+        assertThat(openShadowRows().hasData()).isFalse();
+        assertThat(node.getStore().listLocalMetadata("")).isEmpty();
+    }
+
+    private Keyspace openShadowRows() {
+        return node.getStore()
+                .openKeyspaces(List.of(new KeyspaceName.Index(ROWS_KEYSPACE_ID)))
+                .getFirst();
+    }
+
+    private void openBuilder(Runnable changeListener) {
+        node.openBuilder(scenario.plan, BuildLimits.createDefault(2), throttle, changeListener);
+    }
+
+    private void waitForPhase(Phase phase) {
+        scenario.waitUntil(() -> node.getBuilder().getProgress().phase() == phase);
+    }
+
+    private List<Conflict> findConflicts() {
+        return node.submit(_ -> node.getBuilder().findConflicts(10)).join();
+    }
+
+    private void writeChange(byte[] before, byte[] after) {
+        node.addChange(before, after);
+        node.commitChanges();
+    }
+
+    private byte[] encodeRow(int id, int value) {
+        return new ModelTable(node.getSource()).encodeRow(Map.of(0, String.valueOf(id), 1, String.valueOf(value)));
+    }
+}
