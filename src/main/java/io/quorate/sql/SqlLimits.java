@@ -3,6 +3,7 @@ package io.quorate.sql;
 /** The resource limits of the SQL engine. docs/sql.md lists them with their errors. */
 public final class SqlLimits {
     public static final int MAX_PARAMETER_COUNT = 65_535;
+    public static final int MAX_PACKET_BYTES = 64 << 20;
     public static final int MAX_ROW_BYTES = 16 << 20;
     public static final int MAX_STRING_BYTES = MAX_ROW_BYTES;
 
@@ -15,8 +16,8 @@ public final class SqlLimits {
     /** The rows that one statement holds to sort, group, deduplicate or join them. */
     public static final long MAX_STATEMENT_MEMORY_BYTES = 256L << 20;
 
-    /** The user variables, system variables and named locks of one session. */
-    public static final int MAX_SESSION_STATE_BYTES = 4 << 20;
+    /** The user variables of one session. */
+    public static final int MAX_USER_VARIABLE_BYTES = 4 << 20;
 
     /** The amount of data whose processing counts as much as one scanned row. */
     public static final int BYTES_PER_WORK_UNIT = 512;

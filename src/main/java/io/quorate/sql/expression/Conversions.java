@@ -191,7 +191,7 @@ public final class Conversions {
     /** Converts to a result of {@link Types#findCommonType}. */
     public static Expression toCommonType(Expression operand, ColumnType type) {
         return switch (type.kind().getFamily()) {
-            case DECIMAL -> toDecimal(operand);
+            case DECIMAL -> toDecimal(operand).mapValue(type, (value, _) -> value);
             case DOUBLE -> toDouble(operand);
             case TEXT, BINARY -> toStringOf(operand, type.collation());
             case DATETIME -> toDateTime(operand);

@@ -30,8 +30,7 @@ public interface SessionAccess {
 
     long getPreviousFoundRows();
 
-    /** Returns false if KILL QUERY ended the sleep. */
-    boolean sleep(Duration duration);
+    void sleep(Duration duration);
 
     boolean acquireNamedLock(String name, Duration timeout);
 

@@ -121,7 +121,8 @@ final class SessionFunctions {
         if (arguments.getDouble(0) < 0) {
             throw new SqlException(ErrorCode.INVALID_ARGUMENTS, "Incorrect arguments to sleep.");
         }
-        return !arguments.context().getSessionAccess().sleep(toTimeout(arguments.getDouble(0)));
+        arguments.context().getSessionAccess().sleep(toTimeout(arguments.getDouble(0)));
+        return 0L;
     }
 
     /** A negative timeout is unlimited. */

@@ -230,11 +230,11 @@ public final class TemporalFunctions {
                     "Too-big precision " + scale + " specified for '" + call.getName() + "'. Maximum is 6.");
         }
         boolean utc = call.getName().startsWith("UTC_");
-        int unitNanos = Math.powExact(10, NANO_DIGITS - scale.intValue());
+
         return call.createResult(ColumnType.of(kind, 0, scale.intValue()), (_, context) -> {
-            LocalDateTime now =
-                    LocalDateTime.ofInstant(clock.apply(context), utc ? ZoneOffset.UTC : context.getTimeZone());
-            LocalDateTime truncated = now.minusNanos(now.toLocalTime().toNanoOfDay() % unitNanos);
+            LocalDateTime truncated = LocalDateTime.ofInstant(
+                    Temporals.truncateInstant(clock.apply(context), scale.intValue()),
+                    utc ? ZoneOffset.UTC : context.getTimeZone());
             return switch (kind) {
                 case DATE -> truncated.toLocalDate();
                 case TIME -> Duration.ofNanos(truncated.toLocalTime().toNanoOfDay());

@@ -162,7 +162,8 @@ final class DruidInput {
                 || (getText(index).equals(",") && getText(index + 1).equals(")"))) {
             throw cursor.createSyntaxError(tokens.get(index));
         }
-        return getText(index);
+        // Druid rejects a unary plus before a string.
+        return getText(index).equals("+") && !endsOperand(index - 1) ? "" : getText(index);
     }
 
     private String renderPlaceholder(String prefix, int index, String suffix) {
@@ -188,6 +189,11 @@ final class DruidInput {
         }
         if (ReservedWords.isReserved(word)) {
             return renderReservedWord(index);
+        }
+        if (word.equals("SOUNDS")
+                && endsOperand(index - 1)
+                && getText(index + 1).equals("LIKE")) {
+            throw SqlException.unsupported("SOUNDS LIKE");
         }
         if (word.startsWith("$$")) {
             throw cursor.createSyntaxError(tokens.get(index));
@@ -241,6 +247,7 @@ final class DruidInput {
         return token.value() instanceof Node
                 || TokenCursor.isIdentifier(token)
                 || NILADIC_FUNCTIONS.contains(token.text())
+                || INTERVAL_UNITS.stream().anyMatch(token.text()::endsWith)
                 || List.of(")", "NULL", "TRUE", "FALSE").contains(token.text());
     }
 

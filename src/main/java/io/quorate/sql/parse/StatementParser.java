@@ -29,7 +29,7 @@ public final class StatementParser {
         if (!cursor.isAtEnd()) {
             throw cursor.createSyntaxError(cursor.peekToken(0));
         }
-        return new ParsedStatement(statement, cursor.getParameterCount());
+        return new ParsedStatement(statement, cursor.getParameterCount(), cursor.containsSymbol(":="));
     }
 
     private Statement readStatement() {

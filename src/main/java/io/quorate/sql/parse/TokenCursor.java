@@ -66,6 +66,10 @@ public final class TokenCursor {
         return parameterCount;
     }
 
+    boolean containsSymbol(String symbol) {
+        return tokens.stream().anyMatch(token -> token.hasText(symbol));
+    }
+
     public Token peekToken(int distance) {
         return position + distance < tokens.size() ? tokens.get(position + distance) : endToken;
     }

@@ -1,0 +1,142 @@
+package io.quorate.sql.access;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.schema.codec.KeyCodec;
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.transaction.TableLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An index, the ranges to read from it and the predicate that rows must satisfy. Immutable. */
+public final class AccessPath {
+    /** The scan direction that produces the requested order, if any does. */
+    enum Direction {
+        ASCENDING,
+        DESCENDING,
+        UNORDERED
+    }
+
+    private final TableLayout table;
+    private final int indexNumber;
+    private final List<RangeTemplate> templates;
+    private final Expression filter;
+    private final boolean @Nullable [] columns;
+    private final Direction direction;
+    private final boolean covering;
+    private final boolean uniqueLookup;
+
+    AccessPath(
+            TableLayout table,
+            int indexNumber,
+            List<RangeTemplate> templates,
+            Expression filter,
+            boolean @Nullable [] columns,
+            Direction direction) {
+        this.table = table;
+        this.indexNumber = indexNumber;
+        this.templates = templates;
+        this.filter = filter;
+        this.columns = columns;
+        List<Integer> keyPositions = listKeyPositions(table, indexNumber);
+        covering = indexNumber != TableLayout.PRIMARY
+                && columns != null
+                && IntStream.range(0, columns.length)
+                        .allMatch(position -> !columns[position]
+                                || (keyPositions.contains(position)
+                                        && KeyCodec.isDecodable(
+                                                table.getColumn(position).type())));
+        uniqueLookup = templates.stream().allMatch(RangeTemplate::unique);
+        this.direction = uniqueLookup && hasSinglePrefix() ? Direction.ASCENDING : direction;
+    }
+
+    /** Returns the column position of each part of a stored key. */
+    static List<Integer> listKeyPositions(TableLayout table, int indexNumber) {
+        return IntStream.of(indexNumber, TableLayout.PRIMARY)
+                .distinct()
+                .flatMap(number -> Arrays.stream(table.getColumnPositions(number)))
+                .boxed()
+                .toList();
+    }
+
+    public TableLayout getTable() {
+        return table;
+    }
+
+    /** Returns whether rows come in the requested order. */
+    public boolean isOrdered() {
+        return direction != Direction.UNORDERED;
+    }
+
+    public boolean isDescending() {
+        return direction == Direction.DESCENDING;
+    }
+
+    /** Returns whether the index keys hold every column that the statement uses. */
+    public boolean isCovering() {
+        return covering;
+    }
+
+    public boolean isFullScan() {
+        return templates.stream().anyMatch(RangeTemplate::isUnrestricted);
+    }
+
+    public int getIndexNumber() {
+        return indexNumber;
+    }
+
+    /** Returns the join type as MySQL's EXPLAIN names it. */
+    public String getAccessType() {
+        if (isFullScan()) {
+            return indexNumber == TableLayout.PRIMARY ? "ALL" : "index";
+        }
+        if (hasSinglePrefix() && templates.getFirst().bounds().isEmpty()) {
+            return uniqueLookup ? "const" : "ref";
+        }
+        return "range";
+    }
+
+    boolean isUniqueLookup() {
+        return uniqueLookup;
+    }
+
+    boolean isPrimaryLookup() {
+        return uniqueLookup && indexNumber == TableLayout.PRIMARY;
+    }
+
+    boolean hasSinglePrefix() {
+        return templates.size() == 1 && templates.getFirst().hasSinglePrefix();
+    }
+
+    List<RangeTemplate> getTemplates() {
+        return templates;
+    }
+
+    Expression getFilter() {
+        return filter;
+    }
+
+    @Nullable
+    Object[] decodeRow(byte[] image) {
+        return table.getRowCodec().decodeColumns(image, 0, image.length, columns);
+    }
+
+    @Nullable
+    Object[] decodeKey(byte[] key) {
+        return table.getKeyCodec(indexNumber).decodeColumns(key, requireNonNull(columns));
+    }
+
+    /** Returns disjoint ranges in the order of the scan. */
+    List<KeyRange> buildRanges(EvaluationContext context) {
+        List<KeyRange> ranges = new ArrayList<>(templates.size());
+        for (RangeTemplate template : templates) {
+            template.appendRanges(table, context, ranges);
+        }
+        List<KeyRange> merged = KeyRange.mergeRanges(ranges);
+        return isDescending() ? merged.reversed() : merged;
+    }
+}

@@ -1,0 +1,172 @@
+package io.quorate.sql.access;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.syntax.Node;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.syntax.TableSource;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.TableWrites;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Chooses an index by the shape of the predicate. There are no statistics, so a plan never changes with the data. */
+public final class AccessPlanner {
+    private static final double ASSUMED_ROW_COUNT = 1_000_000;
+    private static final double ASSUMED_LIMIT = 50;
+    private static final double EQUALITY_SELECTIVITY = 0.001;
+    private static final double SMALL_DOMAIN_SELECTIVITY = 0.1;
+    private static final double CLOSED_RANGE_SELECTIVITY = 0.01;
+    private static final double OPEN_RANGE_SELECTIVITY = 0.2;
+    private static final double NOT_NULL_SELECTIVITY = 0.9;
+    private static final double COVERING_ENTRY_COST = 0.7;
+
+    private final TableLayout table;
+    private final AccessRequest request;
+    private final Expression filter;
+    private final List<List<KeyCondition>> alternatives;
+
+    private AccessPlanner(TableLayout table, ExpressionBinder binder, AccessRequest request) {
+        this.table = table;
+        this.request = request;
+        filter = binder.bindCondition(request.where());
+        alternatives = new ConditionAnalyzer(binder, table.getDefinition()).listAlternatives(request.where());
+    }
+
+    /** {@code binder} resolves the columns of {@code table} to their positions. */
+    public static AccessPath planAccess(TableLayout table, ExpressionBinder binder, AccessRequest request) {
+        return new AccessPlanner(table, binder, request).choosePath();
+    }
+
+    private AccessPath choosePath() {
+        List<AccessPath> candidates = new ArrayList<>(listAllowedIndexes().stream()
+                .map(number -> createPath(number, alternatives))
+                .filter(path -> !path.isFullScan()
+                        || path.isCovering()
+                        || (path.isOrdered() && !request.order().isEmpty()))
+                .toList());
+        if (candidates.isEmpty() || request.hints().stream().allMatch(TableSource.IndexHint::ignore)) {
+            candidates.add(createPath(TableLayout.PRIMARY, List.of(List.of())));
+        }
+        double resultRowCount =
+                candidates.stream().mapToDouble(this::estimateRowCount).min().orElseThrow();
+        return Collections.min(candidates, Comparator.comparingDouble(path -> estimateCost(path, resultRowCount)));
+    }
+
+    private List<Integer> listAllowedIndexes() {
+        Set<Integer> named = new HashSet<>();
+        Set<Integer> ignored = new HashSet<>();
+        TableDefinition definition = table.getDefinition();
+        for (TableSource.IndexHint hint : request.hints()) {
+            for (String name : hint.indexNames()) {
+                IndexDefinition index = definition
+                        .findIndex(name)
+                        .orElseThrow(() -> new SqlException(
+                                ErrorCode.UNKNOWN_KEY,
+                                "Key '" + name + "' doesn't exist in table '" + definition.name() + "'"));
+                (hint.ignore() ? ignored : named).add(definition.indexes().indexOf(index));
+            }
+        }
+        boolean restricted = !request.hints().stream().allMatch(TableSource.IndexHint::ignore);
+        return IntStream.range(0, table.getIndexCount())
+                .filter(number -> !ignored.contains(number) && (!restricted || named.contains(number)))
+                .boxed()
+                .toList();
+    }
+
+    private AccessPath createPath(int indexNumber, List<List<KeyCondition>> conjunctions) {
+        List<RangeTemplate> templates = conjunctions.stream()
+                .map(conditions -> RangeTemplate.of(table, indexNumber, conditions))
+                .distinct()
+                .toList();
+        return new AccessPath(table, indexNumber, templates, filter, request.columns(), findDirection(indexNumber));
+    }
+
+    private AccessPath.Direction findDirection(int indexNumber) {
+        Set<Integer> determined = alternatives.getFirst().stream()
+                .filter(condition -> condition.hasSingleValue()
+                        && alternatives.stream().allMatch(conditions -> conditions.contains(condition)))
+                .map(KeyCondition::position)
+                .collect(Collectors.toCollection(HashSet::new));
+        Deque<Integer> keyPositions = AccessPath.listKeyPositions(table, indexNumber).stream()
+                .distinct()
+                .filter(position -> !determined.contains(position))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        Set<Boolean> directions = new HashSet<>();
+        for (Statement.OrderItem item : request.order()) {
+            int position = item.expression() instanceof Node.ColumnName column
+                    ? table.getDefinition().findColumnPosition(column.name())
+                    : -1;
+            if (!keyPositions.isEmpty() && determined.add(position)) {
+                directions.add(item.descending());
+                if (keyPositions.removeFirst() != position || directions.size() > 1) {
+                    return AccessPath.Direction.UNORDERED;
+                }
+            }
+        }
+        return directions.contains(true) ? AccessPath.Direction.DESCENDING : AccessPath.Direction.ASCENDING;
+    }
+
+    private double estimateCost(AccessPath path, double resultRowCount) {
+        if (path.isPrimaryLookup()) {
+            return 0;
+        }
+        double entryCost = path.isCovering()
+                ? COVERING_ENTRY_COST
+                : path.getIndexNumber() == TableLayout.PRIMARY ? 1 : TableWrites.LOOKUP_WORK;
+        double scanCost = estimateRowCount(path) * entryCost;
+        if (!path.isOrdered()) {
+            return scanCost + resultRowCount;
+        }
+        return request.limited() ? scanCost * Math.min(1, ASSUMED_LIMIT / resultRowCount) : scanCost;
+    }
+
+    private double estimateRowCount(AccessPath path) {
+        return Math.min(
+                ASSUMED_ROW_COUNT,
+                path.getTemplates().stream().mapToDouble(this::estimateRowCount).sum());
+    }
+
+    private double estimateRowCount(RangeTemplate template) {
+        double rowsPerPrefix = ASSUMED_ROW_COUNT * estimateSelectivity(template.bounds());
+        double prefixCount = 1;
+        for (KeyCondition equality : template.equalities()) {
+            TypeKind kind = table.getColumn(equality.position()).type().kind();
+            boolean smallDomain = kind == TypeKind.TINYINT
+                    || kind == TypeKind.ENUM
+                    || equality.operator() == KeyCondition.Operator.NULL_SAFE_EQUAL;
+            rowsPerPrefix *= smallDomain ? SMALL_DOMAIN_SELECTIVITY : EQUALITY_SELECTIVITY;
+            prefixCount *= equality.values().size();
+        }
+        double rowCount = prefixCount * (template.unique() ? 1 : 2 + rowsPerPrefix);
+        return template.equalities().isEmpty()
+                ? rowCount
+                : Math.min(rowCount, ASSUMED_ROW_COUNT * OPEN_RANGE_SELECTIVITY);
+    }
+
+    private static double estimateSelectivity(List<KeyCondition> bounds) {
+        int boundCount = bounds.stream()
+                .mapToInt(bound -> bound.operator() == KeyCondition.Operator.LIKE
+                        ? 2
+                        : bound.values().size())
+                .sum();
+        return switch (boundCount) {
+            case 0 -> bounds.isEmpty() ? 1 : NOT_NULL_SELECTIVITY;
+            case 1 -> OPEN_RANGE_SELECTIVITY;
+            default -> CLOSED_RANGE_SELECTIVITY;
+        };
+    }
+}

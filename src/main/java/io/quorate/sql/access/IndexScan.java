@@ -1,0 +1,150 @@
+package io.quorate.sql.access;
+
+import io.quorate.sql.SqlLimits;
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.TableWrites;
+import io.quorate.store.Cursor;
+import io.quorate.store.ReadView;
+import io.quorate.store.StoreException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of an access path on a read view, merged with the transaction's own writes. */
+public final class IndexScan {
+    /** Receives the matching rows. */
+    @FunctionalInterface
+    public interface Visitor {
+        /** Returns whether to continue. {@code image} is the encoded row, or the index key in a covering scan. */
+        boolean visitRow(@Nullable Object[] values, byte[] image);
+    }
+
+    private final AccessPath path;
+    private final TableLayout table;
+    private final ReadView view;
+    private final @Nullable TableWrites writes;
+    private final EvaluationContext context;
+    private final Visitor visitor;
+    private Iterator<Map.Entry<byte[], byte[]>> uncommittedRows = Collections.emptyIterator();
+    private Map.@Nullable Entry<byte[], byte[]> nextUncommittedRow;
+
+    private IndexScan(
+            AccessPath path, ReadView view, @Nullable TableWrites writes, EvaluationContext context, Visitor visitor) {
+        this.path = path;
+        this.table = path.getTable();
+        this.view = view;
+        this.writes = writes;
+        this.context = context;
+        this.visitor = visitor;
+    }
+
+    /** Returns false if the visitor stopped the scan. */
+    public static boolean scanRows(
+            AccessPath path, ReadView view, @Nullable TableWrites writes, EvaluationContext context, Visitor visitor) {
+        IndexScan scan = new IndexScan(path, view, writes, context, visitor);
+        for (KeyRange range : path.buildRanges(context)) {
+            if (!scan.scanRange(range)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean scanRange(KeyRange range) {
+        context.recordWork(TableWrites.LOOKUP_WORK);
+        if (writes != null) {
+            uncommittedRows =
+                    writes.scanUncommittedRows(path.getIndexNumber(), range.start(), range.end(), path.isDescending());
+            advanceUncommittedRows();
+        }
+        boolean pointRead = range.unique() && path.getIndexNumber() == TableLayout.PRIMARY;
+        return (pointRead ? visitPrimaryKey(range.start()) : scanStoredEntries(range))
+                && visitUncommittedRowsBefore(null);
+    }
+
+    private boolean visitPrimaryKey(byte[] key) {
+        byte[] image = writes != null && writes.isModified(key) ? null : readRow(key);
+        return image == null || visitImage(image);
+    }
+
+    private boolean scanStoredEntries(KeyRange range) {
+        try (Cursor cursor = view.openCursor(
+                table.getIndex(path.getIndexNumber()).keyspaceId(), range.start(), range.end(), path.isDescending())) {
+            while (cursor.next()) {
+                context.recordWork(1);
+                if (!visitStoredEntry(cursor)) {
+                    return false;
+                }
+                if (range.unique()) {
+                    break;
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean visitStoredEntry(Cursor cursor) {
+        int indexNumber = path.getIndexNumber();
+        if (writes != null) {
+            byte[] key = cursor.getKey();
+            if (!visitUncommittedRowsBefore(key)) {
+                return false;
+            }
+            if (writes.isModified(table.extractPrimaryKey(indexNumber, key))) {
+                return true;
+            }
+        }
+        return indexNumber == TableLayout.PRIMARY ? visitImage(cursor.getValue()) : visitSecondaryKey(cursor.getKey());
+    }
+
+    private boolean visitSecondaryKey(byte[] key) {
+        if (path.isCovering()) {
+            return visitValues(path.decodeKey(key), key);
+        }
+        context.recordWork(TableWrites.LOOKUP_WORK);
+        byte[] image = readRow(table.extractPrimaryKey(path.getIndexNumber(), key));
+        if (image == null) {
+            throw new StoreException("index %s of table %s has an entry without a row: key=%s"
+                    .formatted(
+                            table.getIndex(path.getIndexNumber()).name(),
+                            table.getDefinition().getQualifiedName(),
+                            HexFormat.of().formatHex(key)));
+        }
+        return visitImage(image);
+    }
+
+    private byte @Nullable [] readRow(byte[] primaryKey) {
+        return view.get(table.getIndex(TableLayout.PRIMARY).keyspaceId(), primaryKey);
+    }
+
+    /** Visits the transaction's rows that precede {@code key} in the scan, or all that remain if it is null. */
+    private boolean visitUncommittedRowsBefore(byte @Nullable [] key) {
+        while (nextUncommittedRow != null
+                && (key == null
+                        || (Arrays.compareUnsigned(nextUncommittedRow.getKey(), key) < 0) != path.isDescending())) {
+            context.recordWork(1);
+            if (!visitImage(nextUncommittedRow.getValue())) {
+                return false;
+            }
+            advanceUncommittedRows();
+        }
+        return true;
+    }
+
+    private void advanceUncommittedRows() {
+        nextUncommittedRow = uncommittedRows.hasNext() ? uncommittedRows.next() : null;
+    }
+
+    private boolean visitImage(byte[] image) {
+        context.recordWork(image.length / SqlLimits.BYTES_PER_WORK_UNIT);
+        return visitValues(path.decodeRow(image), image);
+    }
+
+    private boolean visitValues(@Nullable Object[] values, byte[] image) {
+        return !path.getFilter().isTrue(values, context) || visitor.visitRow(values, image);
+    }
+}

@@ -1,0 +1,26 @@
+package io.quorate.sql.access;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** The keys from {@code start} to {@code end}, exclusive. If {@code unique} is set, at most one exists. */
+record KeyRange(byte[] start, byte[] end, boolean unique) {
+    /** Sorts {@code ranges} and returns them with those that overlap joined. */
+    static List<KeyRange> mergeRanges(List<KeyRange> ranges) {
+        if (ranges.size() <= 1) {
+            return ranges;
+        }
+        ranges.sort(Comparator.comparing(KeyRange::start, Arrays::compareUnsigned));
+        List<KeyRange> merged = new ArrayList<>();
+        for (KeyRange range : ranges) {
+            if (merged.isEmpty() || Arrays.compareUnsigned(merged.getLast().end, range.start) <= 0) {
+                merged.add(range);
+            } else if (Arrays.compareUnsigned(merged.getLast().end, range.end) < 0) {
+                merged.add(new KeyRange(merged.removeLast().start, range.end, false));
+            }
+        }
+        return merged;
+    }
+}

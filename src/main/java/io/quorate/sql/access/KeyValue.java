@@ -1,0 +1,82 @@
+package io.quorate.sql.access;
+
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.collation.CollationKeys;
+import io.quorate.schema.value.EnumValue;
+import io.quorate.schema.value.Numbers;
+import io.quorate.schema.value.Temporals;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.SortKeys;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+
+/**
+ * The value of a column's type that is nearest to a comparison operand: no value of the type lies between them.
+ *
+ * @param order negative, zero or positive as {@code value} is below, equal to or above the operand
+ */
+record KeyValue(Object value, int order) {
+    private static final BigDecimal MIN_INTEGER = BigDecimal.valueOf(Long.MIN_VALUE);
+    private static final BigDecimal MAX_INTEGER = Numbers.toDecimal(Conversions.fromUnsigned(-1));
+    private static final BigDecimal DECIMAL_BOUND = BigDecimal.TEN.pow(ColumnType.MAX_DECIMAL_PRECISION);
+
+    static KeyValue of(Object operand, ColumnType type, ZoneId zone) {
+        return switch (type.kind().getFamily()) {
+            case INTEGER ->
+                operand instanceof Long
+                        ? new KeyValue(operand, 0)
+                        : convertToInteger(Numbers.toDecimal((Number) operand));
+            case DECIMAL -> convertToDecimal(Numbers.toDecimal((Number) operand), type.scale());
+            case FLOAT -> {
+                double exact = ((Number) operand).doubleValue();
+                float nearest = Math.clamp((float) exact, -Float.MAX_VALUE, Float.MAX_VALUE);
+                yield new KeyValue(nearest, Double.compare(nearest, exact));
+            }
+            case DOUBLE -> new KeyValue(((Number) operand).doubleValue(), 0);
+            case DATE -> {
+                LocalDateTime dateTime = (LocalDateTime) operand;
+                yield new KeyValue(dateTime.toLocalDate(), LocalTime.MIDNIGHT.compareTo(dateTime.toLocalTime()));
+            }
+            case DATETIME, TIMESTAMP -> {
+                LocalDateTime rounded = Temporals.roundDateTime((LocalDateTime) operand, type.scale());
+                yield new KeyValue(
+                        type.kind() == TypeKind.TIMESTAMP ? rounded.atZone(zone).toInstant() : rounded,
+                        SortKeys.compareKeys(rounded, operand));
+            }
+            case TIME -> {
+                Duration rounded = Temporals.roundTime((Duration) operand, type.scale());
+                yield new KeyValue(rounded, SortKeys.compareKeys(rounded, operand));
+            }
+            case ENUM -> findMember((Text) operand, type);
+            case TEXT, BINARY, JSON -> new KeyValue(operand, 0);
+        };
+    }
+
+    private static KeyValue convertToInteger(BigDecimal exact) {
+        BigDecimal nearest = exact.max(MIN_INTEGER).min(MAX_INTEGER).setScale(0, RoundingMode.DOWN);
+        return new KeyValue(Numbers.narrowInteger(nearest.unscaledValue()), nearest.compareTo(exact));
+    }
+
+    private static KeyValue convertToDecimal(BigDecimal exact, int scale) {
+        BigDecimal bound = DECIMAL_BOUND.movePointLeft(scale);
+        BigDecimal nearest = exact.max(bound.negate()).min(bound).setScale(scale, RoundingMode.DOWN);
+        return new KeyValue(nearest, nearest.compareTo(exact));
+    }
+
+    /** An ENUM column is only searched for equality, so any nonzero order stands for an unknown label. */
+    private static KeyValue findMember(Text label, ColumnType type) {
+        CollationKeys keys = CollationKeys.of(type.collation());
+        int index = type.enumValues().size();
+        while (index > 0 && keys.compare(EnumValue.of(type, index).label().bytes(), label.bytes()) != 0) {
+            index--;
+        }
+        EnumValue member = EnumValue.of(type, index);
+        return new KeyValue(member, keys.compare(member.label().bytes(), label.bytes()));
+    }
+}

@@ -1,0 +1,167 @@
+package io.quorate.sql.plan;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Numbers;
+import io.quorate.sql.expression.Arithmetic;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.expression.SortKeys;
+import io.quorate.sql.expression.Types;
+import io.quorate.sql.syntax.Node;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A bound aggregate: its result type, and a factory of the state of one group. */
+record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator> factory) {
+    /** The digits that MySQL adds to the precision of a sum. */
+    private static final int SUM_DIGITS = 22;
+
+    interface Accumulator {
+        void addRow(@Nullable Object[] row);
+
+        @Nullable
+        Object getResult();
+    }
+
+    /** Computes a result from the combined values, which is null if there were none, and their number. */
+    @FunctionalInterface
+    private interface Finisher {
+        @Nullable
+        Object finishResult(@Nullable Object combined, long count);
+    }
+
+    static AggregateFunction bindCall(Node.Aggregate call, ExpressionBinder binder, Collation connectionCollation) {
+        List<Expression> arguments =
+                binder.bindAll(call.arguments().isEmpty() ? List.of(Node.Literal.of(1L)) : call.arguments());
+        Expression argument = arguments.getFirst();
+        AggregateFunction function = switch (call.name()) {
+            case "COUNT" -> createReduction(ColumnType.BIGINT, argument, (first, _) -> first, (_, count) -> count);
+            case "SUM", "AVG" ->
+                bindSum(Conversions.toNumber(argument), call.name().equals("AVG"));
+            case "MIN", "MAX" -> bindExtremum(argument, call.name().equals("MAX") ? 1 : -1);
+            case "BIT_AND" -> bindBitOperation(argument, -1, (left, right) -> left & right);
+            case "BIT_OR" -> bindBitOperation(argument, 0, (left, right) -> left | right);
+            case "BIT_XOR" -> bindBitOperation(argument, 0, (left, right) -> left ^ right);
+            default ->
+                GroupConcatenation.bindCall(
+                        call, arguments, binder, Types.mergeCollations(arguments, connectionCollation, call.name()));
+        };
+        return call.distinct() ? function.skipDuplicates(arguments) : function;
+    }
+
+    private AggregateFunction skipDuplicates(List<Expression> arguments) {
+        List<Expression> keys = arguments.stream()
+                .map(Conversions::toOutput)
+                .map(SortKeys::createKey)
+                .toList();
+        return new AggregateFunction(type, context -> new Accumulator() {
+            private final Accumulator delegate = factory.apply(context);
+            private final DistinctKeys seen = new DistinctKeys(keys, context);
+
+            @Override
+            public void addRow(@Nullable Object[] row) {
+                if (seen.addRow(row)
+                        && arguments.stream().allMatch(argument -> argument.evaluate(row, context) != null)) {
+                    delegate.addRow(row);
+                }
+            }
+
+            @Override
+            public @Nullable Object getResult() {
+                return delegate.getResult();
+            }
+        });
+    }
+
+    private static AggregateFunction createReduction(
+            ColumnType type, Expression argument, BinaryOperator<Object> combiner, Finisher finisher) {
+        return new AggregateFunction(type, context -> new Accumulator() {
+            private @Nullable Object combined;
+            private long count;
+
+            @Override
+            public void addRow(@Nullable Object[] row) {
+                Object value = argument.evaluate(row, context);
+                if (value != null) {
+                    combined = combined == null ? value : combiner.apply(combined, value);
+                    count++;
+                }
+            }
+
+            @Override
+            public @Nullable Object getResult() {
+                return finisher.finishResult(combined, count);
+            }
+        });
+    }
+
+    private static AggregateFunction bindSum(Expression number, boolean average) {
+        if (number.getKind().isFloatingPoint()) {
+            return createReduction(
+                    ColumnType.DOUBLE,
+                    Conversions.toDouble(number),
+                    (sum, value) -> Arithmetic.checkFinite((Double) sum + (Double) value, "SUM"),
+                    (sum, count) -> sum == null || !average ? sum : (Object) ((Double) sum / count));
+        }
+        int digits = Types.getIntegerDigits(number.type());
+        int scale = number.type().scale();
+        ColumnType type = average
+                ? Types.createDecimalType(digits, scale + Arithmetic.DIVISION_SCALE_INCREMENT)
+                : Types.createDecimalType(digits + SUM_DIGITS, scale);
+        return createReduction(type, number, AggregateFunction::addExactNumbers, (sum, count) -> {
+            BigDecimal total = sum == null ? null : Numbers.toDecimal((Number) sum);
+            return total != null && average ? Arithmetic.divideDecimals(total, BigDecimal.valueOf(count)) : total;
+        });
+    }
+
+    private static Object addExactNumbers(Object left, Object right) {
+        if (left instanceof Long first && right instanceof Long second) {
+            long sum = first + second;
+            boolean overflows = ((first ^ sum) & (second ^ sum)) < 0;
+            if (!overflows) {
+                return sum;
+            }
+        }
+        return Numbers.toDecimal((Number) left).add(Numbers.toDecimal((Number) right));
+    }
+
+    private static AggregateFunction bindBitOperation(Expression argument, long identity, LongBinaryOperator operator) {
+        if (argument.getKind().isBinary()) {
+            throw SqlException.unsupported("bit operations on binary strings");
+        }
+        return createReduction(
+                ColumnType.BIGINT_UNSIGNED,
+                Conversions.toInteger(argument),
+                (left, right) -> operator.applyAsLong(((Number) left).longValue(), ((Number) right).longValue()),
+                (bits, _) -> Conversions.fromUnsigned(bits == null ? identity : ((Number) bits).longValue()));
+    }
+
+    private static AggregateFunction bindExtremum(Expression argument, int direction) {
+        record Candidate(@Nullable Object key, Object value) {}
+        // MIN and MAX compare ENUM values by label, unlike ORDER BY.
+        Expression operand = argument.getKind() == TypeKind.ENUM
+                ? Conversions.toStringOf(argument, argument.type().collation())
+                : argument;
+        Expression key = SortKeys.createKey(Expression.ofColumn(operand.type(), true, 0));
+        Expression candidates = operand.withEvaluator((row, context) -> {
+            Object value = operand.evaluate(row, context);
+            return value == null ? null : new Candidate(key.evaluate(new Object[] {value}, context), value);
+        });
+        return createReduction(
+                operand.type(),
+                candidates,
+                (best, next) -> Integer.signum(SortKeys.compareKeys(((Candidate) next).key(), ((Candidate) best).key()))
+                                == direction
+                        ? next
+                        : best,
+                (best, _) -> best == null ? null : ((Candidate) best).value());
+    }
+}

@@ -1,0 +1,161 @@
+package io.quorate.sql.plan;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.expression.SortKeys;
+import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.syntax.Node;
+import io.quorate.sql.syntax.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The grouping of one query. A group's row is its first input row followed by the value of each aggregate. */
+final class Aggregation {
+    private static final int ACCUMULATOR_BYTES = 64;
+
+    private final Scope scope;
+    private final List<Node> groupBy;
+    private final List<Expression> groupKeys;
+    private final List<Node.Aggregate> calls = new ArrayList<>();
+    private final List<AggregateFunction> functions = new ArrayList<>();
+
+    /** The state of one group. */
+    private record Group(@Nullable Object[] firstRow, AggregateFunction.Accumulator[] accumulators) {
+        static Group of(@Nullable Object[] firstRow, List<AggregateFunction> functions, ExecutionContext context) {
+            AggregateFunction.Accumulator[] accumulators = new AggregateFunction.Accumulator[functions.size()];
+            Arrays.setAll(accumulators, index -> functions.get(index).factory().apply(context));
+            return new Group(firstRow, accumulators);
+        }
+
+        boolean addRow(@Nullable Object[] row) {
+            for (AggregateFunction.Accumulator accumulator : accumulators) {
+                accumulator.addRow(row);
+            }
+            return true;
+        }
+
+        @Nullable
+        Object[] toRow() {
+            @Nullable Object[] row = Arrays.copyOf(firstRow, firstRow.length + accumulators.length);
+            for (int i = 0; i < accumulators.length; i++) {
+                row[firstRow.length + i] = accumulators[i].getResult();
+            }
+            return row;
+        }
+    }
+
+    /** Groups rows in a hash table, which holds only the current group if the input is ordered by the keys. */
+    private record GroupedRows(
+            RowSource input, boolean inputOrdered, List<Expression> keys, List<AggregateFunction> functions)
+            implements RowSource {
+        @Override
+        public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
+            SequencedMap<List<@Nullable Object>, Group> groups = new LinkedHashMap<>();
+            boolean exhausted = input.produceRows(context, row -> {
+                @Nullable Object[] key = RowSource.evaluateAll(keys, row, context);
+                Group group = groups.get(Arrays.asList(key));
+                if (group == null) {
+                    if (!inputOrdered) {
+                        context.getMemory()
+                                .addBytes(MemoryAccount.estimateRowBytes(row)
+                                        + MemoryAccount.estimateRowBytes(key)
+                                        + (long) ACCUMULATOR_BYTES * functions.size());
+                    } else if (!groups.isEmpty()
+                            && !consumer.test(groups.pollFirstEntry().getValue().toRow())) {
+                        return false;
+                    }
+                    group = Group.of(row, functions, context);
+                    groups.put(Arrays.asList(key), group);
+                }
+                return group.addRow(row);
+            });
+            return exhausted && groups.values().stream().map(Group::toRow).allMatch(consumer);
+        }
+    }
+
+    Aggregation(Scope scope, List<Node> groupBy) {
+        this.scope = scope;
+        this.groupBy = groupBy;
+        if (groupBy.stream().anyMatch(key -> key.containsNode(Node.Aggregate.class::isInstance))) {
+            throw new SqlException(ErrorCode.INVALID_GROUP_COLUMN, "Can't group on an aggregate function");
+        }
+        groupKeys = scope.createBinder("group statement").bindAll(groupBy).stream()
+                .map(Conversions::toOutput)
+                .map(SortKeys::createKey)
+                .toList();
+    }
+
+    /** Returns a binder that also accepts aggregates. */
+    ExpressionBinder createBinder(String clause) {
+        return scope.createBinder((node, binder) -> node instanceof Node.Aggregate call
+                ? bindAggregate(call, clause)
+                : scope.resolveNode(node, binder, clause));
+    }
+
+    boolean isGrouped() {
+        return !groupBy.isEmpty() || !calls.isEmpty();
+    }
+
+    List<Statement.OrderItem> listGroupOrder() {
+        return groupBy.stream().map(key -> new Statement.OrderItem(key, false)).toList();
+    }
+
+    /** Returns the order that puts the value of each aggregate first, if all are MIN or MAX of a column without groups. */
+    List<Statement.OrderItem> listExtremumOrders() {
+        boolean onlyExtrema = groupBy.isEmpty()
+                && calls.stream()
+                        .allMatch(call -> List.of("MIN", "MAX").contains(call.name())
+                                && call.arguments().getFirst() instanceof Node.ColumnName column
+                                && scope.bindColumn(scope.findPosition(column)).getKind() != TypeKind.ENUM);
+        return onlyExtrema
+                ? calls.stream()
+                        .map(call -> new Statement.OrderItem(
+                                call.arguments().getFirst(), call.name().equals("MAX")))
+                        .toList()
+                : List.of();
+    }
+
+    RowSource groupRows(RowSource input, boolean inputOrdered) {
+        return groupBy.isEmpty()
+                ? aggregateAllRows(input, scope.getEntries().size(), functions)
+                : new GroupedRows(input, inputOrdered, groupKeys, functions);
+    }
+
+    private static RowSource aggregateAllRows(RowSource input, int width, List<AggregateFunction> functions) {
+        return (context, consumer) -> {
+            List<Group> groups = new ArrayList<>(1);
+            input.produceRows(context, row -> {
+                if (groups.isEmpty()) {
+                    groups.add(Group.of(row, functions, context));
+                }
+                return groups.getFirst().addRow(row);
+            });
+            return consumer.test(
+                    (groups.isEmpty() ? Group.of(new Object[width], functions, context) : groups.getFirst()).toRow());
+        };
+    }
+
+    private Expression bindAggregate(Node.Aggregate call, String clause) {
+        if (!calls.contains(call)) {
+            functions.add(AggregateFunction.bindCall(
+                    call,
+                    scope.createBinder(clause),
+                    scope.getPlanning().binding().getConnectionCollation()));
+            calls.add(call);
+        }
+        int index = calls.indexOf(call);
+        return Expression.ofColumn(
+                functions.get(index).type(),
+                !call.name().equals("COUNT"),
+                scope.getEntries().size() + index);
+    }
+}

@@ -1,0 +1,38 @@
+package io.quorate.sql.plan;
+
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.TableWrites;
+import io.quorate.sql.transaction.Transaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a plan uses of the session and the transaction in one execution. */
+public interface ExecutionContext extends EvaluationContext {
+    Transaction getTransaction();
+
+    /** Checks that the session may write, and passes the write gate of {@code table}. */
+    TableWrites openWrites(TableLayout table);
+
+    /** Returns the account for rows that the statement holds in memory. */
+    MemoryAccount getMemory();
+
+    List<@Nullable Object[]> readSystemTable(String database, String table);
+
+    /** Returns the current rows of the queries that enclose a subquery, outermost first. */
+    List<@Nullable Object[]> getOuterRows();
+
+    /** Returns the literal rows that follow those in the syntax tree of an INSERT. */
+    List<@Nullable Object[]> getAdditionalRows();
+
+    boolean hasSqlMode(SqlMode mode);
+
+    int getWarningCount();
+
+    /** Returns the argument of this statement's last call of LAST_INSERT_ID, or 0. */
+    long getAssignedInsertId();
+
+    /** Sets the result of LAST_INSERT_ID() in later statements, provided that this one succeeds. */
+    void setGeneratedInsertId(long value);
+}

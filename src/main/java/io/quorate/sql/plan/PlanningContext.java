@@ -1,0 +1,44 @@
+package io.quorate.sql.plan;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.expression.Binding;
+import io.quorate.sql.metadata.MetadataService;
+import io.quorate.sql.syntax.TableSource;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.store.Catalog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inputs of planning besides the statement.
+ *
+ * @param assignsVariables whether the statement contains the {@code :=} operator
+ */
+public record PlanningContext(
+        Catalog catalog,
+        MetadataService metadata,
+        @Nullable String database,
+        boolean onlyFullGroupBy,
+        Binding binding,
+        boolean assignsVariables) {
+    public String resolveDatabase(TableSource.Named table) {
+        String name = table.database() != null ? table.database() : database;
+        if (name == null) {
+            throw new SqlException(ErrorCode.NO_DATABASE_SELECTED, "No database selected");
+        }
+        return name;
+    }
+
+    public TableLayout resolveUserTable(TableSource.Named table) {
+        String databaseName = resolveDatabase(table);
+        if (metadata.isSystemDatabase(databaseName)) {
+            throw new SqlException(
+                    ErrorCode.DATABASE_ACCESS_DENIED,
+                    "Access denied to database '" + databaseName + "', which is read-only");
+        }
+        if (catalog.findDatabase(databaseName) == null) {
+            throw SqlException.unknownDatabase(databaseName);
+        }
+        return new TableLayout(catalog, catalog.getTable(databaseName, table.name()));
+    }
+}

@@ -1,0 +1,241 @@
+package io.quorate.sql.plan;
+
+import io.quorate.sql.ResultColumn;
+import io.quorate.sql.access.AccessPath;
+import io.quorate.sql.access.AccessPlanner;
+import io.quorate.sql.access.AccessRequest;
+import io.quorate.sql.access.IndexScan;
+import io.quorate.sql.access.LockingScan;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.syntax.Node;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.syntax.TableSource;
+import io.quorate.sql.transaction.LockedRow;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans a SELECT as a pipeline: scan, group, HAVING, projection, DISTINCT, sort and LIMIT. */
+public final class QueryPlanner {
+    private final Statement.Select query;
+    private final Scope scope;
+    private final SelectList selectList;
+    private final Aggregation aggregation;
+    private final List<Statement.OrderItem> orderBy;
+    private final List<Expression> outputs;
+    private final @Nullable Expression having;
+    private final Limit limit;
+
+    /** The outputs, followed by the sort expressions that are not among them. */
+    private final List<Expression> projection;
+
+    private final Ordering ordering;
+
+    private QueryPlanner(Statement.Select query, Scope scope, @Nullable TableLayout table) {
+        this.query = query;
+        this.scope = scope;
+        selectList = SelectList.expandItems(query.items(), scope);
+        List<Node> groupBy = query.groupBy().stream()
+                .map(key -> selectList.resolveKey(key, false, "group statement"))
+                .toList();
+        aggregation = new Aggregation(scope, groupBy);
+        outputs = selectList.listExpressions().stream()
+                .map(node -> bindOutput(node, aggregation))
+                .toList();
+        Node havingNode = query.having() == null
+                ? null
+                : selectList.replaceAliases(
+                        query.having(), column -> groupBy.stream().noneMatch(key -> scope.areEquivalent(key, column)));
+        having = havingNode == null
+                ? null
+                : aggregation.createBinder("having clause").bindCondition(havingNode);
+        orderBy = query.selection().orderBy().stream()
+                .map(item -> new Statement.OrderItem(
+                        selectList.resolveKey(item.expression(), true, "order clause"), item.descending()))
+                .toList();
+        limit = Limit.of(query.selection());
+        projection = new ArrayList<>(outputs);
+        ordering = new Ordering(
+                orderBy.stream().map(item -> bindSortColumn(item.expression())).toList(), orderBy);
+        new GroupingRules(query, selectList, groupBy, table).checkQuery(aggregation.isGrouped(), orderBy);
+    }
+
+    public static QueryPlan planQuery(Statement.Select query, PlanningContext planning) {
+        if (!(query.from() instanceof TableSource.Named source)
+                || planning.metadata().isSystemDatabase(planning.resolveDatabase(source))) {
+            return planNestedQuery(query, planning, null);
+        }
+        TableLayout table = planning.resolveUserTable(source);
+        return new QueryPlanner(
+                        query,
+                        new Scope(planning, Scope.listEntries(table.getDefinition(), source.alias()), null),
+                        table)
+                .planTableQuery(table, source);
+    }
+
+    /** Plans a query that must not read a user table. */
+    static QueryPlan planNestedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
+        Relation relation = Relation.planSource(query.from(), planning, outerScope);
+        Scope scope = new Scope(planning, relation.entries(), outerScope);
+        QueryPlanner planner = new QueryPlanner(query, scope, null);
+        return planner.assemblePlan(
+                relation.rows()
+                        .filterRows(scope.createBinder("where clause")
+                                .bindCondition(query.selection().where())),
+                false,
+                null);
+    }
+
+    private static Expression bindOutput(Node node, Aggregation aggregation) {
+        Expression expression = aggregation.createBinder("field list").bindNode(node);
+        return node instanceof Node.ColumnName ? expression : Conversions.toOutput(expression);
+    }
+
+    private Expression bindSortColumn(Node node) {
+        int position = selectList.findItem(node);
+        if (position < 0) {
+            position = projection.size();
+            projection.add(aggregation.createBinder("order clause").bindNode(node));
+        }
+        return Expression.ofColumn(projection.get(position).type(), true, position);
+    }
+
+    private QueryPlan planTableQuery(TableLayout table, TableSource.Named source) {
+        boolean grouped = aggregation.isGrouped();
+        List<Statement.OrderItem> order = grouped ? aggregation.listGroupOrder() : orderBy;
+        AccessPath path =
+                planAccess(table, source, query.selection().where(), order, limit.count() != null && !grouped);
+        Statement.Locking locking = query.locking();
+        List<AccessPath> extremumPaths = locking != null ? List.of() : planExtremumLookups(table, source);
+        RowSource rows;
+        if (!extremumPaths.isEmpty()) {
+            path = extremumPaths.getFirst();
+            rows = RowSource.concatenate(extremumPaths.stream()
+                    .map(QueryPlanner::createScan)
+                    .map(new Limit(Node.Literal.of(1L), null)::applyTo)
+                    .toList());
+        } else if (locking != null) {
+            rows = createLockingScan(
+                    path,
+                    locking,
+                    path.isOrdered() && !grouped && !query.distinct() && having == null
+                            ? limit
+                            : new Limit(null, null));
+        } else {
+            rows = createScan(path);
+        }
+        return assemblePlan(
+                rows,
+                path.isOrdered(),
+                new Plan.Access(
+                        source.alias(),
+                        path,
+                        query.selection().where() != null,
+                        query.distinct() || (grouped && !path.isOrdered()),
+                        needsSort(path.isOrdered())));
+    }
+
+    /** Returns a path whose first row has the value of each MIN and MAX, if the query computes nothing else. */
+    private List<AccessPath> planExtremumLookups(TableLayout table, TableSource.Named source) {
+        Node where = query.selection().where();
+        List<AccessPath> paths = aggregation.listExtremumOrders().stream()
+                .map(order -> {
+                    Node notNull = Node.Call.of("NOT", Node.Call.of("ISNULL", order.expression()));
+                    return planAccess(
+                            table,
+                            source,
+                            where == null ? notNull : Node.Call.of("AND", where, notNull),
+                            List.of(order),
+                            true);
+                })
+                .toList();
+        return paths.stream().allMatch(AccessPath::isOrdered) ? paths : List.of();
+    }
+
+    private AccessPath planAccess(
+            TableLayout table,
+            TableSource.Named source,
+            @Nullable Node where,
+            List<Statement.OrderItem> order,
+            boolean limited) {
+        return AccessPlanner.planAccess(
+                table,
+                scope.createBinder("where clause"),
+                new AccessRequest(
+                        where,
+                        order,
+                        limited,
+                        query.locking() == null ? scope.getUsedColumns() : null,
+                        source.hints()));
+    }
+
+    private static RowSource createScan(AccessPath path) {
+        return (context, consumer) -> {
+            Transaction transaction = context.getTransaction();
+            return IndexScan.scanRows(
+                    path,
+                    transaction.getSnapshot(path.getTable()),
+                    transaction.findWrites(path.getTable()),
+                    context,
+                    (values, _) -> consumer.test(values));
+        };
+    }
+
+    private static RowSource createLockingScan(AccessPath path, Statement.Locking locking, Limit scanLimit) {
+        return RowSource.fromList(context -> new LockingScan(
+                        path,
+                        context.openWrites(path.getTable()),
+                        locking,
+                        scanLimit.getEnd(context),
+                        context,
+                        context.getMemory())
+                .lockRows().stream().map(LockedRow::getValues).toList());
+    }
+
+    private boolean needsSort(boolean inputOrdered) {
+        return !orderBy.isEmpty() && (!inputOrdered || aggregation.isGrouped());
+    }
+
+    private QueryPlan assemblePlan(RowSource input, boolean inputOrdered, Plan.@Nullable Access access) {
+        RowSource rows = aggregation.isGrouped() ? aggregation.groupRows(input, inputOrdered) : input;
+        rows = having == null ? rows : rows.filterRows(having);
+        rows = rows.projectRows(needsSort(inputOrdered) ? projection : outputs);
+        rows = query.distinct()
+                ? rows.removeDuplicates(outputs.stream().map(Expression::type).toList())
+                : rows;
+        rows = needsSort(inputOrdered) ? sortRows(rows, ordering, limit, outputs.size()) : rows;
+        return new QueryPlan(
+                IntStream.range(0, outputs.size())
+                        .mapToObj(this::describeOutput)
+                        .toList(),
+                limit.applyTo(rows),
+                outputs,
+                access);
+    }
+
+    private static RowSource sortRows(RowSource input, Ordering ordering, Limit limit, int outputCount) {
+        return (context, consumer) -> {
+            Ordering.Sorter<@Nullable Object[]> sorter = ordering.createSorter(context, limit.getEnd(context));
+            input.produceRows(context, row -> {
+                sorter.addItem(row, row.length == outputCount ? row : Arrays.copyOf(row, outputCount));
+                return true;
+            });
+            return sorter.listItems().stream().allMatch(consumer);
+        };
+    }
+
+    private ResultColumn describeOutput(int index) {
+        Statement.SelectItem item = selectList.items().get(index);
+        int position = scope.findPosition(item.expression());
+        return new ResultColumn(
+                item.name(),
+                outputs.get(index).type(),
+                outputs.get(index).nullable(),
+                position < 0 ? null : scope.getEntries().get(position).column().origin());
+    }
+}

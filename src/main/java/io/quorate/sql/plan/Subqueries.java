@@ -1,0 +1,79 @@
+package io.quorate.sql.plan;
+
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.expression.Coercibility;
+import io.quorate.sql.expression.Comparison;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.expression.KeySet;
+import io.quorate.sql.syntax.Node;
+import io.quorate.sql.syntax.Statement;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Binds scalar, EXISTS and IN subqueries. An uncorrelated one runs once in an execution. */
+final class Subqueries {
+    private Subqueries() {}
+
+    static Expression bindSubquery(Node node, Scope scope, ExpressionBinder binder) {
+        Statement.Select query = switch (node) {
+            case Node.Exists exists -> exists.query();
+            case Node.InSubquery in -> in.query();
+            default -> ((Node.ScalarSubquery) node).query();
+        };
+        int previousReferenceCount = scope.getCorrelatedReferenceCount();
+        QueryPlan plan = QueryPlanner.planNestedQuery(query, scope.getPlanning(), scope);
+        boolean constant = scope.getCorrelatedReferenceCount() == previousReferenceCount;
+        if (node instanceof Node.Exists) {
+            return createExpression(
+                    ColumnType.BIGINT, constant, plan.rows(), 1, rows -> Conversions.fromBoolean(!rows.isEmpty()));
+        }
+        if (plan.columns().size() != 1) {
+            throw new SqlException(ErrorCode.OPERAND_COLUMN_COUNT, "Operand should contain 1 column(s)");
+        }
+        Expression column = Expression.ofColumn(plan.columns().getFirst().type(), true, 0);
+        if (!(node instanceof Node.InSubquery in)) {
+            return createExpression(column.type(), constant, plan.rows(), 2, Subqueries::getOnlyValue);
+        }
+        Expression operand = binder.bindNode(in.operand());
+        Comparison comparison = Comparison.of(List.of(operand, column), "=");
+        RowSource keys = plan.rows().projectRows(List.of(comparison.createKey(column)));
+        return KeySet.bindMembership(
+                comparison.createKey(operand),
+                createExpression(
+                        column.type(),
+                        constant,
+                        keys,
+                        Long.MAX_VALUE,
+                        rows -> KeySet.of(rows.stream().map(row -> row[0]).toArray())));
+    }
+
+    private static @Nullable Object getOnlyValue(List<@Nullable Object[]> rows) {
+        if (rows.size() > 1) {
+            throw new SqlException(ErrorCode.SUBQUERY_MULTIPLE_ROWS, "Subquery returns more than 1 row");
+        }
+        return rows.isEmpty() ? null : rows.getFirst()[0];
+    }
+
+    private static Expression createExpression(
+            ColumnType type,
+            boolean constant,
+            RowSource source,
+            long maxRowCount,
+            Function<List<@Nullable Object[]>, @Nullable Object> reducer) {
+        return new Expression(type, true, constant, Coercibility.IMPLICIT, (row, evaluation) -> {
+                    ExecutionContext context = (ExecutionContext) evaluation;
+                    context.getOuterRows().add(row);
+                    try {
+                        return reducer.apply(source.collectRows(context, maxRowCount));
+                    } finally {
+                        context.getOuterRows().removeLast();
+                    }
+                })
+                .cacheIfConstant();
+    }
+}

@@ -1,0 +1,120 @@
+package io.quorate.sql.runtime;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether one statement may block, and stops it on request.
+ *
+ * <p>A statement starts on its connection's event loop. There, every operation that could block or take long throws
+ * {@link Suspension}, and the statement is run again on a worker thread. Only {@link #cancel} is thread-safe.
+ */
+public final class ExecutionControl {
+    public static final CompletableFuture<@Nullable Void> COMPLETED = CompletableFuture.completedFuture(null);
+
+    /** About half a millisecond, in units of one scanned row. */
+    private static final int MAX_INLINE_WORK = 600;
+
+    private volatile boolean cancelled;
+    private volatile @Nullable Thread worker;
+    private long work;
+    private long nextCheckWork = MAX_INLINE_WORK;
+    private long timeoutNanos = Long.MAX_VALUE;
+    private long workerStartNanos;
+
+    /** Returns the result of a completed future, or waits for it regardless of cancellation. */
+    public static <T extends @Nullable Object> T joinFuture(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof SqlException error ? error : e;
+        }
+    }
+
+    /** Completes {@code future} with {@code error}, or normally if that is null. */
+    public static void completeFuture(CompletableFuture<@Nullable Void> future, @Nullable SqlException error) {
+        if (error == null) {
+            future.complete(null);
+        } else {
+            future.completeExceptionally(error);
+        }
+    }
+
+    /** Declares that the calling thread is a worker that now runs the statement. */
+    public void attachWorker() {
+        worker = Thread.currentThread();
+        workerStartNanos = System.nanoTime();
+    }
+
+    public void setTimeout(Duration timeout) {
+        timeoutNanos = timeout.toNanos();
+    }
+
+    public void cancel() {
+        cancelled = true;
+        LockSupport.unpark(worker);
+    }
+
+    public boolean isOnWorker() {
+        return worker != null;
+    }
+
+    public void requireWorker() {
+        if (worker == null) {
+            throw Suspension.moveToWorker();
+        }
+    }
+
+    public void recordWork(int units) {
+        work += units;
+        if (work > nextCheckWork) {
+            requireWorker();
+            checkInterruption();
+            nextCheckWork = work + MAX_INLINE_WORK;
+        }
+    }
+
+    /** Blocks until {@code future} completes, and returns false if {@code maxWaitNanos} passes first. */
+    public boolean awaitCompletion(CompletableFuture<?> future, long maxWaitNanos) {
+        if (future.isDone()) {
+            return true;
+        }
+        requireWorker();
+        var _ = future.whenComplete((_, _) -> LockSupport.unpark(worker));
+        long startNanos = System.nanoTime();
+        while (!future.isDone()) {
+            checkInterruption();
+            long now = System.nanoTime();
+            if (now - startNanos >= maxWaitNanos) {
+                return false;
+            }
+            LockSupport.parkNanos(Math.min(maxWaitNanos - (now - startNanos), timeoutNanos - (now - workerStartNanos)));
+        }
+        return true;
+    }
+
+    public <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
+        awaitCompletion(future, Long.MAX_VALUE);
+        return joinFuture(future);
+    }
+
+    public void checkCancellation() {
+        if (cancelled) {
+            throw new SqlException(ErrorCode.QUERY_INTERRUPTED, "Query execution was interrupted");
+        }
+    }
+
+    private void checkInterruption() {
+        checkCancellation();
+        if (System.nanoTime() - workerStartNanos >= timeoutNanos) {
+            throw new SqlException(
+                    ErrorCode.QUERY_TIMEOUT,
+                    "Query execution was interrupted, maximum statement execution time exceeded");
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.quorate.sql.session;
+
+import io.quorate.schema.Collation;
+import io.quorate.sql.expression.Binding;
+import io.quorate.sql.parse.ParsedStatement;
+import io.quorate.sql.parse.StatementParser;
+import io.quorate.sql.parse.StatementText;
+import io.quorate.sql.plan.Plan;
+import io.quorate.sql.plan.PlanningContext;
+import io.quorate.sql.plan.QueryPlanner;
+import io.quorate.sql.plan.SqlMode;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.write.DeletePlan;
+import io.quorate.sql.write.InsertPlan;
+import io.quorate.sql.write.UpdatePlan;
+import io.quorate.store.Catalog;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A syntax tree and its most recent plans. Thread-safe. */
+final class CachedStatement {
+    private static final int MAX_PLAN_COUNT = 8;
+
+    /** A plan with everything that planning depended on. */
+    private record Variant(
+            Plan plan,
+            long schemaVersion,
+            @Nullable String database,
+            Collation collation,
+            boolean onlyFullGroupBy,
+            List<Binding.TypeGuard> guards) {
+        boolean isValid(Catalog catalog, Execution execution) {
+            if (schemaVersion != catalog.getSchemaVersion()
+                    || !Objects.equals(database, execution.getDatabase())
+                    || collation != execution.getSessionAccess().getConnectionCollation()
+                    || onlyFullGroupBy != execution.hasSqlMode(SqlMode.ONLY_FULL_GROUP_BY)) {
+                return false;
+            }
+            for (Binding.TypeGuard guard : guards) {
+                if (!guard.isSatisfied(execution)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
+    private final StatementText text;
+    private final ParsedStatement parsed;
+    private volatile List<Variant> variants = List.of();
+
+    CachedStatement(StatementText text) {
+        this.text = text;
+        this.parsed = StatementParser.parseStatement(text);
+    }
+
+    StatementText getText() {
+        return text;
+    }
+
+    ParsedStatement getParsed() {
+        return parsed;
+    }
+
+    /** Returns a plan of {@code statement}, which is this statement or the one that it explains. */
+    Plan getPlan(Statement.DataStatement statement, Catalog catalog, Execution execution) {
+        List<Variant> known = variants;
+        for (Variant variant : known) {
+            if (variant.isValid(catalog, execution)) {
+                return variant.plan();
+            }
+        }
+        PlanningContext planning = execution.createPlanningContext(catalog);
+        Plan plan = switch (statement) {
+            case Statement.Select select -> QueryPlanner.planQuery(select, planning);
+            case Statement.Insert insert -> InsertPlan.of(insert, planning);
+            case Statement.Update update -> new UpdatePlan(update, planning);
+            case Statement.Delete delete -> new DeletePlan(delete, planning);
+        };
+        Variant added = new Variant(
+                plan,
+                catalog.getSchemaVersion(),
+                planning.database(),
+                planning.binding().getConnectionCollation(),
+                planning.onlyFullGroupBy(),
+                planning.binding().getGuards());
+        variants = Stream.concat(
+                        Stream.of(added),
+                        known.stream().filter(variant -> variant.schemaVersion() >= added.schemaVersion()))
+                .limit(MAX_PLAN_COUNT)
+                .toList();
+        return plan;
+    }
+}

@@ -1,0 +1,103 @@
+package io.quorate.sql.session;
+
+import io.quorate.schema.SqlException;
+import io.quorate.sql.Role;
+import io.quorate.sql.UpdateResult;
+import io.quorate.sql.plan.Plan;
+import io.quorate.sql.plan.QueryPlan;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.Transaction;
+import io.quorate.sql.write.WritePlan;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a query or a write in the session's transaction, and decides what its reply must wait for. */
+record DataStatementExecutor(StatementRunner runner, Execution execution) {
+    Outcome executeStatement(Statement.DataStatement statement) {
+        SqlSession session = execution.session;
+        if (statement instanceof Statement.Select select && (select.locking() == null || select.from() == null)) {
+            if (select.from() != null) {
+                session.transactions.checkEpoch();
+                if (!session.transactions.hasSnapshot()) {
+                    runner.confirmRead();
+                }
+            }
+            runQuery(select, (QueryPlan) execution.getPlan(select));
+            return Outcome.RESULT_SET;
+        }
+        session.checkRole(Role.WRITER, "Changing or locking rows");
+        session.transactions.checkEpoch();
+        session.transactions.checkWritable();
+        long epoch = session.requireWritableEpoch();
+        return executeWithLocks(statement, execution.getPlan(statement), epoch);
+    }
+
+    private void runQuery(Statement.Select select, QueryPlan plan) {
+        SessionSettings settings = execution.session.state.getSettings();
+        if (!settings.getSelectTimeout().isZero()) {
+            execution.control.setTimeout(settings.getSelectTimeout());
+        }
+        long maxRowCount = select.selection().limit() == null ? settings.getSelectLimit() : Long.MAX_VALUE;
+        ResultBuffer results = runner.results;
+        results.beginResultSet(plan.columns());
+        if (maxRowCount > 0) {
+            plan.rows().produceRows(execution, row -> {
+                results.addRow(row);
+                return results.getRowCount() < maxRowCount;
+            });
+        }
+    }
+
+    private Outcome executeWithLocks(Statement.DataStatement statement, Plan plan, long epoch) {
+        SessionTransactions transactions = execution.session.transactions;
+        Transaction transaction = transactions.getOrBeginTransaction();
+        int undoPosition = transaction.getUndoPosition();
+        UpdateResult result = null;
+        try {
+            if (plan instanceof WritePlan write) {
+                if (!hasIgnore(statement)) {
+                    execution.enforceStrictMode();
+                }
+                result = write.executeWrite(execution);
+            } else {
+                runner.results.setBarrier(() -> confirmObservations(transaction, epoch));
+                runQuery((Statement.Select) statement, (QueryPlan) plan);
+            }
+        } catch (RuntimeException | StackOverflowError e) {
+            transaction.rollbackTo(undoPosition);
+            if (e instanceof SqlException error && mayDependOnRows(error)) {
+                return new Outcome(null, error, confirmObservations(transaction, epoch));
+            }
+            throw e;
+        }
+        if (result == null || transaction.getUndoPosition() == undoPosition) {
+            return new Outcome(result, null, confirmObservations(transaction, epoch));
+        }
+        return new Outcome(
+                result,
+                null,
+                transactions.isMultiStatement()
+                        ? transaction.drainDependencies()
+                        : transactions.commit(execution.createSessionResult(result)));
+    }
+
+    /** Without a log entry of its own, a reply waits for the pending images that it read and for a majority. */
+    private CompletableFuture<?> confirmObservations(Transaction transaction, long epoch) {
+        return CompletableFuture.allOf(transaction.drainDependencies(), runner.requestConfirmation(epoch));
+    }
+
+    private static boolean mayDependOnRows(SqlException error) {
+        return switch (error.getCode()) {
+            case DEADLOCK, LOCK_WAIT_TIMEOUT, LOCK_NOWAIT, QUERY_INTERRUPTED, QUERY_TIMEOUT, WRITE_REFUSED -> false;
+            default -> true;
+        };
+    }
+
+    private static boolean hasIgnore(Statement.DataStatement statement) {
+        return switch (statement) {
+            case Statement.Insert insert -> insert.ignore();
+            case Statement.Update update -> update.ignore();
+            case Statement.Delete delete -> delete.ignore();
+            case Statement.Select _ -> false;
+        };
+    }
+}

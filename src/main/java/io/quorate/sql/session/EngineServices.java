@@ -1,0 +1,61 @@
+package io.quorate.sql.session;
+
+import io.quorate.sql.CommitService;
+import io.quorate.sql.DdlService;
+import io.quorate.sql.Session;
+import io.quorate.sql.SessionOptions;
+import io.quorate.sql.ddl.DdlExecutor;
+import io.quorate.sql.metadata.MetadataService;
+import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.transaction.TransactionManager;
+import io.quorate.store.Store;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+
+/** The objects that all sessions of a node share. Thread-safe. */
+public final class EngineServices {
+    /** Sorts and transactions together may use this fraction of the heap. */
+    private static final int MEMORY_POOL_DIVISOR = 3;
+
+    final Store store;
+    final CommitService commitService;
+    final DdlExecutor ddl;
+    final MetadataService metadata;
+    final StatementCache statements = new StatementCache();
+    final NamedLocks namedLocks = new NamedLocks();
+    final Semaphore memoryPool = MemoryAccount.createPool(Runtime.getRuntime().maxMemory() / MEMORY_POOL_DIVISOR);
+    final Map<Long, SqlSession> sessions = new ConcurrentHashMap<>();
+
+    /** A session runs one statement at a time, so the connection limit bounds the number of threads. */
+    final ExecutorService workers = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("sql-worker-", 1).daemon().factory());
+
+    private final TransactionManager transactions;
+
+    public EngineServices(Store store, CommitService commitService, DdlService ddlService) {
+        this.store = store;
+        this.commitService = commitService;
+        ddl = new DdlExecutor(store, ddlService);
+        metadata = new MetadataService(store, ddlService);
+        transactions = new TransactionManager(store, commitService, memoryPool);
+    }
+
+    public TransactionManager getTransactions() {
+        return transactions;
+    }
+
+    public Session openSession(SessionOptions options) {
+        transactions.observeEpoch();
+        SqlSession session = new SqlSession(this, options);
+        sessions.put(options.connectionId(), session);
+        return session;
+    }
+
+    public void close() {
+        sessions.values().forEach(SqlSession::cancelStatement);
+        workers.shutdown();
+    }
+}

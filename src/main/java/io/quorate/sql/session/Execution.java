@@ -1,0 +1,314 @@
+package io.quorate.sql.session;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.CommitTag;
+import io.quorate.sql.ResultColumn;
+import io.quorate.sql.SessionOptions;
+import io.quorate.sql.SqlLimits;
+import io.quorate.sql.StatementContext;
+import io.quorate.sql.UpdateResult;
+import io.quorate.sql.expression.Binding;
+import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.expression.SessionAccess;
+import io.quorate.sql.parse.LexicalMode;
+import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.Plan;
+import io.quorate.sql.plan.PlanningContext;
+import io.quorate.sql.plan.Scope;
+import io.quorate.sql.plan.SqlMode;
+import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.TableWrites;
+import io.quorate.sql.transaction.Transaction;
+import io.quorate.store.Catalog;
+import io.quorate.store.SessionResult;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to run a statement: its arguments, warnings and memory, and its view of the session. */
+final class Execution implements ExecutionContext, StatementContext {
+    final SqlSession session;
+    final ExecutionControl control;
+    final Invocation invocation;
+    final Diagnostics diagnostics = new Diagnostics();
+    final SessionEffects effects;
+    private final @Nullable CommitTag commitTag;
+    private @Nullable Instant startTime;
+    private @Nullable MemoryAccount memory;
+    private @Nullable Caches caches;
+    private boolean strict;
+
+    /** The state that point reads and writes never need. */
+    private record Caches(
+            IdentityHashMap<Evaluator, @Nullable Object> constants,
+            Map<List<String>, List<@Nullable Object[]>> systemTables,
+            List<@Nullable Object[]> outerRows) {}
+
+    Execution(SqlSession session, ExecutionControl control, Invocation invocation, @Nullable CommitTag commitTag) {
+        this.session = session;
+        this.control = control;
+        this.invocation = invocation;
+        this.commitTag = commitTag;
+        this.effects = new SessionEffects(session, control);
+    }
+
+    Statement getStatement() {
+        return invocation.statement().getParsed().statement();
+    }
+
+    Plan getPlan(Statement.DataStatement statement) {
+        return invocation.statement().getPlan(statement, session.services.store.getCatalog(), this);
+    }
+
+    PlanningContext createPlanningContext(Catalog catalog) {
+        return new PlanningContext(
+                catalog,
+                session.services.metadata,
+                getDatabase(),
+                hasSqlMode(SqlMode.ONLY_FULL_GROUP_BY),
+                new Binding(this),
+                invocation.statement().getParsed().assignsVariables());
+    }
+
+    /** Returns a binder for expressions outside a plan, which are evaluated on rows of {@code columns}. */
+    ExpressionBinder createBinder(List<ResultColumn> columns) {
+        return new Scope(
+                        createPlanningContext(session.services.store.getCatalog()),
+                        Scope.listEntries(null, "", columns),
+                        null)
+                .createBinder("field list");
+    }
+
+    /** Makes invalid data an error if the session is in strict mode. */
+    void enforceStrictMode() {
+        strict = hasSqlMode(SqlMode.STRICT_TRANS_TABLES) || hasSqlMode(SqlMode.STRICT_ALL_TABLES);
+    }
+
+    @Nullable
+    SessionResult createSessionResult(UpdateResult result) {
+        return commitTag == null
+                ? null
+                : new SessionResult(
+                        commitTag.sessionId(), commitTag.sequence(), result.affectedRows(), result.insertId());
+    }
+
+    /** Commits the open transaction before this statement, under the sequence number that precedes its own. */
+    void commitImplicitly() {
+        if (session.transactions.hasWrites()) {
+            control.requireWorker();
+        }
+        awaitCommit(session.transactions.commit(
+                commitTag == null ? null : new SessionResult(commitTag.sessionId(), commitTag.sequence() - 1, 0, 0)));
+    }
+
+    private Caches getCaches() {
+        if (caches == null) {
+            caches = new Caches(new IdentityHashMap<>(4), new HashMap<>(), new ArrayList<>());
+        }
+        return caches;
+    }
+
+    void releaseMemory() {
+        if (memory != null) {
+            memory.releaseAll();
+        }
+    }
+
+    @Override
+    public @Nullable Object getParameter(int index) {
+        return invocation.parameters()[index];
+    }
+
+    @Override
+    public List<@Nullable Object[]> getAdditionalRows() {
+        return invocation.additionalRows();
+    }
+
+    @Override
+    public ZoneId getTimeZone() {
+        return session.getTimeZone();
+    }
+
+    @Override
+    public Instant getStartTime() {
+        if (startTime == null) {
+            startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
+        }
+        return startTime;
+    }
+
+    @Override
+    public void addWarning(SqlException condition) {
+        diagnostics.addCondition(Diagnostics.Level.WARNING, condition);
+    }
+
+    @Override
+    public void addNote(SqlException condition) {
+        if (session.state.getSettings().isEnabled("sql_notes")) {
+            diagnostics.addCondition(Diagnostics.Level.NOTE, condition);
+        }
+    }
+
+    @Override
+    public void reportInvalidData(SqlException condition) {
+        if (condition.getCode() == ErrorCode.DIVISION_BY_ZERO && !hasSqlMode(SqlMode.ERROR_FOR_DIVISION_BY_ZERO)) {
+            return;
+        }
+        if (strict) {
+            throw condition;
+        }
+        addWarning(condition);
+    }
+
+    @Override
+    public int getWarningCount() {
+        return diagnostics.getCount();
+    }
+
+    @Override
+    public Map<Evaluator, @Nullable Object> getConstantCache() {
+        return getCaches().constants();
+    }
+
+    @Override
+    public List<@Nullable Object[]> getOuterRows() {
+        return getCaches().outerRows();
+    }
+
+    @Override
+    public List<@Nullable Object[]> readSystemTable(String database, String table) {
+        control.requireWorker();
+        List<@Nullable Object[]> rows = getCaches()
+                .systemTables()
+                .computeIfAbsent(
+                        List.of(database, table), _ -> session.services.metadata.readRows(database, table, this));
+        recordWork(rows.size());
+        return rows;
+    }
+
+    @Override
+    public void recordWork(int units) {
+        control.recordWork(units);
+    }
+
+    @Override
+    public SessionAccess getSessionAccess() {
+        return effects;
+    }
+
+    @Override
+    public Transaction getTransaction() {
+        return session.transactions.getOrBeginTransaction();
+    }
+
+    @Override
+    public TableWrites openWrites(TableLayout table) {
+        return getTransaction()
+                .openWrites(
+                        table,
+                        requireWritableEpoch(),
+                        control,
+                        session.state.getSettings().getLockWaitTimeout());
+    }
+
+    @Override
+    public MemoryAccount getMemory() {
+        if (memory == null) {
+            boolean query = getStatement() instanceof Statement.Select;
+            memory = new MemoryAccount(
+                    session.services.memoryPool,
+                    SqlLimits.MAX_STATEMENT_MEMORY_BYTES,
+                    query ? ErrorCode.OUT_OF_SORT_MEMORY : ErrorCode.TRANSACTION_TOO_LARGE,
+                    "Statement sorts, groups or locks too many rows; add an index, a LIMIT or a narrower WHERE clause");
+        }
+        return memory;
+    }
+
+    @Override
+    public boolean hasSqlMode(SqlMode mode) {
+        return session.state.getSettings().hasSqlMode(mode);
+    }
+
+    @Override
+    public long getAssignedInsertId() {
+        return effects.getAssignedInsertId();
+    }
+
+    @Override
+    public void setGeneratedInsertId(long value) {
+        effects.setLastInsertId(value);
+    }
+
+    @Override
+    public SessionOptions getOptions() {
+        return session.options;
+    }
+
+    @Override
+    public @Nullable String getDatabase() {
+        return session.getDatabase();
+    }
+
+    @Override
+    public @Nullable CommitTag getCommitTag() {
+        return commitTag;
+    }
+
+    @Override
+    public long requireWritableEpoch() {
+        return session.requireWritableEpoch();
+    }
+
+    @Override
+    public <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
+        return control.awaitResult(future);
+    }
+
+    @Override
+    public void awaitCommit(CompletableFuture<@Nullable Void> commit) {
+        ExecutionControl.joinFuture(commit);
+    }
+
+    @Override
+    public LexicalMode getLexicalMode() {
+        return invocation.statement().getText().mode();
+    }
+
+    @Override
+    public SortedMap<String, String> listSystemVariables(boolean global) {
+        SortedMap<String, String> variables = new TreeMap<>();
+        SystemVariables.listNames()
+                .forEach(name -> variables.put(
+                        name, SystemVariables.formatValue(name, effects.getSystemVariable(name, global))));
+        return variables;
+    }
+
+    @Override
+    public Map<String, Object> listUserVariables() {
+        return session.state.listUserVariables();
+    }
+
+    @Override
+    public List<SessionSummary> listSessions() {
+        return session.services.sessions.values().stream()
+                .filter(session::mayControl)
+                .map(SqlSession::createSummary)
+                .sorted(Comparator.comparingLong(SessionSummary::connectionId))
+                .toList();
+    }
+}

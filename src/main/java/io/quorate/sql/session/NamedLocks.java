@@ -1,0 +1,129 @@
+package io.quorate.sql.session;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.runtime.ExecutionControl;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The locks of GET_LOCK on one node. They are reentrant and independent of transactions. Thread-safe. */
+final class NamedLocks {
+    private static final int MAX_LOCKS_PER_SESSION = 1024;
+
+    private record Holding(SqlSession owner, long count, CompletableFuture<Boolean> released) {}
+
+    private final Map<String, Holding> locks = new HashMap<>();
+    private final Map<SqlSession, String> awaitedNames = new HashMap<>();
+
+    boolean acquireLock(String name, SqlSession session, ExecutionControl control, Duration timeout) {
+        long startNanos = System.nanoTime();
+        try {
+            for (Holding blocker = tryAcquire(name, session, timeout);
+                    blocker != null;
+                    blocker = tryAcquire(name, session, timeout)) {
+                if (!control.awaitCompletion(
+                        blocker.released(), timeout.toNanos() - (System.nanoTime() - startNanos))) {
+                    return false;
+                }
+            }
+            return true;
+        } finally {
+            synchronized (this) {
+                awaitedNames.remove(session);
+            }
+        }
+    }
+
+    /** Returns null if nobody holds the lock, and otherwise whether {@code session} did. */
+    synchronized @Nullable Boolean releaseLock(String name, SqlSession session) {
+        Holding holding = locks.get(name);
+        if (holding == null) {
+            return null;
+        }
+        boolean owned = holding.owner().equals(session);
+        if (owned) {
+            setCount(name, session, holding.count() - 1);
+        }
+        return owned;
+    }
+
+    synchronized long releaseAll(SqlSession session) {
+        Map<String, Long> counts = listLocks(session);
+        counts.keySet().forEach(name -> setCount(name, session, 0));
+        return counts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    synchronized @Nullable Long findOwner(String name) {
+        Holding holding = locks.get(name);
+        return holding == null ? null : holding.owner().options.connectionId();
+    }
+
+    /** Returns the number of acquisitions of each lock that {@code session} holds. */
+    synchronized Map<String, Long> listLocks(SqlSession session) {
+        return locks.isEmpty()
+                ? Map.of()
+                : locks.entrySet().stream()
+                        .filter(entry -> entry.getValue().owner().equals(session))
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, entry -> entry.getValue().count()));
+    }
+
+    /** Gives {@code session} exactly these locks, taking over those of an earlier session with its connection id. */
+    synchronized void restoreLocks(SqlSession session, Map<String, Long> counts) {
+        for (String name : counts.keySet()) {
+            Long owner = findOwner(name);
+            if (owner != null && owner != session.options.connectionId()) {
+                throw new SqlException(
+                        ErrorCode.LOCK_NOWAIT,
+                        "Cannot restore named lock '" + name + "': connection " + owner + " holds it");
+            }
+        }
+        releaseAll(session);
+        counts.forEach((name, count) -> setCount(name, session, count));
+    }
+
+    /** Returns null if the lock was acquired, and otherwise the holding to wait for. */
+    private synchronized @Nullable Holding tryAcquire(String name, SqlSession session, Duration timeout) {
+        Holding holding = locks.get(name);
+        if (holding != null && !holding.owner().equals(session)) {
+            if (timeout.isPositive()) {
+                checkDeadlock(session, holding);
+                awaitedNames.put(session, name);
+            }
+            return holding;
+        }
+        if (holding == null && listLocks(session).size() >= MAX_LOCKS_PER_SESSION) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES, "A session can hold at most " + MAX_LOCKS_PER_SESSION + " named locks");
+        }
+        awaitedNames.remove(session);
+        setCount(name, session, holding == null ? 1 : holding.count() + 1);
+        return null;
+    }
+
+    private void checkDeadlock(SqlSession session, Holding requested) {
+        Holding next = requested;
+        for (int step = 0; next != null && step <= awaitedNames.size(); step++) {
+            if (next.owner().equals(session)) {
+                throw new SqlException(
+                        ErrorCode.NAMED_LOCK_DEADLOCK,
+                        "Deadlock found when trying to get user-level lock; try releasing locks and restarting lock acquisition.");
+            }
+            next = locks.get(awaitedNames.get(next.owner()));
+        }
+    }
+
+    private void setCount(String name, SqlSession session, long count) {
+        Holding previous = locks.remove(name);
+        CompletableFuture<Boolean> released = previous == null ? new CompletableFuture<>() : previous.released();
+        if (count == 0) {
+            released.complete(true);
+        } else {
+            locks.put(name, new Holding(session, count, released));
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package io.quorate.sql.session;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.CommitService;
+import io.quorate.sql.SessionOptions;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.SessionAccess;
+import io.quorate.sql.runtime.ExecutionControl;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The access of one attempt's expressions to the session. An effect that a rollback cannot undo first moves the
+ * statement to a worker thread, where it is not started again.
+ */
+final class SessionEffects implements SessionAccess {
+    /** The time after a promotion in which routers restore the named locks of their sessions. */
+    private static final Duration LOCK_RESTORATION_PERIOD = Duration.ofSeconds(2);
+
+    private static final long FIRST_EPOCH = 1;
+
+    private final SqlSession session;
+    private final ExecutionControl control;
+    private @Nullable Long assignedInsertId;
+    private boolean irreversible;
+
+    SessionEffects(SqlSession session, ExecutionControl control) {
+        this.session = session;
+        this.control = control;
+    }
+
+    boolean isIrreversible() {
+        return irreversible;
+    }
+
+    long getAssignedInsertId() {
+        return assignedInsertId == null ? 0 : assignedInsertId;
+    }
+
+    @Override
+    public SessionOptions getOptions() {
+        return session.options;
+    }
+
+    @Override
+    public @Nullable String getDatabase() {
+        return session.getDatabase();
+    }
+
+    @Override
+    public Collation getConnectionCollation() {
+        return session.state.getSettings().getConnectionCollation();
+    }
+
+    @Override
+    public @Nullable Object getSystemVariable(String name, boolean global) {
+        CommitService commitService = session.services.commitService;
+        return switch (name) {
+            case "read_only", "super_read_only" ->
+                Conversions.fromBoolean(commitService.getWritableEpoch() == CommitService.NO_EPOCH);
+            case "quorate_epoch" -> commitService.getCurrentEpoch();
+            case "warning_count" -> (long) session.getWarningCount();
+            case "identity", "last_insert_id" -> Conversions.fromUnsigned(getLastInsertId());
+            case "collation_database" -> Text.of(getDatabaseCollation().getSqlName());
+            case "character_set_database" ->
+                Text.of(getDatabaseCollation().getCharacterSet().getSqlName());
+            default -> (global ? SessionSettings.DEFAULTS : session.state.getSettings()).getValue(name);
+        };
+    }
+
+    private Collation getDatabaseCollation() {
+        String name = getDatabase();
+        DatabaseDefinition database =
+                name == null ? null : session.services.store.getCatalog().findDatabase(name);
+        return database == null ? Collation.DEFAULT : database.collation();
+    }
+
+    @Override
+    public @Nullable Object getUserVariable(String name) {
+        return session.state.listUserVariables().get(name);
+    }
+
+    @Override
+    public void setUserVariable(String name, @Nullable Object value) {
+        beginIrreversibleEffect();
+        session.state.setUserVariable(name, value);
+    }
+
+    @Override
+    public long getLastInsertId() {
+        return assignedInsertId == null ? session.getLastInsertId() : assignedInsertId;
+    }
+
+    @Override
+    public void setLastInsertId(long value) {
+        assignedInsertId = value;
+    }
+
+    @Override
+    public long getPreviousRowCount() {
+        return session.previousRowCount;
+    }
+
+    @Override
+    public long getPreviousFoundRows() {
+        return session.previousFoundRows;
+    }
+
+    @Override
+    public void sleep(Duration duration) {
+        beginIrreversibleEffect();
+        control.awaitCompletion(new CompletableFuture<>(), duration.toNanos());
+    }
+
+    @Override
+    public boolean acquireNamedLock(String name, Duration timeout) {
+        beginIrreversibleEffect();
+        long epoch = session.getReadEpoch();
+        if (epoch > FIRST_EPOCH) {
+            sleep(LOCK_RESTORATION_PERIOD.minus(
+                    session.services.getTransactions().getEpochAge(epoch)));
+        }
+        session.state.markChanged();
+        return session.services.namedLocks.acquireLock(name, session, control, timeout);
+    }
+
+    @Override
+    public @Nullable Boolean releaseNamedLock(String name) {
+        beginIrreversibleEffect();
+        session.state.markChanged();
+        return session.services.namedLocks.releaseLock(name, session);
+    }
+
+    @Override
+    public long releaseAllNamedLocks() {
+        beginIrreversibleEffect();
+        session.state.markChanged();
+        return session.services.namedLocks.releaseAll(session);
+    }
+
+    @Override
+    public @Nullable Long findNamedLockOwner(String name) {
+        return session.services.namedLocks.findOwner(name);
+    }
+
+    private void beginIrreversibleEffect() {
+        control.requireWorker();
+        irreversible = true;
+    }
+}

@@ -1,0 +1,156 @@
+package io.quorate.sql.session;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.Collation;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Numbers;
+import io.quorate.schema.value.NumericText;
+import io.quorate.schema.value.Text;
+import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.SqlLimits;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.runtime.MemoryAccount;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The database and variables of a session, and the format in which a router carries them to another node. */
+final class SessionState {
+    private static final int FORMAT_VERSION = 1;
+
+    /** The position of a value's class is its tag in the format. */
+    private static final List<Class<?>> VALUE_CLASSES =
+            List.of(Void.class, Text.class, Binary.class, Long.class, BigInteger.class, BigDecimal.class, Double.class);
+
+    private final Map<String, Object> userVariables = new HashMap<>();
+    private volatile @Nullable String database;
+    private SessionSettings settings = SessionSettings.DEFAULTS;
+    private long userVariableBytes;
+    private int version;
+
+    @Nullable
+    String getDatabase() {
+        return database;
+    }
+
+    void setDatabase(@Nullable String name) {
+        database = name;
+        markChanged();
+    }
+
+    SessionSettings getSettings() {
+        return settings;
+    }
+
+    void setSettings(SessionSettings newSettings) {
+        if (!newSettings.equals(settings)) {
+            settings = newSettings;
+            markChanged();
+        }
+    }
+
+    Map<String, Object> listUserVariables() {
+        return Collections.unmodifiableMap(userVariables);
+    }
+
+    void setUserVariable(String name, @Nullable Object value) {
+        long bytes = userVariableBytes - estimateBytes(name, userVariables.get(name)) + estimateBytes(name, value);
+        if (bytes > SqlLimits.MAX_USER_VARIABLE_BYTES) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES,
+                    "The user variables of a session are limited to " + SqlLimits.MAX_USER_VARIABLE_BYTES + " bytes");
+        }
+        userVariableBytes = bytes;
+        userVariables.compute(name, (_, _) -> value);
+        markChanged();
+    }
+
+    void clearUserVariables() {
+        userVariables.clear();
+        userVariableBytes = 0;
+        markChanged();
+    }
+
+    int getVersion() {
+        return version;
+    }
+
+    void markChanged() {
+        version++;
+    }
+
+    byte[] encodeState(Map<String, Long> namedLocks) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(FORMAT_VERSION);
+        writer.writeString(requireNonNullElse(database, ""));
+        writeValues(settings.getOverrides(), writer);
+        writeValues(userVariables, writer);
+        writeValues(namedLocks, writer);
+        return writer.toByteArray();
+    }
+
+    /** Replaces this state, after {@code lockRestorer} has accepted the named locks. */
+    void decodeState(byte[] encoded, Consumer<Map<String, Long>> lockRestorer) {
+        ByteReader reader = new ByteReader(encoded);
+        reader.checkFormatVersion("session state", FORMAT_VERSION);
+        String databaseName = reader.readString();
+        Map<String, @Nullable Object> overrides = readValues(reader);
+        overrides.replaceAll(SystemVariables::parseValue);
+        Map<String, @Nullable Object> variables = readValues(reader);
+        lockRestorer.accept(readValues(reader).entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> (Long) requireNonNull(entry.getValue()))));
+        setDatabase(databaseName.isEmpty() ? null : databaseName);
+        setSettings(new SessionSettings(overrides));
+        clearUserVariables();
+        variables.forEach(this::setUserVariable);
+    }
+
+    private static long estimateBytes(String name, @Nullable Object value) {
+        return value == null ? 0 : (long) name.length() + MemoryAccount.estimateValueBytes(value);
+    }
+
+    private static void writeValues(Map<String, ? extends @Nullable Object> values, ByteWriter writer) {
+        writer.writeVarInt(values.size());
+        values.forEach((name, value) -> {
+            writer.writeString(name);
+            writer.writeByte(VALUE_CLASSES.indexOf(value == null ? Void.class : value.getClass()));
+            writer.writeSizedBytes(value == null ? new byte[0] : ValueFormat.toBytes(value, 0, ZoneOffset.UTC));
+        });
+    }
+
+    private static Map<String, @Nullable Object> readValues(ByteReader reader) {
+        Map<String, @Nullable Object> values = new HashMap<>();
+        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+            values.put(reader.readString(), parseValue(VALUE_CLASSES.get(reader.readByte()), reader.readSizedBytes()));
+        }
+        return values;
+    }
+
+    private static @Nullable Object parseValue(Class<?> valueClass, byte[] bytes) {
+        if (!Number.class.isAssignableFrom(valueClass)) {
+            return valueClass == Void.class
+                    ? null
+                    : Conversions.createString(
+                            bytes, valueClass == Binary.class ? Collation.BINARY : Collation.DEFAULT);
+        }
+        BigDecimal number = NumericText.parse(new String(bytes, ISO_8859_1)).value();
+        if (valueClass == Double.class) {
+            return number.doubleValue();
+        }
+        return valueClass == BigDecimal.class ? number : Numbers.narrowInteger(number.toBigInteger());
+    }
+}

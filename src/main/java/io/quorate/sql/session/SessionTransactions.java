@@ -1,0 +1,226 @@
+package io.quorate.sql.session;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.TableHold;
+import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.sql.runtime.Suspension;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.Transaction;
+import io.quorate.sql.transaction.TransactionManager;
+import io.quorate.store.SessionResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The transaction boundaries, savepoints and table locks of one session. */
+final class SessionTransactions {
+    private record Savepoint(String name, int undoPosition) {}
+
+    private final TransactionManager manager;
+    private final SessionState state;
+    private final Executor eventLoop;
+    private final List<Savepoint> savepoints = new ArrayList<>();
+    private final List<TableHold> tableLocks = new ArrayList<>();
+    private @Nullable Transaction transaction;
+
+    /** Whether the transaction continues after the current statement. */
+    private boolean multiStatement;
+
+    /** The snapshot that stands for the read locks of LOCK TABLES. */
+    private @Nullable Transaction lockedSnapshot;
+
+    private @Nullable Boolean nextRepeatableRead;
+    private @Nullable Boolean nextReadOnly;
+
+    SessionTransactions(TransactionManager manager, SessionState state, Executor eventLoop) {
+        this.manager = manager;
+        this.state = state;
+        this.eventLoop = eventLoop;
+    }
+
+    boolean isMultiStatement() {
+        return multiStatement;
+    }
+
+    boolean hasWrites() {
+        return transaction != null && transaction.getUndoPosition() > 0;
+    }
+
+    boolean hasSnapshot() {
+        return transaction == null ? lockedSnapshot != null : transaction.hasSnapshot();
+    }
+
+    Transaction getOrBeginTransaction() {
+        if (transaction != null) {
+            return transaction;
+        }
+        return lockedSnapshot != null
+                ? lockedSnapshot
+                : beginTransaction(!state.getSettings().isAutocommit(), null);
+    }
+
+    Transaction beginTransaction(boolean continuesAfterStatement, @Nullable Boolean readOnly) {
+        transaction = new Transaction(
+                manager,
+                this,
+                requireNonNullElse(nextRepeatableRead, state.getSettings().isRepeatableRead()),
+                readOnly != null ? readOnly : isNextReadOnly());
+        multiStatement = continuesAfterStatement;
+        return transaction;
+    }
+
+    void checkWritable() {
+        if (lockedSnapshot != null) {
+            throw new SqlException(
+                    ErrorCode.TABLE_NOT_LOCKED_FOR_WRITE,
+                    "Tables were locked with a READ lock and can't be updated; run UNLOCK TABLES");
+        }
+        if (transaction != null ? transaction.isReadOnly() : isNextReadOnly()) {
+            throw new SqlException(
+                    ErrorCode.READ_ONLY_TRANSACTION, "Cannot execute statement in a READ ONLY transaction.");
+        }
+    }
+
+    void checkEpoch() {
+        if (transaction != null) {
+            transaction.checkEpoch();
+        }
+    }
+
+    void setNextCharacteristics(Statement.SetNextTransaction statement) {
+        if (multiStatement) {
+            throw new SqlException(
+                    ErrorCode.TRANSACTION_IN_PROGRESS,
+                    "Transaction characteristics can't be changed while a transaction is in progress");
+        }
+        if (statement.isolation() != null) {
+            nextRepeatableRead = state.getSettings()
+                    .withValue("transaction_isolation", Text.of(statement.isolation()))
+                    .isRepeatableRead();
+        }
+        nextReadOnly = statement.readOnly() != null ? statement.readOnly() : nextReadOnly;
+    }
+
+    CompletableFuture<@Nullable Void> commit(@Nullable SessionResult result) {
+        Transaction ended = detachTransaction(true);
+        return ended == null ? ExecutionControl.COMPLETED : ended.commit(result, eventLoop);
+    }
+
+    void rollback() {
+        rollback(true);
+    }
+
+    private void rollback(boolean usesCharacteristics) {
+        Transaction ended = detachTransaction(usesCharacteristics);
+        if (ended != null) {
+            ended.rollback();
+        }
+    }
+
+    /** Releases what one attempt held. A deadlock or a change of primary ends the whole transaction. */
+    void endAttempt(@Nullable SqlException error, boolean lastAttempt) {
+        if (transaction == null) {
+            return;
+        }
+        if (!multiStatement
+                || (error != null
+                        && (error.getCode() == ErrorCode.DEADLOCK
+                                || (error.getCode() == ErrorCode.WRITE_REFUSED && transaction.hasLostEpoch())))) {
+            rollback(lastAttempt);
+        } else {
+            transaction.endStatement();
+        }
+    }
+
+    void addSavepoint(String name) {
+        if (multiStatement || !state.getSettings().isAutocommit()) {
+            savepoints.removeIf(savepoint -> savepoint.name().equalsIgnoreCase(name));
+            savepoints.add(new Savepoint(name, getOrBeginTransaction().getUndoPosition()));
+        }
+    }
+
+    void rollbackToSavepoint(String name) {
+        Savepoint savepoint = savepoints.get(findSavepoint(name));
+        releaseSavepoint(name);
+        savepoints.add(savepoint);
+        getOrBeginTransaction().rollbackTo(savepoint.undoPosition());
+    }
+
+    void releaseSavepoint(String name) {
+        savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+    }
+
+    /** Makes the session read one snapshot until {@link #unlockTables}, without blocking any writer. */
+    void lockSnapshot() {
+        unlockTables();
+        lockedSnapshot = new Transaction(manager, this, true, true);
+        lockedSnapshot.openSnapshot();
+    }
+
+    /** Excludes other writers from the tables. Locking in the order of their ids avoids deadlocks. */
+    void lockTables(SortedSet<Long> tableIds, ExecutionControl control) {
+        unlockTables();
+        try {
+            tableIds.forEach(tableId -> tableLocks.add(manager.getGate()
+                    .lockTable(tableId, this, control, state.getSettings().getLockWaitTimeout())));
+        } catch (SqlException | Suspension e) {
+            unlockTables();
+            throw e;
+        }
+    }
+
+    boolean holdsWriteLocks() {
+        return !tableLocks.isEmpty();
+    }
+
+    void unlockTables() {
+        tableLocks.forEach(TableHold::close);
+        tableLocks.clear();
+        if (lockedSnapshot != null) {
+            lockedSnapshot.rollback();
+            lockedSnapshot = null;
+        }
+    }
+
+    void reset() {
+        rollback();
+        unlockTables();
+        clearNextCharacteristics();
+    }
+
+    private boolean isNextReadOnly() {
+        return nextReadOnly != null ? nextReadOnly : state.getSettings().isReadOnly();
+    }
+
+    private int findSavepoint(String name) {
+        return IntStream.range(0, savepoints.size())
+                .filter(index -> savepoints.get(index).name().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() ->
+                        new SqlException(ErrorCode.OBJECT_DOES_NOT_EXIST, "SAVEPOINT " + name + " does not exist"));
+    }
+
+    private @Nullable Transaction detachTransaction(boolean usesCharacteristics) {
+        Transaction ended = transaction;
+        if (ended != null && usesCharacteristics) {
+            clearNextCharacteristics();
+        }
+        transaction = null;
+        multiStatement = false;
+        savepoints.clear();
+        return ended;
+    }
+
+    private void clearNextCharacteristics() {
+        nextRepeatableRead = null;
+        nextReadOnly = null;
+    }
+}

@@ -1,0 +1,340 @@
+package io.quorate.sql.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.Collation;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.CommitService;
+import io.quorate.sql.CommitTag;
+import io.quorate.sql.PreparedStatement;
+import io.quorate.sql.ResultColumn;
+import io.quorate.sql.ResultSink;
+import io.quorate.sql.Role;
+import io.quorate.sql.Session;
+import io.quorate.sql.SessionOptions;
+import io.quorate.sql.SqlLimits;
+import io.quorate.sql.StatementContext;
+import io.quorate.sql.parse.NormalizedStatement;
+import io.quorate.sql.parse.StatementNormalizer;
+import io.quorate.sql.plan.Plan;
+import io.quorate.sql.plan.QueryPlan;
+import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.sql.syntax.Statement;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The implementation of {@link Session}. While a statement runs, only the thread that runs it changes the state. */
+final class SqlSession implements Session {
+    private static final long ANY_EPOCH = -1;
+    private static final int MAX_INLINE_TEXT_BYTES = 8 << 10;
+
+    private record Prepared(CachedStatement statement, List<ResultColumn> columns) implements PreparedStatement {
+        @Override
+        public int getParameterCount() {
+            return statement.getParsed().parameterCount();
+        }
+
+        @Override
+        public List<ResultColumn> getColumns() {
+            return columns;
+        }
+    }
+
+    final EngineServices services;
+    final SessionOptions options;
+    final SessionState state = new SessionState();
+    final SessionTransactions transactions;
+    Diagnostics diagnostics = new Diagnostics();
+    long previousRowCount = -1;
+    long previousFoundRows;
+    private volatile @Nullable StatementRunner runner;
+    private volatile long lastActivityMillis = System.currentTimeMillis();
+    private SessionSettings initialSettings = SessionSettings.DEFAULTS;
+    private @Nullable CommitTag commitTag;
+    private long requiredEpoch = ANY_EPOCH;
+    private long lastInsertId;
+    private boolean closed;
+
+    SqlSession(EngineServices services, SessionOptions options) {
+        this.services = services;
+        this.options = options;
+        this.transactions = new SessionTransactions(services.getTransactions(), state, options.eventLoop());
+    }
+
+    @Override
+    public void execute(byte[] text, int offset, int length, ResultSink sink) {
+        if (length <= MAX_INLINE_TEXT_BYTES) {
+            startStatement(_ -> resolveText(text, offset, length), sink);
+        } else {
+            byte[] copy = Arrays.copyOfRange(text, offset, offset + length);
+            startStatement(
+                    control -> {
+                        control.requireWorker();
+                        return resolveText(copy, 0, length);
+                    },
+                    sink);
+        }
+    }
+
+    @Override
+    public void execute(PreparedStatement statement, @Nullable Object[] parameters, ResultSink sink) {
+        startStatement(_ -> new Invocation(((Prepared) statement).statement(), parameters, List.of()), sink);
+    }
+
+    private Invocation resolveText(byte[] text, int offset, int length) {
+        NormalizedStatement normalized = StatementNormalizer.extractLiterals(
+                text, offset, length, state.getSettings().getLexicalMode());
+        if (normalized.text().bytes().length == 0 && new String(text, offset, length, UTF_8).isBlank()) {
+            throw new SqlException(ErrorCode.EMPTY_QUERY, "Query was empty");
+        }
+        return new Invocation(
+                services.statements.getStatement(normalized.text()),
+                normalized.parameters(),
+                normalized.additionalRows());
+    }
+
+    private void startStatement(Function<ExecutionControl, Invocation> resolver, ResultSink sink) {
+        if (runner != null || closed) {
+            throw new IllegalStateException(
+                    "session " + options.connectionId() + " is closed or is running a statement");
+        }
+        StatementRunner started = new StatementRunner(this, resolver, commitTag, sink);
+        commitTag = null;
+        lastActivityMillis = System.currentTimeMillis();
+        runner = started;
+        started.runAttempts();
+    }
+
+    /** Called on the event loop directly before the terminal call of the statement. */
+    void finishStatement() {
+        runner = null;
+        if (closed) {
+            releaseResources();
+        }
+    }
+
+    @Override
+    public PreparedStatement prepare(byte[] text, int offset, int length) {
+        CachedStatement statement = services.statements.getStatement(StatementNormalizer.removeComments(
+                text, offset, length, state.getSettings().getLexicalMode()));
+        int parameterCount = statement.getParsed().parameterCount();
+        if (parameterCount > SqlLimits.MAX_PARAMETER_COUNT) {
+            throw new SqlException(
+                    ErrorCode.TOO_MANY_PLACEHOLDERS,
+                    "Prepared statement contains " + parameterCount + " placeholders, and the limit is "
+                            + SqlLimits.MAX_PARAMETER_COUNT);
+        }
+        if (!(statement.getParsed().statement() instanceof Statement.DataStatement syntax)) {
+            return new Prepared(statement, List.of());
+        }
+        if (!(syntax instanceof Statement.Select select && select.from() == null)) {
+            getReadEpoch();
+        }
+        Plan plan = new Execution(
+                        this,
+                        new ExecutionControl(),
+                        new Invocation(statement, new Object[parameterCount], List.of()),
+                        null)
+                .getPlan(syntax);
+        return new Prepared(statement, plan instanceof QueryPlan query ? query.columns() : List.of());
+    }
+
+    /** Returns the epoch in which a read must be confirmed, or {@code NO_EPOCH} on a replica that may serve it. */
+    long getReadEpoch() {
+        long epoch = requiredEpoch > CommitService.NO_EPOCH
+                ? requireWritableEpoch()
+                : services.commitService.getWritableEpoch();
+        if (epoch == CommitService.NO_EPOCH) {
+            services.commitService.checkReadable();
+        }
+        return epoch;
+    }
+
+    long requireWritableEpoch() {
+        long epoch = services.commitService.getWritableEpoch();
+        if (epoch == CommitService.NO_EPOCH) {
+            throw services.commitService.createWriteRefusal();
+        }
+        if (requiredEpoch != ANY_EPOCH && requiredEpoch != epoch) {
+            throw new SqlException(
+                    ErrorCode.WRITE_REFUSED,
+                    requiredEpoch == CommitService.NO_EPOCH
+                            ? "This connection is read-only; send writes to the router's write address"
+                            : "This connection was opened in epoch " + requiredEpoch + ", and the current epoch is "
+                                    + epoch + "; reconnect");
+        }
+        return epoch;
+    }
+
+    /** Throws unless the account has {@code role}; {@code operation} names the statement in the error. */
+    void checkRole(Role role, String operation) {
+        if (options.role().compareTo(role) < 0) {
+            throw new SqlException(
+                    ErrorCode.TABLE_ACCESS_DENIED,
+                    "%s denied to user '%s'@'%s': it needs the %s role"
+                            .formatted(
+                                    operation,
+                                    options.user(),
+                                    options.host(),
+                                    role.name().toLowerCase(Locale.ROOT)));
+        }
+    }
+
+    boolean mayControl(SqlSession other) {
+        return options.role() == Role.ADMIN || options.user().equals(other.options.user());
+    }
+
+    /** Thread-safe. */
+    void cancelStatement() {
+        StatementRunner running = runner;
+        if (running != null) {
+            running.cancel();
+        }
+    }
+
+    /** Thread-safe. */
+    StatementContext.SessionSummary createSummary() {
+        StatementRunner running = runner;
+        return new StatementContext.SessionSummary(
+                options.connectionId(),
+                options.user(),
+                options.host(),
+                getDatabase(),
+                TimeUnit.MILLISECONDS.toSeconds(System.currentTimeMillis() - lastActivityMillis),
+                running == null ? null : running.describeStatement());
+    }
+
+    @Override
+    public void useDatabase(String database) {
+        if (!services.metadata.isSystemDatabase(database)
+                && services.store.getCatalog().findDatabase(database) == null) {
+            // A node that is still catching up cannot tell whether the database exists.
+            getReadEpoch();
+            throw SqlException.unknownDatabase(database);
+        }
+        state.setDatabase(database);
+    }
+
+    @Override
+    public @Nullable String getDatabase() {
+        return state.getDatabase();
+    }
+
+    @Override
+    public void setConnectionCollation(Collation collation) {
+        Text characterSet = Text.of(collation.getCharacterSet().getSqlName());
+        initialSettings = state.getSettings()
+                .withValue("character_set_client", characterSet)
+                .withValue("character_set_results", characterSet)
+                .withValue("collation_connection", Text.of(collation.getSqlName()));
+        state.setSettings(initialSettings);
+    }
+
+    @Override
+    public CharacterSet getClientCharset() {
+        return state.getSettings().getClientCharset();
+    }
+
+    @Override
+    public @Nullable CharacterSet getResultsCharset() {
+        return state.getSettings().getResultsCharset();
+    }
+
+    @Override
+    public ZoneId getTimeZone() {
+        return state.getSettings().getTimeZone();
+    }
+
+    @Override
+    public boolean isInTransaction() {
+        return transactions.isMultiStatement();
+    }
+
+    @Override
+    public boolean isAutocommit() {
+        return state.getSettings().isAutocommit();
+    }
+
+    @Override
+    public boolean isNoBackslashEscapes() {
+        return state.getSettings().getLexicalMode().noBackslashEscapes();
+    }
+
+    @Override
+    public int getWarningCount() {
+        return diagnostics.getCount();
+    }
+
+    @Override
+    public void setCommitTag(CommitTag tag) {
+        commitTag = tag;
+    }
+
+    @Override
+    public void requireEpoch(long epoch) {
+        requiredEpoch = epoch;
+    }
+
+    @Override
+    public byte[] exportState() {
+        return state.encodeState(services.namedLocks.listLocks(this));
+    }
+
+    @Override
+    public void importState(byte[] encoded) {
+        state.decodeState(encoded, locks -> services.namedLocks.restoreLocks(this, locks));
+    }
+
+    @Override
+    public int getStateVersion() {
+        return state.getVersion();
+    }
+
+    @Override
+    public long getLastInsertId() {
+        return lastInsertId;
+    }
+
+    @Override
+    public void setLastInsertId(long value) {
+        lastInsertId = value;
+    }
+
+    @Override
+    public boolean holdsNamedLocks() {
+        return !services.namedLocks.listLocks(this).isEmpty();
+    }
+
+    @Override
+    public void reset() {
+        releaseResources();
+        state.setSettings(initialSettings);
+        state.clearUserVariables();
+        diagnostics = new Diagnostics();
+        lastInsertId = 0;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        services.sessions.remove(options.connectionId(), this);
+        if (runner == null) {
+            releaseResources();
+        } else {
+            cancelStatement();
+        }
+    }
+
+    private void releaseResources() {
+        transactions.reset();
+        services.namedLocks.releaseAll(this);
+    }
+}

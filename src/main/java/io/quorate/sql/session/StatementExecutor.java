@@ -1,0 +1,203 @@
+package io.quorate.sql.session;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.Role;
+import io.quorate.sql.RowSet;
+import io.quorate.sql.UpdateResult;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.plan.Explanation;
+import io.quorate.sql.plan.PlanningContext;
+import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.sql.syntax.Node;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.Transaction;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Dispatches one attempt by the kind of its statement, and runs the statements that have no plan. */
+final class StatementExecutor {
+    private final StatementRunner runner;
+    private final Execution execution;
+    private final SqlSession session;
+    private final SessionTransactions transactions;
+
+    StatementExecutor(StatementRunner runner, Execution execution) {
+        this.runner = runner;
+        this.execution = execution;
+        this.session = execution.session;
+        this.transactions = session.transactions;
+    }
+
+    Outcome executeStatement() {
+        return switch (execution.getStatement()) {
+            case Statement.DataStatement statement ->
+                new DataStatementExecutor(runner, execution).executeStatement(statement);
+            case Statement.EndTransaction(boolean commit)
+            when commit ->
+                new Outcome(
+                        UpdateResult.EMPTY,
+                        null,
+                        transactions.commit(execution.createSessionResult(UpdateResult.EMPTY)));
+            case Statement.EndTransaction _ -> runCommand(transactions::rollback);
+            case Statement.Begin begin -> runCommand(() -> beginTransaction(begin));
+            case Statement.Savepoint(String name) -> runCommand(() -> transactions.addSavepoint(name));
+            case Statement.RollbackToSavepoint(String name) -> runCommand(() -> transactions.rollbackToSavepoint(name));
+            case Statement.ReleaseSavepoint(String name) -> runCommand(() -> transactions.releaseSavepoint(name));
+            case Statement.SetNextTransaction set -> runCommand(() -> transactions.setNextCharacteristics(set));
+            case Statement.SetVariables set -> runCommand(() -> setVariables(set.assignments()));
+            case Statement.Do statement ->
+                runCommand(() -> statement.expressions().forEach(this::evaluateNode));
+            case Statement.Use(String database) -> runCommand(() -> session.useDatabase(database));
+            case Statement.Kill kill -> runCommand(() -> killSession(kill));
+            case Statement.LockTables lock -> runCommand(() -> lockTables(lock));
+            case Statement.UnlockTables _ -> runCommand(this::unlockTables);
+            case Statement.FlushTables(boolean readLock) -> runCommand(() -> flushTables(readLock));
+            case Statement.Ddl(String text) -> new Outcome(executeDdl(text), null, ExecutionControl.COMPLETED);
+            case Statement.ShowWarnings(boolean errorsOnly) ->
+                runner.results.writeRowSet(session.diagnostics.toRowSet(errorsOnly));
+            case Statement.Show show -> runner.results.writeRowSet(executeShow(show));
+            case Statement.Explain(Statement.DataStatement statement) -> {
+                runner.confirmRead();
+                yield runner.results.writeRowSet(Explanation.explainPlan(statement, execution.getPlan(statement)));
+            }
+        };
+    }
+
+    private static Outcome runCommand(Runnable command) {
+        command.run();
+        return Outcome.OK;
+    }
+
+    private void beginTransaction(Statement.Begin begin) {
+        execution.commitImplicitly();
+        if (begin.consistentSnapshot()) {
+            runner.confirmRead();
+        }
+        transactions.unlockTables();
+        Transaction transaction = transactions.beginTransaction(true, begin.readOnly());
+        if (begin.consistentSnapshot()) {
+            transaction.openSnapshot();
+        }
+    }
+
+    /** Evaluates and checks all values before it changes any variable, as MySQL does. */
+    private void setVariables(List<Statement.Assignment> assignments) {
+        SessionSettings settings = session.state.getSettings();
+        Map<String, @Nullable Object> userVariables = new HashMap<>();
+        for (Statement.Assignment assignment : assignments) {
+            if (!(assignment.target() instanceof Node.SystemVariable(String name, boolean global))) {
+                userVariables.put(((Node.UserVariable) assignment.target()).name(), evaluateNode(assignment.value()));
+            } else if (!global) {
+                settings = settings.withValue(
+                        name,
+                        assignment.value() instanceof Node.Default
+                                ? SystemVariables.getDefaultValue(name)
+                                : evaluateNode(assignment.value()));
+            } else if (name.equals("gtid_purged")) {
+                execution.addWarning(SqlException.unsupported("GTIDs; the assignment to gtid_purged has no effect"));
+            } else {
+                throw SqlException.unsupported("SET GLOBAL");
+            }
+        }
+        if (settings.isAutocommit() && !session.isAutocommit()) {
+            execution.commitImplicitly();
+        }
+        userVariables.forEach(session.state::setUserVariable);
+        session.state.setSettings(settings);
+    }
+
+    private @Nullable Object evaluateNode(Node node) {
+        return Conversions.toVariableValue(execution.createBinder(List.of()).bindNode(node))
+                .evaluate(execution);
+    }
+
+    private void killSession(Statement.Kill kill) {
+        Object id = Conversions.toInteger(execution.createBinder(List.of()).bindNode(kill.connectionId()))
+                .evaluate(execution);
+        SqlSession target = id instanceof Long number ? session.services.sessions.get(number) : null;
+        if (target == null) {
+            throw new SqlException(ErrorCode.UNKNOWN_THREAD, "Unknown thread id: " + id);
+        }
+        if (!session.mayControl(target)) {
+            throw new SqlException(ErrorCode.KILL_DENIED, "You are not owner of thread " + id);
+        }
+        target.cancelStatement();
+        if (!kill.queryOnly()) {
+            target.options.closeConnection().run();
+        }
+        execution.control.checkCancellation();
+    }
+
+    private void lockTables(Statement.LockTables lock) {
+        execution.control.requireWorker();
+        execution.commitImplicitly();
+        runner.confirmRead();
+        PlanningContext planning = execution.createPlanningContext(session.services.store.getCatalog());
+        SortedSet<Long> tableIds = Stream.concat(lock.readTables().stream(), lock.writeTables().stream())
+                .map(table -> planning.resolveUserTable(table).getDefinition().id())
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (lock.writeTables().isEmpty()) {
+            transactions.lockSnapshot();
+        } else {
+            session.checkRole(Role.WRITER, "LOCK TABLES WRITE");
+            session.requireWritableEpoch();
+            transactions.lockTables(tableIds, execution.control);
+        }
+    }
+
+    private void unlockTables() {
+        if (transactions.holdsWriteLocks()) {
+            execution.commitImplicitly();
+        }
+        transactions.unlockTables();
+    }
+
+    private void flushTables(boolean readLock) {
+        execution.commitImplicitly();
+        if (readLock) {
+            runner.confirmRead();
+            transactions.lockSnapshot();
+        }
+    }
+
+    private UpdateResult executeDdl(String text) {
+        execution.control.requireWorker();
+        session.checkRole(Role.ADMIN, "DDL");
+        transactions.checkWritable();
+        execution.commitImplicitly();
+        session.requireWritableEpoch();
+        // A reply such as "table exists" has no log entry, and must not come from a deposed primary.
+        runner.confirmRead();
+        boolean databaseExisted = hasCurrentDatabase();
+        UpdateResult result = session.services.ddl.execute(text, execution);
+        if (databaseExisted && !hasCurrentDatabase()) {
+            session.state.setDatabase(null);
+        }
+        return result;
+    }
+
+    private boolean hasCurrentDatabase() {
+        String database = session.getDatabase();
+        return database != null && session.services.store.getCatalog().findDatabase(database) != null;
+    }
+
+    private RowSet executeShow(Statement.Show show) {
+        execution.control.requireWorker();
+        runner.confirmRead();
+        RowSet all = session.services.metadata.executeShow(show.text(), execution);
+        Expression condition = execution.createBinder(all.columns()).bindCondition(show.where());
+        return new RowSet(
+                all.columns(),
+                all.rows().stream()
+                        .filter(row -> condition.isTrue(row, execution))
+                        .toList());
+    }
+}

@@ -1,0 +1,212 @@
+package io.quorate.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.CommitService;
+import io.quorate.sql.CommitTag;
+import io.quorate.sql.ResultSink;
+import io.quorate.sql.UpdateResult;
+import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.sql.runtime.Suspension;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.store.StoreException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one statement from its first attempt on the event loop, through any suspensions, to its terminal call. One
+ * thread at a time runs it; executors and futures order the handoffs.
+ */
+final class StatementRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StatementRunner.class);
+
+    /** An autocommit statement that a deadlock or a schema change aborts is run again this many times. */
+    private static final int MAX_RETRY_COUNT = 16;
+
+    final ResultBuffer results;
+    private final SqlSession session;
+    private final Function<ExecutionControl, Invocation> resolver;
+    private final @Nullable CommitTag commitTag;
+    private final ResultSink sink;
+    private final ExecutionControl control = new ExecutionControl();
+    private final Thread eventLoopThread = Thread.currentThread();
+    private @Nullable Execution execution;
+    private @Nullable CompletableFuture<@Nullable Void> readConfirmation;
+    private int retryCount;
+
+    StatementRunner(
+            SqlSession session,
+            Function<ExecutionControl, Invocation> resolver,
+            @Nullable CommitTag commitTag,
+            ResultSink sink) {
+        this.session = session;
+        this.resolver = resolver;
+        this.commitTag = commitTag;
+        this.sink = sink;
+        this.results = new ResultBuffer(sink, control);
+    }
+
+    void cancel() {
+        control.cancel();
+    }
+
+    /** May be called from any thread, as it reads only final fields of the attempt. */
+    String describeStatement() {
+        Execution current = execution;
+        return current == null ? "" : current.invocation.statement().getText().toString();
+    }
+
+    void runAttempts() {
+        while (true) {
+            try {
+                Outcome outcome = runAttempt();
+                if (outcome != null) {
+                    runOnEventLoop(outcome.barrier(), () -> sendReply(outcome));
+                    return;
+                }
+            } catch (Suspension suspension) {
+                endAttempt(null, false);
+                CompletableFuture<?> condition = suspension.getCondition();
+                if (condition == null) {
+                    moveToWorker();
+                    return;
+                }
+                if (!condition.isDone()) {
+                    runOnEventLoop(condition, control.isOnWorker() ? this::moveToWorker : this::runAttempts);
+                    return;
+                }
+            }
+        }
+    }
+
+    /** Returns once a read that starts now is linearizable on a primary, or permitted on a replica. */
+    void confirmRead() {
+        if (readConfirmation == null) {
+            long epoch = session.getReadEpoch();
+            readConfirmation =
+                    epoch == CommitService.NO_EPOCH ? ExecutionControl.COMPLETED : requestConfirmation(epoch);
+        }
+        if (!readConfirmation.isDone() && !control.isOnWorker()) {
+            throw Suspension.waitFor(readConfirmation);
+        }
+        control.awaitResult(readConfirmation);
+    }
+
+    CompletableFuture<@Nullable Void> requestConfirmation(long epoch) {
+        CompletableFuture<@Nullable Void> confirmation = new CompletableFuture<>();
+        session.services.commitService.confirmRead(
+                epoch, error -> ExecutionControl.completeFuture(confirmation, error));
+        return confirmation;
+    }
+
+    /** Returns null if the statement is to be run again. */
+    private @Nullable Outcome runAttempt() {
+        Outcome outcome;
+        try {
+            control.checkCancellation();
+            execution = new Execution(
+                    session, control, execution == null ? resolver.apply(control) : execution.invocation, commitTag);
+            outcome = new StatementExecutor(this, execution).executeStatement();
+        } catch (Suspension suspension) {
+            throw suspension;
+        } catch (RuntimeException | StackOverflowError e) {
+            outcome = Outcome.ofError(convertError(e));
+        }
+        SqlException error = outcome.error();
+        boolean retry = error != null
+                && error.getCode() == ErrorCode.DEADLOCK
+                && isRepeatable()
+                && retryCount++ < MAX_RETRY_COUNT;
+        endAttempt(error, !retry);
+        return retry ? null : outcome;
+    }
+
+    private boolean isRepeatable() {
+        return execution != null
+                && execution.getStatement() instanceof Statement.DataStatement
+                && !session.isInTransaction()
+                && !execution.effects.isIrreversible();
+    }
+
+    private void endAttempt(@Nullable SqlException error, boolean lastAttempt) {
+        if (execution != null) {
+            execution.releaseMemory();
+        }
+        session.transactions.endAttempt(error, lastAttempt);
+    }
+
+    private void moveToWorker() {
+        try {
+            session.services.workers.execute(() -> {
+                control.attachWorker();
+                runAttempts();
+            });
+        } catch (RejectedExecutionException e) {
+            sendReply(Outcome.ofError(new SqlException(ErrorCode.SERVER_SHUTDOWN, "Server shutdown in progress", e)));
+        }
+    }
+
+    private void runOnEventLoop(CompletableFuture<?> condition, Runnable action) {
+        if (!condition.isDone()) {
+            var _ = condition.whenComplete((_, _) -> runOnEventLoop(condition, action));
+        } else if (Thread.currentThread().equals(eventLoopThread)) {
+            action.run();
+        } else {
+            session.options.eventLoop().execute(action);
+        }
+    }
+
+    private void sendReply(Outcome outcome) {
+        SqlException error = outcome.error();
+        try {
+            ExecutionControl.joinFuture(outcome.barrier());
+            if (error == null && outcome.update() == null) {
+                results.flushRows();
+            }
+        } catch (RuntimeException e) {
+            error = convertError(e);
+            session.transactions.endAttempt(error, true);
+        }
+        recordResult(outcome.update(), error);
+        session.finishStatement();
+        if (error != null) {
+            sink.failStatement(error);
+        } else if (outcome.update() != null) {
+            sink.completeUpdate(outcome.update());
+        } else {
+            sink.endResultSet();
+        }
+    }
+
+    private void recordResult(@Nullable UpdateResult update, @Nullable SqlException error) {
+        if (execution == null || !(execution.getStatement() instanceof Statement.ShowWarnings)) {
+            session.diagnostics = execution == null ? new Diagnostics() : execution.diagnostics;
+        }
+        session.previousRowCount = update == null || error != null ? -1 : update.affectedRows();
+        if (error != null) {
+            session.diagnostics.addCondition(Diagnostics.Level.ERROR, error);
+            return;
+        }
+        session.setLastInsertId(requireNonNull(execution).effects.getLastInsertId());
+        if (update == null) {
+            session.previousFoundRows = results.getRowCount();
+        }
+    }
+
+    private SqlException convertError(Throwable failure) {
+        if (failure instanceof SqlException error) {
+            return error;
+        }
+        LOGGER.error("statement failed: connection_id={}", session.options.connectionId(), failure);
+        return new SqlException(
+                failure instanceof StoreException ? ErrorCode.STORAGE_ERROR : ErrorCode.INTERNAL_ERROR,
+                "Internal error: " + failure + "; see the node's log",
+                failure);
+    }
+}

@@ -1,0 +1,256 @@
+package io.quorate.sql.session;
+
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.Collation;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Text;
+import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.SqlEngine;
+import io.quorate.sql.SqlLimits;
+import io.quorate.sql.expression.Arithmetic;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.TemporalFunctions;
+import io.quorate.sql.plan.SqlMode;
+import java.math.BigInteger;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The system variables: their defaults, and the values that SET accepts. A value is a number, {@code Text} or null. */
+final class SystemVariables {
+    private static final String DEFAULT_SQL_MODE =
+            "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION";
+    private static final long MAX_TIMEOUT_SECONDS = 31_536_000;
+    private static final Map<String, Definition> DEFINITIONS = new HashMap<>();
+
+    /** Returns the canonical form of an assigned value, or throws {@code SqlException}. */
+    @FunctionalInterface
+    private interface Parser {
+        @Nullable
+        Object parseValue(String name, @Nullable Object value);
+    }
+
+    private record Definition(Object defaultValue, boolean isSwitch, Parser parser) {}
+
+    static {
+        defineSettings();
+        defineInertSettings();
+        defineFixedSettings();
+        defineServerProperties();
+    }
+
+    private SystemVariables() {}
+
+    private static void defineSettings() {
+        defineSwitches(true, "autocommit", "sql_notes");
+        defineSwitches(false, "transaction_read_only", "sql_safe_updates");
+        define("utf8mb4", SystemVariables::parseCharacterSet, "character_set_client", "character_set_connection");
+        define(
+                "utf8mb4",
+                (name, value) -> value == null ? null : parseCharacterSet(name, value),
+                "character_set_results");
+        define(Collation.DEFAULT.getSqlName(), SystemVariables::parseCollation, "collation_connection");
+        define(DEFAULT_SQL_MODE, SystemVariables::parseSqlMode, "sql_mode");
+        define("SYSTEM", SystemVariables::parseTimeZone, "time_zone");
+        define("REPEATABLE-READ", SystemVariables::parseIsolation, "transaction_isolation");
+        define(Conversions.fromUnsigned(-1), createIntegerParser(0, Long.MAX_VALUE), "sql_select_limit");
+        define(1024L, createIntegerParser(4, Long.MAX_VALUE), "group_concat_max_len");
+        define(50L, createIntegerParser(1, 1L << 30), "innodb_lock_wait_timeout");
+        define(0L, createIntegerParser(0, (1L << 32) - 1), "max_execution_time");
+    }
+
+    /** These control features that do not exist here or that are only hints, so no value changes a result. */
+    private static void defineInertSettings() {
+        defineSwitches(true, "foreign_key_checks", "unique_checks", "sql_log_bin", "session_track_schema");
+        defineSwitches(false, "session_track_state_change", "sql_warnings");
+        define(
+                "time_zone,autocommit,character_set_client,character_set_results,character_set_connection",
+                (name, value) -> Text.of(getText(name, value)),
+                "session_track_system_variables");
+        define(86_400L, createIntegerParser(0, MAX_TIMEOUT_SECONDS), "information_schema_stats_expiry");
+        define(28_800L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "wait_timeout", "interactive_timeout");
+        define(30L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "net_read_timeout");
+        define(60L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "net_write_timeout");
+        define(MAX_TIMEOUT_SECONDS, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "lock_wait_timeout");
+    }
+
+    /** MySQL lets a session change these; here only the default is implemented. */
+    private static void defineFixedSettings() {
+        Parser fixed = SystemVariables::parseFixedValue;
+        define(
+                true,
+                fixed,
+                "sql_quote_show_create",
+                "explicit_defaults_for_timestamp",
+                "sql_require_primary_key",
+                "sql_big_selects");
+        define(false, fixed, "sql_auto_is_null");
+        define(1L, fixed, "auto_increment_increment", "auto_increment_offset");
+        define((long) Arithmetic.DIVISION_SCALE_INCREMENT, fixed, "div_precision_increment");
+        define("InnoDB", fixed, "default_storage_engine");
+        define("en_US", fixed, "lc_time_names", "lc_messages");
+        define("NONE", fixed, "terminology_use_previous");
+        define("utf8mb4", fixed, "character_set_server", "character_set_database");
+        define(Collation.DEFAULT.getSqlName(), fixed, "collation_server", "collation_database");
+        define(0L, fixed, "identity", "last_insert_id", "default_week_format");
+    }
+
+    private static void defineServerProperties() {
+        Parser readOnly = (name, _) -> {
+            throw new SqlException(ErrorCode.READ_ONLY_VARIABLE, "Variable '" + name + "' is a read only variable");
+        };
+        define(SqlEngine.SERVER_VERSION, readOnly, "version");
+        define("Quorate", readOnly, "version_comment");
+        define("", readOnly, "license", "init_connect", "gtid_executed", "gtid_purged");
+        define("OFF", readOnly, "gtid_mode", "enforce_gtid_consistency");
+        define("UTC", readOnly, "system_time_zone");
+        define("utf8mb3", readOnly, "character_set_system");
+        define(false, readOnly, "read_only", "super_read_only", "innodb_read_only", "performance_schema", "log_bin");
+        define(0L, readOnly, "lower_case_table_names", "quorate_epoch", "warning_count");
+        define((long) SqlLimits.MAX_PACKET_BYTES, readOnly, "max_allowed_packet");
+        define(16_384L, readOnly, "net_buffer_length");
+    }
+
+    static Set<String> listNames() {
+        return Collections.unmodifiableSet(DEFINITIONS.keySet());
+    }
+
+    static Object getDefaultValue(String name) {
+        return getDefinition(name).defaultValue();
+    }
+
+    static @Nullable Object parseValue(String name, @Nullable Object value) {
+        return getDefinition(name).parser().parseValue(name, value);
+    }
+
+    /** Returns a value as SHOW VARIABLES prints it. */
+    static String formatValue(String name, @Nullable Object value) {
+        if (getDefinition(name).isSwitch()) {
+            return Objects.equals(value, 1L) ? "ON" : "OFF";
+        }
+        return value == null ? "" : value.toString();
+    }
+
+    static Set<SqlMode> parseSqlModes(String text) {
+        Set<SqlMode> modes = EnumSet.noneOf(SqlMode.class);
+        Arrays.stream(text.split(","))
+                .map(String::strip)
+                .filter(name -> !name.isEmpty())
+                .forEach(name -> modes.add(Arrays.stream(SqlMode.values())
+                        .filter(mode -> mode.name().equalsIgnoreCase(name))
+                        .findFirst()
+                        .orElseThrow(() -> SqlException.unsupported("sql_mode " + name))));
+        if (modes.contains(SqlMode.TRADITIONAL)) {
+            modes.addAll(EnumSet.range(SqlMode.STRICT_TRANS_TABLES, SqlMode.NO_ENGINE_SUBSTITUTION));
+        }
+        return modes;
+    }
+
+    private static Definition getDefinition(String name) {
+        Definition definition = DEFINITIONS.get(name);
+        if (definition == null) {
+            throw new SqlException(ErrorCode.UNKNOWN_SYSTEM_VARIABLE, "Unknown system variable '" + name + "'");
+        }
+        return definition;
+    }
+
+    private static void define(Object defaultValue, Parser parser, String... names) {
+        Object value = switch (defaultValue) {
+            case String text -> Text.of(text);
+            case Boolean enabled -> Conversions.fromBoolean(enabled);
+            default -> defaultValue;
+        };
+        for (String name : names) {
+            DEFINITIONS.put(name, new Definition(value, defaultValue instanceof Boolean, parser));
+        }
+    }
+
+    private static void defineSwitches(boolean defaultValue, String... names) {
+        define(defaultValue, SystemVariables::parseSwitch, names);
+    }
+
+    private static Object parseSwitch(String name, @Nullable Object value) {
+        return switch (getText(name, value).toUpperCase(Locale.ROOT)) {
+            case "1", "ON", "TRUE" -> 1L;
+            case "0", "OFF", "FALSE" -> 0L;
+            default -> throw createValueError(name, value);
+        };
+    }
+
+    private static Parser createIntegerParser(long minimum, long maximum) {
+        return (name, value) -> switch (value) {
+            case Long number -> Math.clamp(number, minimum, maximum);
+            case BigInteger number -> maximum == Long.MAX_VALUE ? number : (Object) maximum;
+            case null, default ->
+                throw new SqlException(
+                        ErrorCode.INVALID_VARIABLE_TYPE, "Incorrect argument type to variable '" + name + "'");
+        };
+    }
+
+    private static Object parseFixedValue(String name, @Nullable Object value) {
+        Definition definition = getDefinition(name);
+        if (!getText(name, definition.isSwitch() ? parseSwitch(name, value) : value)
+                .equalsIgnoreCase(definition.defaultValue().toString())) {
+            throw SqlException.unsupported(name + " other than " + definition.defaultValue());
+        }
+        return definition.defaultValue();
+    }
+
+    private static Object parseCharacterSet(String name, @Nullable Object value) {
+        String text = getText(name, value);
+        return Text.of(CharacterSet.findByName(text)
+                .orElseThrow(() -> SqlException.unsupported("character set " + text))
+                .getSqlName());
+    }
+
+    private static Object parseCollation(String name, @Nullable Object value) {
+        String text = getText(name, value);
+        return Text.of(Collation.findByName(text)
+                .orElseThrow(() -> SqlException.unsupported("collation " + text))
+                .getSqlName());
+    }
+
+    private static Object parseSqlMode(String name, @Nullable Object value) {
+        return Text.of(
+                parseSqlModes(getText(name, value)).stream().map(SqlMode::name).collect(Collectors.joining(",")));
+    }
+
+    private static Object parseTimeZone(String name, @Nullable Object value) {
+        String text = getText(name, value);
+        if (TemporalFunctions.findTimeZone(text).isEmpty()) {
+            throw new SqlException(ErrorCode.UNKNOWN_TIME_ZONE, "Unknown or incorrect time zone: '" + text + "'");
+        }
+        return Text.of(text);
+    }
+
+    private static Object parseIsolation(String name, @Nullable Object value) {
+        String level = getText(name, value).toUpperCase(Locale.ROOT);
+        return switch (level) {
+            case "REPEATABLE-READ", "READ-COMMITTED" -> Text.of(level);
+            case "READ-UNCOMMITTED", "SERIALIZABLE" -> throw SqlException.unsupported("isolation level " + level);
+            default -> throw createValueError(name, value);
+        };
+    }
+
+    private static String getText(String name, @Nullable Object value) {
+        if (value == null) {
+            throw createValueError(name, null);
+        }
+        return ValueFormat.format(value, 0, ZoneOffset.UTC);
+    }
+
+    private static SqlException createValueError(String name, @Nullable Object value) {
+        return new SqlException(
+                ErrorCode.INVALID_VARIABLE_VALUE,
+                "Variable '" + name + "' can't be set to the value of '" + ValueFormat.describeValue(value, 0) + "'");
+    }
+}

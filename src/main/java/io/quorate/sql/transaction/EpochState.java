@@ -1,0 +1,26 @@
+package io.quorate.sql.transaction;
+
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+
+/** The in-memory state of a primary. A step-down discards it, and with it every lock and pending image. */
+record EpochState(long epoch, long startNanos, LockTable locks, ConcurrentMap<Long, AutoIncrementCounter> counters) {
+    EpochState(long epoch) {
+        this(epoch, System.nanoTime(), new LockTable(), new ConcurrentHashMap<>());
+    }
+
+    AutoIncrementCounter getCounter(TableLayout table, Store store, ReadView view) {
+        long tableId = table.getDefinition().id();
+        AutoIncrementCounter counter = counters.get(tableId);
+        if (counter != null && counter.getLayoutVersion() >= table.getVersion()) {
+            return counter;
+        }
+        counters.keySet().removeIf(id -> store.getCatalog().findTable(id) == null);
+        return counters.merge(
+                tableId,
+                new AutoIncrementCounter(table, store, view),
+                (existing, loaded) -> existing.getLayoutVersion() >= loaded.getLayoutVersion() ? existing : loaded);
+    }
+}

@@ -1,0 +1,168 @@
+package io.quorate.sql.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lock and the newest value of one primary key or one unique index key. The value of a primary key is its row,
+ * and the value of an index key is the primary key of the row that has it.
+ *
+ * <p>The object stays in the {@link LockTable} while it is held or awaited, and until the last commit that held it is
+ * applied. A key without an object therefore has its newest value in the store.
+ */
+final class KeyLock {
+    /** The value of a key that does not exist. No row and no primary key is empty. */
+    static final byte[] ABSENT = {};
+
+    record Key(long keyspaceId, byte[] bytes) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key && keyspaceId == key.keyspaceId && Arrays.equals(bytes, key.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            // Arrays.hashCode maps consecutive integer keys to few distinct values.
+            return com.dynatrace.hash4j.hashing.Hashing.komihash5_0().hashBytesToInt(bytes) + (int) keyspaceId;
+        }
+    }
+
+    enum Acquisition {
+        ACQUIRED,
+        ALREADY_HELD,
+        CONFLICT,
+        RETIRED
+    }
+
+    final Key key;
+
+    /** The value after all submitted commits, or null if it has not been read. Used only by holders. */
+    volatile byte @Nullable [] submittedValue;
+
+    /** The value that the exclusive holder has written, or null. Used only by that holder. */
+    byte @Nullable [] uncommittedValue;
+
+    /** The number of {@link #uncommittedValue} in the holder's {@link UncommittedRows}. */
+    int uncommittedVersion;
+
+    private volatile @Nullable CompletableFuture<@Nullable Void> pendingCommit;
+    private List<Transaction> holders = List.of();
+    private boolean exclusive;
+    private boolean retired;
+    private int waiterCount;
+    private @Nullable Deque<CompletableFuture<Boolean>> releaseSignals;
+
+    KeyLock(Key key) {
+        this.key = key;
+    }
+
+    synchronized Acquisition tryAcquire(Transaction transaction, boolean exclusiveRequest) {
+        if (retired) {
+            return Acquisition.RETIRED;
+        }
+        if (holders.isEmpty()) {
+            holders = List.of(transaction);
+            exclusive = exclusiveRequest;
+            return Acquisition.ACQUIRED;
+        }
+        boolean held = holders.contains(transaction);
+        if ((exclusive || exclusiveRequest) && (!held || holders.size() > 1)) {
+            return Acquisition.CONFLICT;
+        }
+        exclusive |= exclusiveRequest;
+        if (held) {
+            return Acquisition.ALREADY_HELD;
+        }
+        holders = Stream.concat(holders.stream(), Stream.of(transaction)).toList();
+        return Acquisition.ACQUIRED;
+    }
+
+    synchronized List<Transaction> listBlockers(Transaction transaction, boolean exclusiveRequest) {
+        return exclusive || exclusiveRequest ? listOtherHolders(transaction) : List.of();
+    }
+
+    synchronized boolean isModifiedBy(Transaction transaction) {
+        return holders.contains(transaction) && uncommittedValue != null;
+    }
+
+    /** Returns a future that completes when the request should be tried again; {@link #removeWaiter} must follow. */
+    synchronized CompletableFuture<Boolean> addWaiter(
+            Transaction transaction, boolean exclusiveRequest, boolean first) {
+        CompletableFuture<Boolean> signal = new CompletableFuture<>();
+        waiterCount++;
+        if (releaseSignals == null) {
+            releaseSignals = new ArrayDeque<>();
+        }
+        if (listBlockers(transaction, exclusiveRequest).isEmpty()) {
+            signal.complete(true);
+        } else if (first) {
+            releaseSignals.addFirst(signal);
+        } else {
+            releaseSignals.addLast(signal);
+        }
+        return signal;
+    }
+
+    /** Passes the signal on unless the lock is now held exclusively. Returns whether this object is retired. */
+    synchronized boolean removeWaiter(CompletableFuture<Boolean> signal) {
+        waiterCount--;
+        boolean signalled = !requireNonNull(releaseSignals).removeIf(queued -> queued == signal);
+        if (signalled && holders.isEmpty()) {
+            signalWaiters();
+        }
+        return retireIfUnused();
+    }
+
+    /** Lets the other waiters try again after a waiter has acquired the lock in shared mode. */
+    synchronized void signalWaiters() {
+        while (releaseSignals != null && !releaseSignals.isEmpty()) {
+            releaseSignals.removeFirst().complete(true);
+            if (holders.isEmpty()) {
+                return;
+            }
+        }
+    }
+
+    /** Makes the holder's value the pending image of {@code commit}, unless that is null. Returns whether this object is retired. */
+    synchronized boolean release(Transaction transaction, @Nullable CompletableFuture<@Nullable Void> commit) {
+        if (commit != null) {
+            pendingCommit = commit;
+            if (uncommittedValue != null) {
+                submittedValue = uncommittedValue;
+            }
+        }
+        uncommittedValue = null;
+        holders = holders.size() == 1 ? List.of() : listOtherHolders(transaction);
+        signalWaiters();
+        return retireIfUnused();
+    }
+
+    @Nullable
+    CompletableFuture<@Nullable Void> getPendingCommit() {
+        return pendingCommit;
+    }
+
+    /** Returns whether this object is retired. */
+    synchronized boolean finishCommit(CompletableFuture<@Nullable Void> commit) {
+        if (commit == pendingCommit) {
+            pendingCommit = null;
+        }
+        return retireIfUnused();
+    }
+
+    private List<Transaction> listOtherHolders(Transaction transaction) {
+        return holders.stream().filter(holder -> !holder.equals(transaction)).toList();
+    }
+
+    private boolean retireIfUnused() {
+        retired |= holders.isEmpty() && waiterCount == 0 && pendingCommit == null;
+        return retired;
+    }
+}

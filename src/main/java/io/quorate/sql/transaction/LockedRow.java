@@ -1,0 +1,25 @@
+package io.quorate.sql.transaction;
+
+import org.jspecify.annotations.Nullable;
+
+/** The newest version of a row that the transaction has locked. */
+public final class LockedRow {
+    final KeyLock lock;
+    private final byte[] image;
+    private final @Nullable Object[] values;
+
+    LockedRow(KeyLock lock, byte[] image, @Nullable Object[] values) {
+        this.lock = lock;
+        this.image = image;
+        this.values = values;
+    }
+
+    public byte[] getImage() {
+        return image;
+    }
+
+    /** Returns the values of all columns. The array must not be modified. */
+    public @Nullable Object[] getValues() {
+        return values;
+    }
+}

@@ -1,0 +1,118 @@
+package io.quorate.sql.transaction;
+
+import io.quorate.schema.Column;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.KeyCodec;
+import io.quorate.schema.codec.RowCodec;
+import io.quorate.store.Catalog;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a table with its codecs. An index number is a position in the definition's indexes. Immutable. */
+public final class TableLayout {
+    public static final int PRIMARY = 0;
+
+    private final TableDefinition definition;
+    private final long version;
+    private final RowCodec rowCodec;
+    private final KeyCodec[] keyCodecs;
+    private final int[][] columnPositions;
+    private final int autoIncrementPosition;
+
+    public TableLayout(Catalog catalog, TableDefinition definition) {
+        this.definition = definition;
+        version = catalog.getLayoutVersion(definition.id());
+        rowCodec = new RowCodec(definition);
+        keyCodecs = definition.indexes().stream()
+                .map(index -> new KeyCodec(definition, index))
+                .toArray(KeyCodec[]::new);
+        columnPositions = definition.indexes().stream()
+                .map(index -> index.columnIds().stream()
+                        .mapToInt(definition::findColumnPositionById)
+                        .toArray())
+                .toArray(int[][]::new);
+        autoIncrementPosition = definition.findAutoIncrementPosition();
+    }
+
+    public TableDefinition getDefinition() {
+        return definition;
+    }
+
+    long getVersion() {
+        return version;
+    }
+
+    boolean isCurrent(Catalog catalog) {
+        return catalog.getLayoutVersion(definition.id()) == version;
+    }
+
+    public RowCodec getRowCodec() {
+        return rowCodec;
+    }
+
+    public KeyCodec getKeyCodec(int indexNumber) {
+        return keyCodecs[indexNumber];
+    }
+
+    public Column getColumn(int position) {
+        return definition.columns().get(position);
+    }
+
+    public int getColumnCount() {
+        return definition.columns().size();
+    }
+
+    public IndexDefinition getIndex(int indexNumber) {
+        return definition.indexes().get(indexNumber);
+    }
+
+    public int getIndexCount() {
+        return keyCodecs.length;
+    }
+
+    /** Returns the positions of the index's own columns. The array must not be modified. */
+    public int[] getColumnPositions(int indexNumber) {
+        return columnPositions[indexNumber];
+    }
+
+    /** Returns the position of the AUTO_INCREMENT column, or -1. */
+    public int getAutoIncrementPosition() {
+        return autoIncrementPosition;
+    }
+
+    public byte[] extractPrimaryKey(int indexNumber, byte[] storedKey) {
+        return indexNumber == PRIMARY
+                ? storedKey
+                : Arrays.copyOfRange(
+                        storedKey,
+                        keyCodecs[indexNumber].getPrefixLength(storedKey, columnPositions[indexNumber].length),
+                        storedKey.length);
+    }
+
+    /** Returns the encoded index columns of {@code row}, or null if there is no row or one of them is NULL. */
+    byte @Nullable [] encodeUniqueKey(int indexNumber, @Nullable Object @Nullable [] row) {
+        if (row == null) {
+            return null;
+        }
+        int[] positions = columnPositions[indexNumber];
+        @Nullable Object[] values = new @Nullable Object[positions.length];
+        for (int i = 0; i < positions.length; i++) {
+            values[i] = row[positions[i]];
+            if (values[i] == null) {
+                return null;
+            }
+        }
+        return keyCodecs[indexNumber].encodePrefix(values);
+    }
+
+    boolean haveSameValues(int indexNumber, @Nullable Object[] first, @Nullable Object[] second) {
+        for (int position : columnPositions[indexNumber]) {
+            if (!Objects.equals(first[position], second[position])) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

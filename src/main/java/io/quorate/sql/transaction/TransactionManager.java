@@ -1,0 +1,60 @@
+package io.quorate.sql.transaction;
+
+import io.quorate.sql.CommitService;
+import io.quorate.store.Store;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+
+/** The state that the transactions of one node share. Thread-safe. */
+public final class TransactionManager {
+    final Store store;
+    final CommitService commitService;
+    final Semaphore memoryPool;
+    private final WriteGate gate = new WriteGate();
+    private volatile EpochState state = new EpochState(CommitService.NO_EPOCH);
+
+    public TransactionManager(Store store, CommitService commitService, Semaphore memoryPool) {
+        this.store = store;
+        this.commitService = commitService;
+        this.memoryPool = memoryPool;
+    }
+
+    public WriteGate getGate() {
+        return gate;
+    }
+
+    /** Ends the lock waits of the previous epoch. Its other transactions fail at their next statement. */
+    public void handleStepDown() {
+        state.locks().wakeAllWaiters();
+    }
+
+    /** Starts the clock of {@link #getEpochAge} if this node has become the primary. */
+    public void observeEpoch() {
+        advanceState(commitService.getWritableEpoch());
+    }
+
+    /** Returns a lower bound of the time for which this node has been the primary of {@code epoch}. */
+    public Duration getEpochAge(long epoch) {
+        return Duration.ofNanos(System.nanoTime() - advanceState(epoch).startNanos());
+    }
+
+    EpochState getEpochState(long epoch) {
+        EpochState current = advanceState(epoch);
+        if (current.epoch() != epoch || epoch == CommitService.NO_EPOCH) {
+            throw commitService.createWriteRefusal();
+        }
+        return current;
+    }
+
+    private EpochState advanceState(long epoch) {
+        if (state.epoch() < epoch) {
+            synchronized (this) {
+                if (state.epoch() < epoch) {
+                    handleStepDown();
+                    state = new EpochState(epoch);
+                }
+            }
+        }
+        return state;
+    }
+}

@@ -1,0 +1,76 @@
+package io.quorate.sql.write;
+
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
+import io.quorate.sql.expression.Coercibility;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.plan.Scope;
+import io.quorate.sql.syntax.Node;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.TableLayout;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The assignment of an expression to a column; a null {@code source} stands for DEFAULT. */
+record ColumnAssignment(int position, @Nullable Evaluator source) {
+    static final String CLAUSE = "field list";
+
+    /** Returns a binder for assigned values. If the scope has a second copy of the columns, VALUES() refers to it. */
+    static ExpressionBinder createBinder(Scope scope, TableLayout table, boolean hasInsertedRow) {
+        return scope.createBinder((node, binder) -> {
+            if (!(node instanceof Node.Call call
+                    && call.arguments().size() == 1
+                    && call.arguments().getFirst() instanceof Node.ColumnName name)) {
+                return scope.resolveNode(node, binder, CLAUSE);
+            }
+            int position = scope.getPosition(name, CLAUSE);
+            if (call.name().equals("DEFAULT")) {
+                Column column = table.getColumn(position % table.getColumnCount());
+                return scope.bindColumn(position)
+                        .withEvaluator((_, context) -> RowEditor.getDefaultValue(column, context));
+            }
+            return hasInsertedRow
+                    ? scope.bindColumn(position % table.getColumnCount() + table.getColumnCount())
+                    : binder.bindNode(Node.Literal.NULL);
+        });
+    }
+
+    static List<ColumnAssignment> bindAll(
+            List<Statement.Assignment> assignments, Scope targets, ExpressionBinder binder) {
+        return assignments.stream()
+                .map(assignment -> bindValue(
+                        targets,
+                        targets.getPosition((Node.ColumnName) assignment.target(), CLAUSE),
+                        assignment.value(),
+                        binder))
+                .toList();
+    }
+
+    static ColumnAssignment bindValue(Scope targets, int position, Node value, ExpressionBinder binder) {
+        return new ColumnAssignment(
+                position,
+                switch (value) {
+                    case Node.Default _ -> null;
+                    // Coercion accepts any value, so the plan does not depend on the type of this parameter.
+                    case Node.Parameter(int index) -> (_, context) -> context.getParameter(index);
+                    default ->
+                        convertSource(
+                                        binder.bindNode(value),
+                                        targets.bindColumn(position).type())
+                                .evaluator();
+                });
+    }
+
+    /** Applies the conversions that depend on the type of the expression, which its values do not carry. */
+    private static Expression convertSource(Expression source, ColumnType target) {
+        if (target.kind().isNumeric() && source.coercibility() == Coercibility.HEXADECIMAL) {
+            return Conversions.toNumber(source);
+        }
+        return target.kind().isString() && source.getKind().isTemporal()
+                ? Conversions.toStringOf(source, target.collation())
+                : source;
+    }
+}

@@ -1,0 +1,39 @@
+package io.quorate.sql.write;
+
+import io.quorate.sql.UpdateResult;
+import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.PlanningContext;
+import io.quorate.sql.plan.Scope;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.LockedRow;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.TableWrites;
+import java.util.List;
+
+/** The plan of a DELETE. */
+public final class DeletePlan implements WritePlan {
+    private final TableLayout table;
+    private final RowSelector selector;
+
+    public DeletePlan(Statement.Delete statement, PlanningContext planning) {
+        table = planning.resolveUserTable(statement.table());
+        Scope scope = new Scope(
+                planning,
+                Scope.listEntries(table.getDefinition(), statement.table().alias()),
+                null);
+        selector = new RowSelector(table, statement.table(), statement.selection(), scope);
+    }
+
+    @Override
+    public Access getAccess() {
+        return selector.getAccess();
+    }
+
+    @Override
+    public UpdateResult executeWrite(ExecutionContext context) {
+        TableWrites writes = context.openWrites(table);
+        List<LockedRow> rows = selector.lockRows(writes, context);
+        rows.forEach(writes::deleteRow);
+        return new UpdateResult(rows.size(), 0, "");
+    }
+}

@@ -1,0 +1,107 @@
+package io.quorate.sql.write;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.UpdateResult;
+import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.PlanningContext;
+import io.quorate.sql.plan.Scope;
+import io.quorate.sql.syntax.Node;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.TableWrites;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The plan of an INSERT or a REPLACE.
+ *
+ * @param positions the columns that each row of values assigns
+ */
+public record InsertPlan(
+        TableLayout table,
+        int[] positions,
+        int[] omittedPositions,
+        List<List<ColumnAssignment>> rows,
+        List<ColumnAssignment> onDuplicate,
+        boolean ignore,
+        boolean replace)
+        implements WritePlan {
+    public static InsertPlan of(Statement.Insert statement, PlanningContext planning) {
+        TableLayout table = planning.resolveUserTable(statement.table());
+        List<Scope.Entry> columns =
+                Scope.listEntries(table.getDefinition(), statement.table().alias());
+        Scope scope = new Scope(planning, columns, null);
+        int[] positions = resolvePositions(statement, table, scope);
+        int[] omittedPositions = IntStream.range(0, table.getColumnCount())
+                .filter(column -> Arrays.stream(positions).noneMatch(position -> position == column))
+                .toArray();
+        ExpressionBinder binder = ColumnAssignment.createBinder(scope, table, false);
+        List<List<ColumnAssignment>> rows = new ArrayList<>();
+        for (List<Node> values : statement.rows()) {
+            checkValueCount(values.size(), positions.length, rows.size());
+            rows.add(IntStream.range(0, positions.length)
+                    .mapToObj(index -> ColumnAssignment.bindValue(scope, positions[index], values.get(index), binder))
+                    .toList());
+        }
+        Stream<Scope.Entry> insertedRow = columns.stream()
+                .map(entry -> new Scope.Entry(
+                        null,
+                        requireNonNullElse(statement.rowAlias(), ""),
+                        entry.column(),
+                        statement.rowAlias() == null));
+        Scope duplicateScope =
+                new Scope(planning, Stream.concat(columns.stream(), insertedRow).toList(), null);
+        List<ColumnAssignment> onDuplicate = ColumnAssignment.bindAll(
+                statement.onDuplicate(), scope, ColumnAssignment.createBinder(duplicateScope, table, true));
+        return new InsertPlan(
+                table, positions, omittedPositions, rows, onDuplicate, statement.ignore(), statement.replace());
+    }
+
+    private static int[] resolvePositions(Statement.Insert statement, TableLayout table, Scope scope) {
+        if (statement.columns().isEmpty()) {
+            return IntStream.range(0, statement.rows().getFirst().isEmpty() ? 0 : table.getColumnCount())
+                    .toArray();
+        }
+        Set<Integer> positions = new LinkedHashSet<>();
+        for (Node.ColumnName column : statement.columns()) {
+            if (!positions.add(scope.getPosition(column, ColumnAssignment.CLAUSE))) {
+                throw new SqlException(
+                        ErrorCode.COLUMN_SPECIFIED_TWICE, "Column '" + column.name() + "' specified twice");
+            }
+        }
+        return positions.stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    private static void checkValueCount(int valueCount, int columnCount, int rowIndex) {
+        if (valueCount != columnCount) {
+            throw new SqlException(
+                    ErrorCode.VALUE_COUNT_MISMATCH, "Column count doesn't match value count at row " + (rowIndex + 1));
+        }
+    }
+
+    @Override
+    public @Nullable Access getAccess() {
+        return null;
+    }
+
+    @Override
+    public UpdateResult executeWrite(ExecutionContext context) {
+        int rowCount = rows.size();
+        for (@Nullable Object[] values : context.getAdditionalRows()) {
+            checkValueCount(values.length, positions.length, rowCount++);
+        }
+        // Moving to a worker before the first row leaves no gap in the AUTO_INCREMENT values.
+        context.recordWork(rowCount * table.getIndexCount() * TableWrites.LOOKUP_WORK);
+        return new Insertion(this, context, rowCount).insertRows();
+    }
+}

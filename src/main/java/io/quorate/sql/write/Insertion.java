@@ -1,0 +1,212 @@
+package io.quorate.sql.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Coercion;
+import io.quorate.sql.UpdateResult;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.SqlMode;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.LockedRow;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.TableWrites;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of an {@link InsertPlan}. */
+final class Insertion {
+    private final InsertPlan plan;
+    private final TableLayout table;
+    private final ExecutionContext context;
+    private final int rowCount;
+    private final TableWrites writes;
+    private final RowEditor editor;
+    private final int counterPosition;
+
+    /** The reserved AUTO_INCREMENT values that are still unused, as unsigned numbers; the end is exclusive. */
+    private long nextReservedId;
+
+    private long reservedIdEnd;
+
+    /** The value generated for the current row, or 0. */
+    private long generatedId;
+
+    private long firstInsertedId;
+    private long lastWrittenId;
+    private long affectedRowCount;
+    private long duplicateCount;
+
+    Insertion(InsertPlan plan, ExecutionContext context, int rowCount) {
+        this.plan = plan;
+        this.table = plan.table();
+        this.context = context;
+        this.rowCount = rowCount;
+        writes = context.openWrites(table);
+        editor = new RowEditor(writes, context, plan.ignore());
+        counterPosition = table.getAutoIncrementPosition();
+    }
+
+    UpdateResult insertRows() {
+        @Nullable Object[] defaults = createDefaultRow();
+        int rowIndex = 0;
+        for (List<ColumnAssignment> assignments : plan.rows()) {
+            @Nullable Object[] row = defaults.clone();
+            for (ColumnAssignment assignment : assignments) {
+                int position = assignment.position();
+                row[position] = assignment.source() == null
+                        ? getDefaultValue(position)
+                        : coerceValue(assignment.source().evaluate(row, context), position);
+            }
+            insertRow(row, rowIndex++);
+        }
+        for (@Nullable Object[] values : context.getAdditionalRows()) {
+            @Nullable Object[] row = defaults.clone();
+            for (int i = 0; i < values.length; i++) {
+                row[plan.positions()[i]] = coerceValue(values[i], plan.positions()[i]);
+            }
+            insertRow(row, rowIndex++);
+        }
+        return createResult();
+    }
+
+    /** A value can refer to a column that is assigned later, and then reads its constant default. */
+    private @Nullable Object[] createDefaultRow() {
+        @Nullable Object[] row = new @Nullable Object[table.getColumnCount()];
+        for (int position : plan.positions()) {
+            row[position] = table.getColumn(position).defaultValue() instanceof ColumnDefault.Constant(Object value)
+                    ? value
+                    : null;
+        }
+        for (int position : plan.omittedPositions()) {
+            row[position] = getDefaultValue(position);
+        }
+        return row;
+    }
+
+    private @Nullable Object getDefaultValue(int position) {
+        return position == counterPosition ? null : RowEditor.getDefaultValue(table.getColumn(position), context);
+    }
+
+    private @Nullable Object coerceValue(@Nullable Object value, int position) {
+        if (value == null && position == counterPosition) {
+            return null;
+        }
+        // NULL in a NOT NULL column of a single row is an error even outside strict mode.
+        return value == null && rowCount == 1 && !plan.ignore()
+                ? Coercion.coerce(null, table.getColumn(position), context.getTimeZone(), 1)
+                : editor.coerceValue(value, position);
+    }
+
+    private void insertRow(@Nullable Object[] row, int rowIndex) {
+        generatedId = 0;
+        if (counterPosition >= 0
+                && (row[counterPosition] == null
+                        || (Objects.equals(row[counterPosition], 0L)
+                                && !context.hasSqlMode(SqlMode.NO_AUTO_VALUE_ON_ZERO)))) {
+            generatedId = generateId(rowIndex);
+            row[counterPosition] = Conversions.fromUnsigned(generatedId);
+        }
+        TableWrites.Conflict conflict;
+        do {
+            conflict = writes.writeRow(null, row);
+        } while (conflict != null && !resolveConflict(conflict, row));
+        if (conflict == null) {
+            recordInsertion(row);
+        }
+        editor.finishRow();
+    }
+
+    /** Returns false if the insertion must be tried again. */
+    private boolean resolveConflict(TableWrites.Conflict conflict, @Nullable Object[] row) {
+        if (!plan.replace() && plan.onDuplicate().isEmpty()) {
+            editor.reportDuplicate(conflict, row);
+            duplicateCount++;
+            return true;
+        }
+        // The lock on the conflicting key keeps its row from being deleted or moved.
+        LockedRow existing = requireNonNull(writes.lockRow(conflict.primaryKey(), Statement.Locking.FOR_UPDATE));
+        if (!plan.replace()) {
+            updateDuplicate(existing, row);
+            return true;
+        }
+        writes.deleteRow(existing);
+        // MySQL replaces a row in place at the last unique index, and counts no deletion if nothing changes.
+        boolean atLastUniqueIndex = IntStream.range(conflict.indexNumber() + 1, table.getIndexCount())
+                .noneMatch(number -> table.getIndex(number).unique());
+        if (!atLastUniqueIndex || !Arrays.equals(existing.getValues(), row)) {
+            affectedRowCount++;
+            duplicateCount++;
+        }
+        return false;
+    }
+
+    private void updateDuplicate(LockedRow existing, @Nullable Object[] insertedRow) {
+        @Nullable Object[] combined = Arrays.copyOf(existing.getValues(), 2 * insertedRow.length);
+        System.arraycopy(insertedRow, 0, combined, insertedRow.length, insertedRow.length);
+        RowEditor.Outcome outcome = editor.updateRow(existing, combined, plan.onDuplicate());
+        if (outcome == RowEditor.Outcome.CHANGED) {
+            affectedRowCount += 2;
+            duplicateCount++;
+            recordWrittenId(combined);
+        } else if (context.getSessionAccess().getOptions().foundRows()) {
+            affectedRowCount++;
+            duplicateCount++;
+        }
+    }
+
+    /** Like MySQL, reserves a value for every row at once, so that the values of one statement are consecutive. */
+    private long generateId(int rowIndex) {
+        if (Long.compareUnsigned(nextReservedId, reservedIdEnd) >= 0) {
+            int count = reservedIdEnd == 0 ? rowCount : rowCount - rowIndex;
+            nextReservedId = writes.getAutoIncrementCounter().reserveValues(count);
+            reservedIdEnd = nextReservedId + count;
+        }
+        ColumnType type = table.getColumn(counterPosition).type();
+        long maxValue = type.kind() == TypeKind.BIGINT && type.unsigned() ? -1 : type.getMaxUnscaledValue();
+        return Long.compareUnsigned(nextReservedId, maxValue) > 0 ? maxValue : nextReservedId;
+    }
+
+    private void recordInsertion(@Nullable Object[] row) {
+        affectedRowCount++;
+        firstInsertedId = firstInsertedId == 0 ? generatedId : firstInsertedId;
+        recordWrittenId(row);
+        if (counterPosition >= 0
+                && row[counterPosition] instanceof Number id
+                && id.doubleValue() > 0
+                && Long.compareUnsigned(id.longValue(), nextReservedId) >= 0) {
+            nextReservedId = id.longValue() == -1 ? -1 : id.longValue() + 1;
+            if (generatedId == 0) {
+                writes.getAutoIncrementCounter().advancePast(id);
+            }
+        }
+    }
+
+    private void recordWrittenId(@Nullable Object[] row) {
+        if (counterPosition >= 0 && row[counterPosition] instanceof Number id) {
+            lastWrittenId = id.longValue();
+        }
+    }
+
+    private UpdateResult createResult() {
+        long insertId = firstInsertedId;
+        if (insertId != 0) {
+            context.setGeneratedInsertId(insertId);
+        } else {
+            insertId = context.getAssignedInsertId() != 0 ? context.getAssignedInsertId() : lastWrittenId;
+        }
+        return new UpdateResult(
+                affectedRowCount,
+                insertId,
+                rowCount == 1
+                        ? ""
+                        : "Records: " + rowCount + "  Duplicates: " + duplicateCount + "  Warnings: "
+                                + context.getWarningCount());
+    }
+}

@@ -1,0 +1,140 @@
+package io.quorate.sql.write;
+
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Coercion;
+import io.quorate.schema.value.Temporals;
+import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.transaction.LockedRow;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.TableWrites;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the column values of the rows that one statement writes. */
+final class RowEditor {
+    /** The effect of assignments on an existing row. */
+    enum Outcome {
+        CHANGED,
+        UNCHANGED,
+        DUPLICATE_IGNORED
+    }
+
+    private final TableLayout table;
+    private final TableWrites writes;
+    private final ExecutionContext context;
+    private final boolean ignore;
+    private final Consumer<SqlException> invalidDataHandler;
+    private long rowNumber = 1;
+
+    RowEditor(TableWrites writes, ExecutionContext context, boolean ignore) {
+        this.table = writes.getTable();
+        this.writes = writes;
+        this.context = context;
+        this.ignore = ignore;
+        this.invalidDataHandler = context::reportInvalidData;
+    }
+
+    /** Returns the value of an omitted column; that of an AUTO_INCREMENT column is 0. */
+    static @Nullable Object getDefaultValue(Column column, EvaluationContext context) {
+        return switch (column.defaultValue()) {
+            case ColumnDefault.Constant(Object value) -> value;
+            case ColumnDefault.CurrentTimestamp _ -> getCurrentTimestamp(column.type(), context);
+            case ColumnDefault.AutoIncrement _ -> 0L;
+            case ColumnDefault.None _ when column.nullable() -> null;
+            case ColumnDefault.None _ -> {
+                if (column.type().kind() != TypeKind.ENUM) {
+                    context.reportInvalidData(new SqlException(
+                            ErrorCode.NO_DEFAULT_VALUE, "Field '" + column.name() + "' doesn't have a default value"));
+                }
+                yield Coercion.getImplicitDefault(column.type());
+            }
+        };
+    }
+
+    private static Object getCurrentTimestamp(ColumnType type, EvaluationContext context) {
+        Instant now = Temporals.truncateInstant(context.getStartTime(), type.scale());
+        return type.kind() == TypeKind.TIMESTAMP ? now : LocalDateTime.ofInstant(now, context.getTimeZone());
+    }
+
+    /** Advances the row number that error messages name. */
+    void finishRow() {
+        rowNumber++;
+    }
+
+    @Nullable
+    Object coerceValue(@Nullable Object value, int position) {
+        return Coercion.coerceIgnoringErrors(
+                value, table.getColumn(position), context.getTimeZone(), rowNumber, invalidDataHandler);
+    }
+
+    /**
+     * Applies {@code assignments} from left to right, and writes the row if it changes.
+     *
+     * @param row a copy of the values of {@code current}, followed by any other values that the assignments read
+     */
+    Outcome updateRow(LockedRow current, @Nullable Object[] row, List<ColumnAssignment> assignments) {
+        for (ColumnAssignment assignment : assignments) {
+            int position = assignment.position();
+            row[position] = assignment.source() == null
+                    ? getDefaultValue(table.getColumn(position), context)
+                    : coerceValue(assignment.source().evaluate(row, context), position);
+        }
+        @Nullable
+        Object[] values = row.length == table.getColumnCount() ? row : Arrays.copyOf(row, table.getColumnCount());
+        if (Arrays.equals(values, current.getValues())) {
+            return Outcome.UNCHANGED;
+        }
+        setUpdateTimestamps(values, assignments);
+        TableWrites.Conflict conflict = writes.writeRow(current, values);
+        if (conflict != null) {
+            reportDuplicate(conflict, values);
+            return Outcome.DUPLICATE_IGNORED;
+        }
+        int counterPosition = table.getAutoIncrementPosition();
+        if (counterPosition >= 0 && !Objects.equals(values[counterPosition], current.getValues()[counterPosition])) {
+            writes.getAutoIncrementCounter().advancePast(values[counterPosition]);
+        }
+        return Outcome.CHANGED;
+    }
+
+    /** Throws error 1062, or adds it as a warning under IGNORE. */
+    void reportDuplicate(TableWrites.Conflict conflict, @Nullable Object[] values) {
+        String entry = Arrays.stream(table.getColumnPositions(conflict.indexNumber()))
+                .mapToObj(position -> ValueFormat.describeValue(
+                        values[position], table.getColumn(position).type().scale()))
+                .collect(Collectors.joining("-"));
+        SqlException error = new SqlException(
+                ErrorCode.DUPLICATE_ENTRY,
+                "Duplicate entry '" + entry + "' for key '"
+                        + table.getDefinition().name() + "."
+                        + table.getIndex(conflict.indexNumber()).name() + "'");
+        if (!ignore) {
+            throw error;
+        }
+        context.addWarning(error);
+    }
+
+    private void setUpdateTimestamps(@Nullable Object[] values, List<ColumnAssignment> assignments) {
+        for (int position = 0; position < values.length; position++) {
+            Column column = table.getColumn(position);
+            if (column.onUpdateCurrentTimestamp()
+                    && assignments.stream().map(ColumnAssignment::position).noneMatch(Predicate.isEqual(position))) {
+                values[position] = getCurrentTimestamp(column.type(), context);
+            }
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.quorate.sql.write;
+
+import io.quorate.sql.UpdateResult;
+import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.PlanningContext;
+import io.quorate.sql.plan.Scope;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.LockedRow;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.TableWrites;
+import java.util.List;
+
+/** The plan of an UPDATE. All rows are selected before the first is changed, so none is changed twice. */
+public final class UpdatePlan implements WritePlan {
+    private final TableLayout table;
+    private final RowSelector selector;
+    private final List<ColumnAssignment> assignments;
+    private final boolean ignore;
+
+    public UpdatePlan(Statement.Update statement, PlanningContext planning) {
+        table = planning.resolveUserTable(statement.table());
+        Scope scope = new Scope(
+                planning,
+                Scope.listEntries(table.getDefinition(), statement.table().alias()),
+                null);
+        selector = new RowSelector(table, statement.table(), statement.selection(), scope);
+        assignments = ColumnAssignment.bindAll(
+                statement.assignments(), scope, ColumnAssignment.createBinder(scope, table, false));
+        ignore = statement.ignore();
+    }
+
+    @Override
+    public Access getAccess() {
+        return selector.getAccess();
+    }
+
+    @Override
+    public UpdateResult executeWrite(ExecutionContext context) {
+        TableWrites writes = context.openWrites(table);
+        RowEditor editor = new RowEditor(writes, context, ignore);
+        List<LockedRow> rows = selector.lockRows(writes, context);
+        int changedCount = 0;
+        for (LockedRow row : rows) {
+
+            changedCount +=
+                    editor.updateRow(row, row.getValues().clone(), assignments) == RowEditor.Outcome.CHANGED ? 1 : 0;
+            editor.finishRow();
+        }
+        return new UpdateResult(
+                context.getSessionAccess().getOptions().foundRows() ? rows.size() : changedCount,
+                context.getAssignedInsertId(),
+                "Rows matched: " + rows.size() + "  Changed: " + changedCount + "  Warnings: "
+                        + context.getWarningCount());
+    }
+}

@@ -1,0 +1,110 @@
+package io.quorate.sql;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.store.CatalogChange;
+import io.quorate.store.CatalogEntry;
+import io.quorate.store.SessionResult;
+import io.quorate.store.Store;
+import io.quorate.store.StoreOptions;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+
+/** A SQL engine on a real store and a {@link TestLog}, with a database named {@code test} and without migrations. */
+public final class TestEngine implements DdlService, AutoCloseable {
+    private static final int EVENT_LOOP_COUNT = 2;
+
+    private final Store store;
+    private final TestLog log;
+    private final SqlEngine engine;
+    private final List<ExecutorService> eventLoops = Stream.generate(Executors::newSingleThreadExecutor)
+            .limit(EVENT_LOOP_COUNT)
+            .toList();
+    private final List<TestSession> sessions = new ArrayList<>();
+
+    public TestEngine(Path directory) {
+        store = Store.open(directory, StoreOptions.STANDARD);
+        log = new TestLog(store);
+        engine = new SqlEngine(store, log, this);
+        changeCatalog(
+                        1,
+                        List.of(new CatalogChange.CreateDatabase(new DatabaseDefinition("test", Collation.DEFAULT))),
+                        null)
+                .join();
+    }
+
+    TestLog getLog() {
+        return log;
+    }
+
+    public TestSession openSession() {
+        return openSession(Role.ADMIN);
+    }
+
+    synchronized TestSession openSession(Role role) {
+        return openSession(role, sessions.size() + 1L);
+    }
+
+    synchronized TestSession openSession(Role role, long connectionId) {
+        TestSession session =
+                new TestSession(engine, connectionId, role, eventLoops.get(sessions.size() % EVENT_LOOP_COUNT));
+        sessions.add(session);
+        session.executeAll("USE test");
+        return session;
+    }
+
+    TableDefinition getTable(String name) {
+        return store.getCatalog().getTable("test", name);
+    }
+
+    TableHold holdWrites(String tableName) {
+        return engine.holdWrites(getTable(tableName).id());
+    }
+
+    void stepDown() {
+        log.stepDown();
+        engine.handleStepDown();
+    }
+
+    @Override
+    public CompletableFuture<Void> changeCatalog(long epoch, List<CatalogChange> changes, SessionResult sessionResult) {
+        List<Long> tableIds = changes.stream()
+                .flatMap(change -> change.listAffectedTableIds(store.getCatalog()).stream())
+                .toList();
+        List<TableHold> holds = tableIds.stream().map(engine::holdWrites).toList();
+        holds.forEach(hold -> hold.getDrained().join());
+        CompletableFuture<Void> commit = new CompletableFuture<>();
+        log.submit(
+                epoch,
+                new CatalogEntry(changes, tableIds, sessionResult).encode(),
+                error -> ExecutionControl.completeFuture(commit, error));
+        return commit.whenComplete((_, _) -> holds.forEach(TableHold::close));
+    }
+
+    @Override
+    public CompletableFuture<Void> alterTable(
+            long epoch, TableDefinition table, String statement, StatementContext context) {
+        return CompletableFuture.failedFuture(SqlException.unsupported("migrations in TestEngine"));
+    }
+
+    @Override
+    public RowSet listMigrations() {
+        return new RowSet(List.of(), List.of());
+    }
+
+    @Override
+    public void close() {
+        sessions.forEach(TestSession::close);
+        engine.close();
+        eventLoops.forEach(ExecutorService::close);
+        store.close();
+    }
+}

@@ -1,0 +1,113 @@
+package io.quorate.sql;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.store.ApplyResult;
+import io.quorate.store.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** A log on one store whose commits a test can delay and fail. Entries are applied on the calling thread. */
+public final class TestLog implements CommitService {
+    private record Entry(byte[] payload, Callback callback) {}
+
+    private final Store store;
+    private final Deque<Entry> pendingEntries = new ArrayDeque<>();
+    private volatile long currentEpoch = 1;
+    private volatile long writableEpoch = 1;
+    private volatile boolean majorityReachable = true;
+    private boolean paused;
+
+    TestLog(Store store) {
+        this.store = store;
+    }
+
+    synchronized void pauseCommits() {
+        paused = true;
+    }
+
+    synchronized void resumeCommits() {
+        paused = false;
+        commitPendingEntries();
+    }
+
+    synchronized int getPendingCount() {
+        return pendingEntries.size();
+    }
+
+    synchronized void commitPendingEntries() {
+        List<Runnable> callbacks = new ArrayList<>();
+        long index = store.getAppliedIndex();
+        while (!pendingEntries.isEmpty()) {
+            Entry entry = pendingEntries.removeFirst();
+            ApplyResult result = store.getApplier().apply(++index, entry.payload());
+            callbacks.add(() -> entry.callback()
+                    .complete(result instanceof ApplyResult.Rejected rejected ? rejected.error() : null));
+        }
+        if (!callbacks.isEmpty()) {
+            store.getApplier().writeBatch();
+            callbacks.forEach(Runnable::run);
+        }
+    }
+
+    /** Replaces a table's definition, as the apply of a cut-over does. */
+    synchronized void replaceTable(TableDefinition target) {
+        store.getApplier().skipEntry(store.getAppliedIndex() + 1);
+        store.getApplier().replaceTable(target.assignKeyspaceIds(store.getApplier()::allocateKeyspaceId), 0);
+        store.getApplier().writeBatch();
+    }
+
+    synchronized void stepDown() {
+        writableEpoch = NO_EPOCH;
+        pendingEntries.forEach(
+                entry -> entry.callback().complete(new SqlException(ErrorCode.OUTCOME_UNKNOWN, "deposed")));
+        pendingEntries.clear();
+    }
+
+    synchronized void startNextEpoch() {
+        writableEpoch = currentEpoch + 1;
+        currentEpoch = writableEpoch;
+    }
+
+    void loseMajority() {
+        majorityReachable = false;
+    }
+
+    @Override
+    public long getWritableEpoch() {
+        return writableEpoch;
+    }
+
+    @Override
+    public long getCurrentEpoch() {
+        return currentEpoch;
+    }
+
+    @Override
+    public SqlException createWriteRefusal() {
+        return new SqlException(ErrorCode.WRITE_REFUSED, "not the primary");
+    }
+
+    @Override
+    public void checkReadable() {}
+
+    @Override
+    public synchronized void submit(long epoch, byte[] payload, Callback callback) {
+        if (epoch != writableEpoch) {
+            callback.complete(createWriteRefusal());
+            return;
+        }
+        pendingEntries.add(new Entry(payload, callback));
+        if (!paused) {
+            commitPendingEntries();
+        }
+    }
+
+    @Override
+    public void confirmRead(long epoch, Callback callback) {
+        callback.complete(majorityReachable && epoch == writableEpoch ? null : createWriteRefusal());
+    }
+}
