@@ -50,8 +50,8 @@ public final class Arithmetic {
         registry.define(
                 "/",
                 2,
-                call -> bindOperator(
-                        call, Math::divideExact, Arithmetic::divideDecimals, (left, right) -> left / right));
+                call -> Conversions.toOutput(bindOperator(
+                        call, Math::divideExact, Arithmetic::divideDecimals, (left, right) -> left / right)));
         registry.define(
                 "DIV",
                 2,
@@ -66,7 +66,7 @@ public final class Arithmetic {
         int divisorScale = Math.max(divisor.scale(), 0);
         int groupCount = Math.max(
                 Math.ceilDiv(dividendScale, DIGIT_GROUP_SIZE) + Math.ceilDiv(divisorScale, DIGIT_GROUP_SIZE),
-                Math.ceilDiv(dividendScale + divisorScale + DIVISION_SCALE_INCREMENT, DIGIT_GROUP_SIZE));
+                Math.ceilDiv(dividendScale + divisorScale + DIVISION_SCALE_INCREMENT + 1, DIGIT_GROUP_SIZE));
         return dividend.divide(divisor, groupCount * DIGIT_GROUP_SIZE, RoundingMode.DOWN);
     }
 

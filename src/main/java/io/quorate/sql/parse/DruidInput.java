@@ -51,6 +51,7 @@ final class DruidInput {
     private final List<Token> tokens;
     private final BitSet unusedPlaceholders = new BitSet();
     private final Deque<Integer> intervalDepths = new ArrayDeque<>();
+    private final Deque<Integer> caseDepths = new ArrayDeque<>();
     private int depth;
     private int selectIndex = -1;
 
@@ -207,11 +208,16 @@ final class DruidInput {
             throw SqlException.unsupported(
                     word.equals("WITH") && getText(index + 1).equals("ROLLUP") ? "WITH ROLLUP" : word);
         }
-        if (!ReservedWords.SUPPORTED.contains(word)) {
+        boolean followsLimit = word.equals("ORDER")
+                && !getText(index - 1).equals(")")
+                && List.of(getText(index - 2), getText(index - 4)).contains("LIMIT");
+        if (followsLimit || !ReservedWords.SUPPORTED.contains(word)) {
             throw cursor.createSyntaxError(tokens.get(index));
         }
         if (word.equals("INTERVAL")) {
             intervalDepths.push(depth);
+        } else if (word.equals("CASE")) {
+            caseDepths.push(depth);
         }
         return word;
     }
@@ -222,7 +228,7 @@ final class DruidInput {
             return word.equals("VALUE")
                     || word.equals("ANY")
                     || word.equals("SOME")
-                    || (!getText(index - 1).equals("INTO")
+                    || (!List.of("INTO", "INSERT", "REPLACE").contains(getText(index - 1))
                             && (FUNCTIONS_WITH_KEYWORDS.contains(word)
                                     || FunctionTranslator.AGGREGATES.contains(word)));
         }
@@ -232,7 +238,7 @@ final class DruidInput {
         }
         boolean beforeValue = index + 1 < tokens.size() && tokens.get(index + 1).value() instanceof Node;
         return switch (word) {
-            case "END" -> endsOperand(index - 1);
+            case "END" -> endsOperand(index - 1) && caseDepths.removeFirstOccurrence(depth);
             case "ESCAPE", "OFFSET", "DATE", "TIME", "TIMESTAMP" -> beforeValue;
             case "DUPLICATE" -> getText(index + 1).equals("KEY");
             default -> false;

@@ -10,6 +10,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.stream.StreamSupport;
 
@@ -57,10 +59,9 @@ final class UncommittedRows {
             }
         }
         NavigableMap<byte[], Version> range = index.entries.subMap(start, true, end, false);
-        // The spliterator of a submap would first count its entries.
-        Iterable<Map.Entry<byte[], Version>> entries =
-                (descending ? range.descendingMap() : range).entrySet()::iterator;
-        return StreamSupport.stream(entries.spliterator(), false)
+        Iterator<Map.Entry<byte[], Version>> entries =
+                (descending ? range.descendingMap() : range).entrySet().iterator();
+        return StreamSupport.stream(Spliterators.spliteratorUnknownSize(entries, Spliterator.ORDERED), false)
                 .filter(entry -> entry.getValue().isCurrent())
                 .map(entry -> Map.entry(entry.getKey(), entry.getValue().image()))
                 .iterator();
