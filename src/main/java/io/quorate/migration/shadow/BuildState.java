@@ -24,8 +24,14 @@ record BuildState(long buildId, Stage stage, int generation, long stepId) {
         DELTA,
         /** In the shadow table, removing each changed key from the last generation of the delta. */
         DRAINING,
+        /** In the shadow table, which holds the whole delta and awaits {@link CollisionRepair}. */
+        REPAIRING,
         /** In the shadow table, which is complete. */
-        DIRECT
+        DIRECT;
+
+        boolean isDeltaApplied() {
+            return this == REPAIRING || this == DIRECT;
+        }
     }
 
     static BuildState createInitial() {

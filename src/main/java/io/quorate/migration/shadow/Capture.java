@@ -21,7 +21,6 @@ final class Capture implements CaptureHook {
 
     private volatile int conflictCount;
     private volatile @Nullable RuntimeException failure;
-    private boolean isShadowComplete;
     private boolean isCheckScheduled;
     private boolean isInstalled;
 
@@ -34,7 +33,6 @@ final class Capture implements CaptureHook {
                 keyspaces,
                 environment.limits().maxConflicts());
         recorder = new ChangeRecorder(environment.layout(), keyspaces, this::addSuspect);
-        isShadowComplete = state.stage() == Stage.DIRECT;
     }
 
     void install() {
@@ -86,11 +84,6 @@ final class Capture implements CaptureHook {
         state = nextState;
     }
 
-    void markShadowComplete(Batch batch) {
-        isShadowComplete = true;
-        checkConflicts(0, 0, batch);
-    }
-
     void markVerified(BuildState stateAtVerification, Batch batch) {
         checkConflicts(0, 0, batch);
         verifiedState = stateAtVerification;
@@ -121,7 +114,7 @@ final class Capture implements CaptureHook {
 
     void addSuspect(Suspect suspect, Batch batch) {
         conflicts.addSuspect(suspect, batch);
-        if (!isCheckScheduled && (isShadowComplete || suspect.kind() == Suspect.Kind.UNFIT)) {
+        if (!isCheckScheduled && (state.stage().isDeltaApplied() || suspect.kind() == Suspect.Kind.UNFIT)) {
             isCheckScheduled = true;
             var _ = environment.submitToApplyThread(taskBatch -> {
                 isCheckScheduled = false;
@@ -140,7 +133,7 @@ final class Capture implements CaptureHook {
         }
         List<Conflict> found;
         try {
-            conflicts.checkNewSuspects(isShadowComplete, batch);
+            conflicts.checkNewSuspects(state.stage().isDeltaApplied(), batch);
             found = conflicts.recheckConflicts(recheckLimit, resultLimit, batch);
         } catch (RuntimeException e) {
             failBuild(e, batch);

@@ -44,7 +44,9 @@ final class CatchUp {
         }
         if (capture.getState().stage() == Stage.DRAINING) {
             drainLastGeneration();
-            environment.runOnApplyThread(capture::markShadowComplete);
+            writeState(capture.getState().enterStage(Stage.REPAIRING));
+        }
+        if (capture.getState().stage() == Stage.REPAIRING) {
             if (context.layout().hasKeyOwners()) {
                 new CollisionRepair(context).repairVacatedKeys();
             }
