@@ -9,11 +9,13 @@ import io.quorate.cluster.WitnessDirectory;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.HttpServer;
 import io.quorate.cluster.security.TlsContexts;
+import io.quorate.migration.DiskSpace;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.node.account.AccountEndpoints;
 import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.admin.AdminService;
 import io.quorate.node.admin.TrafficMonitor;
+import io.quorate.node.migration.MigrationService;
 import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.replica.ApplyLoop;
 import io.quorate.node.replica.EventHistory;
@@ -21,16 +23,23 @@ import io.quorate.node.replica.FaultInjection;
 import io.quorate.node.replica.ReplicationDriver;
 import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.node.snapshot.SnapshotServer;
+import io.quorate.node.sql.SqlListener;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.OperationResult;
 import io.quorate.sql.CommitService;
+import io.quorate.sql.DdlService;
+import io.quorate.sql.SqlEngine;
+import io.quorate.sql.TableHold;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,8 +112,61 @@ public final class Node implements AutoCloseable {
         AccountRegistry accounts = AccountRegistry.open(store, options.credentials());
         new AccountEndpoints(accounts, driver.getCommitService()).registerRoutes(routes);
 
+        // The engine submits DDL to the migration service, which holds the engine's writes once both have started.
+        CompletableFuture<SqlEngine> createdEngine = new CompletableFuture<>();
+        MigrationService migrations =
+                createMigrationService(tableId -> createdEngine.join().holdWrites(tableId));
+        migrations.registerEndpoints(routes);
+        SqlEngine engine = createSqlEngine(migrations.getDdlService());
+        createdEngine.complete(engine);
+
         startReplication();
+        migrations.start();
+        startSqlListener(engine, accounts);
         startAdminServer(routes);
+    }
+
+    private MigrationService createMigrationService(LongFunction<TableHold> writeGate) {
+        DataDirectory directory = options.getDataDirectory();
+        return resources.register(new MigrationService(
+                new MigrationService.GroupAccess(
+                        options.config().group(),
+                        driver.getReplica(),
+                        driver.getCommitService(),
+                        driver.getMessenger(),
+                        events::record),
+                new MigrationService.LocalResources(
+                        store,
+                        applyLoop,
+                        pacer,
+                        directory.getMigrationDirectory(),
+                        DiskSpace.ofDirectory(directory.root())),
+                writeGate));
+    }
+
+    private SqlEngine createSqlEngine(DdlService ddlService) {
+        CommitService commits = driver.getCommitService();
+        SqlEngine engine = resources.register(new SqlEngine(store, commits, ddlService));
+        driver.getReplica().addStateListener(() -> {
+            if (commits.getWritableEpoch() == CommitService.NO_EPOCH) {
+                engine.handleStepDown();
+            }
+        });
+        return engine;
+    }
+
+    private void startSqlListener(SqlEngine engine, AccountRegistry accounts) {
+        LongConsumer readRecorder = pacer::recordReadLatency;
+        SqlListener.Backend backend = new SqlListener.Backend(
+                engine::openSession,
+                driver.getCommitService(),
+                driver.getReplica(),
+                store,
+                accounts,
+                readRecorder.andThen(traffic::recordRead));
+        resources
+                .register(new SqlListener(backend, options.credentials(), options.getSqlThreadCount(), registry))
+                .bindAddress(options.config().sqlAddress(), tls);
     }
 
     private void startReplication() {

@@ -7,6 +7,7 @@ import io.quorate.cluster.OperationException;
 import io.quorate.cluster.PeriodicTask;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -117,15 +118,17 @@ public final class TlsContexts implements AutoCloseable {
 
     private static Contexts buildContexts(TlsMaterial material) throws IOException, GeneralSecurityException {
         List<X509Certificate> authorities = material.parseAuthorities();
-        SslContextBuilder serverBuilder = SslContextBuilder.forServer(material.openIdentity(), material.openIdentity())
-                .trustManager(authorities);
+        PrivateKey key = material.parsePrivateKey();
+        List<X509Certificate> chain = material.parseCertificateChain();
+        SslContextBuilder serverBuilder =
+                SslContextBuilder.forServer(key, chain).trustManager(authorities);
         SslContext server = serverBuilder.protocols("TLSv1.3", "TLSv1.2").build();
         SslContext peerServer = serverBuilder
                 .protocols("TLSv1.3")
                 .clientAuth(ClientAuth.REQUIRE)
                 .build();
         SslContext peerClient = SslContextBuilder.forClient()
-                .keyManager(material.openIdentity(), material.openIdentity())
+                .keyManager(key, chain)
                 .trustManager(authorities)
                 .endpointIdentificationAlgorithm(null)
                 .protocols("TLSv1.3")
