@@ -10,6 +10,7 @@ import io.quorate.cli.operation.FaultCommand;
 import io.quorate.cli.operation.StatusCommand;
 import io.quorate.cli.operation.SwitchoverCommand;
 import io.quorate.cli.operation.UndrainCommand;
+import io.quorate.cli.recovery.BackupCommand;
 import io.quorate.cli.schema.SchemaCommand;
 import io.quorate.cli.setup.CertificateCommand;
 import io.quorate.cli.setup.CoordinatorCommand;
@@ -56,6 +57,7 @@ import picocli.CommandLine.ScopeType;
             FailoverCommand.class,
             SwitchoverCommand.class,
             MigrationCommand.class,
+            BackupCommand.class,
             SchemaCommand.class,
             CertificateCommand.class,
             FaultCommand.class,

@@ -31,7 +31,7 @@ public final class LogFiles implements Closeable {
     private final DiskWitness witness;
     private final DiskCondition condition;
     private final RecoveredState recoveredState;
-    private StateFile.SavedState saved;
+    private volatile StateFile.SavedState saved;
 
     /** Returns whether the log directory holds a readable replication state. */
     public static boolean hasState(Location location) throws IOException {
@@ -88,6 +88,11 @@ public final class LogFiles implements Closeable {
         return existing.matchesDisk(saved, scan.getChangeCounter())
                 ? DiskCondition.MATCHES_WITNESS
                 : DiskCondition.BEHIND_WITNESS;
+    }
+
+    /** Thread-safe. */
+    public long getGroupId() {
+        return saved.state().groupId();
     }
 
     public DiskCondition getCondition() {

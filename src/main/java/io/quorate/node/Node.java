@@ -14,6 +14,7 @@ import io.quorate.migration.pacing.Pacer;
 import io.quorate.node.account.AccountEndpoints;
 import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.admin.AdminService;
+import io.quorate.node.admin.RecoveryEndpoints;
 import io.quorate.node.admin.TrafficMonitor;
 import io.quorate.node.migration.MigrationService;
 import io.quorate.node.peer.PeerNetwork;
@@ -64,6 +65,7 @@ public final class Node implements AutoCloseable {
     private final EventHistory events;
     private final PeerNetwork network;
     private final ApplyLoop applyLoop;
+    private final SnapshotServer snapshotServer;
     private final ReplicationDriver driver;
 
     private Node(NodeOptions options) throws IOException {
@@ -79,9 +81,14 @@ public final class Node implements AutoCloseable {
         network = new PeerNetwork(
                 NettyTransport.createEventLoopGroup("replication", 1).next(), tls, config.group());
         applyLoop = new ApplyLoop(store, pacer, traffic::recordWrite, this::haltOnFailure);
-        resources.register(new SnapshotServer(store, directory.getOutgoingSnapshotDirectory(), network));
+        snapshotServer = resources.register(new SnapshotServer(
+                store, storage.getLogFiles()::getGroupId, directory.getOutgoingSnapshotDirectory(), network));
         SnapshotInstaller snapshots = resources.register(new SnapshotInstaller(
-                store, directory.getIncomingSnapshotDirectory(), network, applyLoop::installSnapshot));
+                store,
+                storage.getLogFiles()::getGroupId,
+                directory.getIncomingSnapshotDirectory(),
+                network,
+                applyLoop::installSnapshot));
         driver = new ReplicationDriver(
                 config,
                 new ReplicationDriver.Dependencies(
@@ -192,6 +199,7 @@ public final class Node implements AutoCloseable {
                         events::listEvents,
                         List::of,
                         faults));
+        RecoveryEndpoints.registerRoutes(routes, driver.getReplica(), snapshotServer);
         resources.register(HttpServer.start(options.config().httpAddress(), tls, routes));
     }
 

@@ -65,5 +65,8 @@ public interface ReplicationProtocol {
     /** Makes this unverified node verified, on the operator's assurance that its disk was not rolled back. */
     OperationResult trustDisk();
 
+    /** If no sufficient set is reachable, makes this node the only member of a {@link Succession successor group}. */
+    void recoverGroup(Consumer<OperationResult> callback);
+
     ReplicationStatus getStatus();
 }

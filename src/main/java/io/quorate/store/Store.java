@@ -135,6 +135,17 @@ public final class Store implements AutoCloseable {
 
     /** Checks and prepares {@code source}, a durable copy of a checkpoint on the store's file system. Blocks. */
     public PreparedSnapshot prepareSnapshot(Path source) {
+        return prepareSnapshot(source, options, cache);
+    }
+
+    /** Like {@link #prepareSnapshot(Path)}, in a process that has no open store. */
+    public static PreparedSnapshot prepareSnapshot(Path source, StoreOptions options) {
+        try (Cache cache = RocksOptions.createCache(options)) {
+            return prepareSnapshot(source, options, cache);
+        }
+    }
+
+    private static PreparedSnapshot prepareSnapshot(Path source, StoreOptions options, Cache cache) {
         long appliedIndex = new StoreCheckpoint(source).readAppliedIndex();
         Generation snapshot = Generation.open(source, options, cache);
         try {

@@ -1,6 +1,7 @@
 package io.quorate.cli.setup;
 
 import io.quorate.cli.ClusterCommand;
+import io.quorate.cli.recovery.RecoverGroupCommand;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.Parallel;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "group",
         description = "Create or recover a group.",
-        subcommands = {GroupCommand.Create.class})
+        subcommands = {GroupCommand.Create.class, RecoverGroupCommand.class})
 public final class GroupCommand {
     @Command(name = "create", description = "Create a group, once, from nodes that all run and are empty.")
     static final class Create extends ClusterCommand {

@@ -2,6 +2,9 @@ package io.quorate.cli.setup;
 
 import io.quorate.cli.ClusterCommand;
 import io.quorate.cli.ServerCommand;
+import io.quorate.cli.recovery.AddNodeCommand;
+import io.quorate.cli.recovery.RemoveNodeCommand;
+import io.quorate.cli.recovery.ReplaceNodeCommand;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.Empty;
@@ -18,7 +21,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "node",
         description = "Run or repair one node.",
-        subcommands = {NodeCommand.Run.class, NodeCommand.TrustDisk.class})
+        subcommands = {
+            NodeCommand.Run.class,
+            ReplaceNodeCommand.class,
+            AddNodeCommand.class,
+            RemoveNodeCommand.class,
+            NodeCommand.TrustDisk.class
+        })
 public final class NodeCommand {
     @Command(name = "run", description = "Run a node in the foreground.")
     static final class Run extends ServerCommand<NodeConfig> {

@@ -57,7 +57,9 @@ public final class ClusterClient implements AutoCloseable {
                 .map(NodeView::status)
                 .filter(Objects::nonNull)
                 .filter(status -> !status.members().isEmpty())
-                .max(Comparator.comparingLong(NodeStatus::commitIndex).thenComparing(NodeStatus::isWritable))
+                .max(Comparator.comparingLong(NodeStatus::epoch)
+                        .thenComparingLong(NodeStatus::commitIndex)
+                        .thenComparing(NodeStatus::isWritable))
                 .map(NodeStatus::members)
                 .orElse(previous);
         knownMembers.put(group.name(), members);

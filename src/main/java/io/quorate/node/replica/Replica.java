@@ -52,6 +52,8 @@ public interface Replica {
 
     CompletableFuture<OperationResult> trustDisk();
 
+    CompletableFuture<OperationResult> recoverGroup();
+
     /** Installs a peer's tables unless apply reaches {@code minimumIndex} first. */
     void requestSnapshot(long minimumIndex);
 }

@@ -119,6 +119,11 @@ final class ReplicaHandle implements Replica, FaultInjection {
     }
 
     @Override
+    public CompletableFuture<OperationResult> recoverGroup() {
+        return callProtocol(protocol::recoverGroup);
+    }
+
+    @Override
     public CompletableFuture<OperationResult> trustDisk() {
         return callProtocol(callback -> callback.accept(protocol.trustDisk()));
     }

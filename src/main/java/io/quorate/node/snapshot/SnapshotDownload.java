@@ -25,12 +25,13 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * One attempt to copy a peer's snapshot into {@code ROOT/PEER/SNAPSHOT_ID}. A file gets its final name once it is
  * complete and durable, so a later attempt, in this process or another, continues with the remaining files.
  */
-final class SnapshotDownload {
+public final class SnapshotDownload {
     private static final long MAX_BYTES_PER_SECOND = 128 << 20;
     /** Bounds the dirty data that an fsync of the log can queue behind. */
     private static final int SYNC_INTERVAL_BYTES = 8 * SnapshotMessage.CHUNK_BYTES;
@@ -38,13 +39,15 @@ final class SnapshotDownload {
     private static final int PIPELINE_DEPTH = RequestChannel.MAX_PENDING_COUNT / 2;
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(60);
 
-    private final RequestChannel channel;
+    private final Function<byte[], CompletableFuture<byte[]>> channel;
     private final Path root;
     private final Path peerDirectory;
     private final BooleanSupplier isCancelled;
     private long nextChunkNanos = System.nanoTime();
 
-    SnapshotDownload(RequestChannel channel, Path root, NodeId peer, BooleanSupplier isCancelled) {
+    /** {@code channel} sends a request to the {@link SnapshotServer} of {@code peer}. */
+    public SnapshotDownload(
+            Function<byte[], CompletableFuture<byte[]>> channel, Path root, NodeId peer, BooleanSupplier isCancelled) {
         this.channel = channel;
         this.root = root;
         this.isCancelled = isCancelled;
@@ -52,10 +55,10 @@ final class SnapshotDownload {
     }
 
     /** Returns the directory of a durable copy whose applied index is at least {@code minimumIndex}. */
-    Path downloadSnapshot(long minimumIndex) throws IOException {
+    public Path downloadSnapshot(long groupId, long minimumIndex) throws IOException {
         long resumedId = findResumedId();
         Manifest manifest =
-                awaitResponse(channel.sendRequest(new Open(minimumIndex, resumedId).encode()), Manifest.class);
+                awaitResponse(channel.apply(new Open(groupId, minimumIndex, resumedId).encode()), Manifest.class);
         if (manifest.snapshotId() != resumedId) {
             Directories.deleteRecursively(root);
         }
@@ -69,7 +72,7 @@ final class SnapshotDownload {
             }
         }
         Directories.syncDirectory(directory);
-        var _ = channel.sendRequest(new Release().encode());
+        var _ = channel.apply(new Release().encode());
         return directory;
     }
 
@@ -84,7 +87,7 @@ final class SnapshotDownload {
         try (FileOutputStream output = new FileOutputStream(target.toFile())) {
             for (long offset = 0; offset < file.byteCount(); ) {
                 while (responses.size() < PIPELINE_DEPTH && requestedBytes < file.byteCount()) {
-                    responses.add(channel.sendRequest(new Read(snapshotId, file.name(), requestedBytes).encode()));
+                    responses.add(channel.apply(new Read(snapshotId, file.name(), requestedBytes).encode()));
                     requestedBytes += SnapshotMessage.CHUNK_BYTES;
                 }
                 byte[] bytes = awaitResponse(responses.remove(), Chunk.class).bytes();

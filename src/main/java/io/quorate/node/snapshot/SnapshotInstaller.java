@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,7 @@ public final class SnapshotInstaller implements AutoCloseable {
     private record Requirement(long minimumIndex, List<NodeId> sources) {}
 
     private final Store store;
+    private final LongSupplier groupId;
     private final Path directory;
     private final PeerNetwork network;
     private final Function<PreparedSnapshot, CompletableFuture<Boolean>> installer;
@@ -42,10 +44,12 @@ public final class SnapshotInstaller implements AutoCloseable {
     /** Downloads into {@code directory}, which must be on the store's file system. */
     public SnapshotInstaller(
             Store store,
+            LongSupplier groupId,
             Path directory,
             PeerNetwork network,
             Function<PreparedSnapshot, CompletableFuture<Boolean>> installer) {
         this.store = store;
+        this.groupId = groupId;
         this.directory = directory;
         this.network = network;
         this.installer = installer;
@@ -81,8 +85,8 @@ public final class SnapshotInstaller implements AutoCloseable {
 
     private boolean tryInstallFrom(NodeId source) {
         try (RequestChannel channel = network.openRequestChannel(source, SnapshotMessage.SERVICE)) {
-            Path copy = new SnapshotDownload(channel, directory, source, this::isFinished)
-                    .downloadSnapshot(requirement.minimumIndex());
+            Path copy = new SnapshotDownload(channel::sendRequest, directory, source, this::isFinished)
+                    .downloadSnapshot(groupId.getAsLong(), requirement.minimumIndex());
             // Preparation changes the files, so the copy must no longer look resumable.
             Path preparedCopy = directory.resolve(".prepared");
             PreparedSnapshot snapshot = store.prepareSnapshot(Files.move(copy, preparedCopy));

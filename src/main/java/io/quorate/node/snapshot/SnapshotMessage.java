@@ -13,7 +13,7 @@ sealed interface SnapshotMessage {
     int CHUNK_BYTES = 256 << 10;
 
     /** Asks for the {@link Manifest} of snapshot {@code resumedId} if the peer still has it, or else of a new one. */
-    record Open(long minimumIndex, long resumedId) implements SnapshotMessage {}
+    record Open(long groupId, long minimumIndex, long resumedId) implements SnapshotMessage {}
 
     /** Asks for the {@link Chunk} at {@code offset} of a file. */
     record Read(long snapshotId, String fileName, long offset) implements SnapshotMessage {}
@@ -35,8 +35,8 @@ sealed interface SnapshotMessage {
 
     private void writeFields(FieldWriter writer) {
         switch (this) {
-            case Open(long minimumIndex, long resumedId) ->
-                writer.writeByte('O').writeLong(minimumIndex).writeLong(resumedId);
+            case Open(long groupId, long minimumIndex, long resumedId) ->
+                writer.writeByte('O').writeLong(groupId).writeLong(minimumIndex).writeLong(resumedId);
             case Read(long snapshotId, String fileName, long offset) ->
                 writer.writeByte('R')
                         .writeLong(snapshotId)
@@ -58,7 +58,7 @@ sealed interface SnapshotMessage {
         return FieldReader.decode("snapshot message", FORMAT_VERSION, ByteBuffer.wrap(bytes), reader -> {
             byte type = reader.readByte();
             return switch (type) {
-                case 'O' -> new Open(reader.readCounter(), reader.readLong());
+                case 'O' -> new Open(reader.readLong(), reader.readCounter(), reader.readLong());
                 case 'R' -> new Read(reader.readLong(), readFileName(reader), reader.readCounter());
                 case 'X' -> new Release();
                 case 'M' ->

@@ -23,10 +23,12 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,14 +40,16 @@ public final class SnapshotServer implements AutoCloseable {
     private record OpenSnapshot(Manifest manifest, Path directory, Future<?> expiry) {}
 
     private final Store store;
+    private final LongSupplier groupId;
     private final Path directory;
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("snapshot-server").daemon().factory());
     private final Map<NodeId, OpenSnapshot> snapshots = new HashMap<>();
 
     /** Keeps checkpoints under {@code directory}, which must be on the store's file system. */
-    public SnapshotServer(Store store, Path directory, PeerNetwork network) {
+    public SnapshotServer(Store store, LongSupplier groupId, Path directory, PeerNetwork network) {
         this.store = store;
+        this.groupId = groupId;
         this.directory = directory;
         executor.setRemoveOnCancelPolicy(true);
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -55,6 +59,12 @@ public final class SnapshotServer implements AutoCloseable {
                 executor,
                 (peer, request) ->
                         answerRequest(peer, SnapshotMessage.decode(request)).encode());
+    }
+
+    /** Answers a request that arrived outside the peer network. Thread-safe. */
+    public CompletableFuture<byte[]> submitRequest(NodeId client, byte[] request) {
+        return CompletableFuture.supplyAsync(
+                () -> answerRequest(client, SnapshotMessage.decode(request)).encode(), executor);
     }
 
     private SnapshotMessage answerRequest(NodeId peer, SnapshotMessage request) {
@@ -75,6 +85,9 @@ public final class SnapshotServer implements AutoCloseable {
     }
 
     private SnapshotMessage openSnapshot(NodeId peer, Open request) throws IOException {
+        if (request.groupId() != groupId.getAsLong()) {
+            return new Unavailable("the node holds the data of another group identity");
+        }
         OpenSnapshot existing = findSnapshot(peer, request.resumedId());
         if (existing != null && existing.manifest().appliedIndex() >= request.minimumIndex()) {
             return existing.manifest();

@@ -19,6 +19,7 @@ final class AppendReceiver {
     // Invariant: the log equals the primary's up to matchIndex. Later entries may be a tail of an older epoch, so
     // they are neither acknowledged nor committed.
     private long matchIndex;
+    private long knownCommitIndex;
     private long acknowledgedIndex;
     private long round;
     private boolean replyDue;
@@ -55,7 +56,7 @@ final class AppendReceiver {
         log.merge(append.entries());
         matchIndex = Math.max(
                 matchIndex, append.previous().index() + append.entries().size());
-        log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
+        knownCommitIndex = Math.max(knownCommitIndex, Math.min(append.commitIndex(), matchIndex));
     }
 
     private void onResetLog(ResetLog reset) {
@@ -68,8 +69,12 @@ final class AppendReceiver {
         }
     }
 
-    /** Sends at most one reply for all appends and syncs since the last call. */
-    void flushReply() {
+    /** Commits, and sends at most one reply, for all appends and syncs since the last call. */
+    void poll() {
+        // Tables must not get ahead of a divergent tail that is still on disk: a group recovery would apply that tail.
+        if (log.getSyncs().isTruncationSynced()) {
+            log.advanceCommitIndex(knownCommitIndex);
+        }
         long durableIndex = Math.min(matchIndex, log.getSyncs().getDurableIndex());
         if (replyDue || durableIndex > acknowledgedIndex) {
             node.send(

@@ -111,8 +111,9 @@ final class MembershipChanger {
         if (node.getMembership().members().size() >= Membership.MAX_MEMBER_COUNT) {
             return OperationResult.refused("a group has at most " + Membership.MAX_MEMBER_COUNT + " members");
         }
-        return appendChange(
-                node.getMembership().withMember(new Member(addition.id(), addition.descriptor(), false, 0, 0)));
+        // The incarnation supersedes any earlier member of the same name.
+        Member member = new Member(addition.id(), addition.descriptor(), false, node.log.getLastIndex() + 1, 0);
+        return appendChange(node.getMembership().withMember(member));
     }
 
     private @Nullable OperationResult grantVote(Member member) {

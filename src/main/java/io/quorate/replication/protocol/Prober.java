@@ -108,6 +108,19 @@ final class Prober {
         return Math.min(nextProbeMillis, graceDeadlineMillis);
     }
 
+    /** Returns whether the voters have had time to reply, and too few of them have. */
+    boolean hasLostSufficientSet() {
+        return areRepliesOverdue() && !collectReachableSet().isSufficient();
+    }
+
+    private boolean areRepliesOverdue() {
+        return node.nowMillis - startMillis >= node.settings.primaryTimeoutMillis();
+    }
+
+    private ReportSet collectReachableSet() {
+        return ReportSet.of(node.getMembership(), collectReports(_ -> true));
+    }
+
     /** Returns why no node can be nominated, once the voters have had time to reply. */
     @Nullable
     String findProblem() {
@@ -115,10 +128,10 @@ final class Prober {
             return "node %s is empty: it waits for the group's primary, or for 'quorate group create'"
                     .formatted(node.id);
         }
-        if (node.nowMillis - startMillis < node.settings.primaryTimeoutMillis() || graceDeadlineMillis != NO_DEADLINE) {
+        if (!areRepliesOverdue() || graceDeadlineMillis != NO_DEADLINE) {
             return null;
         }
-        ReportSet reachable = ReportSet.of(node.getMembership(), collectReports(_ -> true));
+        ReportSet reachable = collectReachableSet();
         if (!reachable.isSufficient()) {
             return describeInsufficientSet(reachable);
         }

@@ -97,7 +97,7 @@ final class ReplicaRole implements RoleHandler {
     @Override
     public RoleHandler poll() {
         if (receiver != null) {
-            receiver.flushReply();
+            receiver.poll();
         }
         if (promise != null) {
             promise.flushReplies();
@@ -120,6 +120,10 @@ final class ReplicaRole implements RoleHandler {
 
     boolean hasLostPrimary() {
         return prober != null;
+    }
+
+    boolean hasLostSufficientSet() {
+        return prober != null && prober.hasLostSufficientSet();
     }
 
     boolean hasPromised(long token) {

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicationEngine implements ReplicationProtocol {
     private final NodeContext node;
     private final PromotionWaiters waiters;
+    private final GroupRecovery recovery;
     private RoleHandler role;
     private @Nullable GroupCreation creation;
     private @Nullable RoleState publishedState;
@@ -52,6 +53,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
             RandomGenerator random) {
         node = new NodeContext(id, settings, new LocalLog(recovered, storage, listener), transport, listener, random);
         node.appliedIndex = recovered.appliedIndex();
+        recovery = new GroupRecovery(node);
         waiters = new PromotionWaiters(node);
         role = ReplicaRole.startProbing(node, "no primary since " + id + " started");
     }
@@ -69,6 +71,9 @@ public final class ReplicationEngine implements ReplicationProtocol {
         lastPollMillis = nowMillis;
         if (creation != null && creation.poll(waiters)) {
             creation = null;
+        }
+        if (recovery.poll(role, waiters)) {
+            transitionTo(ReplicaRole.startProbing(node, "recovery from " + node.id));
         }
         if (!node.isAwaitingSnapshot()) {
             node.trust.completeReadmission();
@@ -112,8 +117,15 @@ public final class ReplicationEngine implements ReplicationProtocol {
                 node.log.saveState(node.log.getState().withGroupId(envelope.groupId()));
             default -> {}
         }
-        if (envelope.groupId() == node.getGroupId() && envelope.groupId() != DurableState.NO_GROUP) {
+        if (envelope.groupId() == DurableState.NO_GROUP
+                || node.getGroupId() == DurableState.NO_GROUP
+                || recovery.isRetired()) {
+            return;
+        }
+        if (envelope.groupId() == node.getGroupId()) {
             onGroupMessage(sender, envelope);
+        } else if (recovery.onForeignMessage(sender, envelope)) {
+            transitionTo(ReplicaRole.startProbing(node, recovery.describeRetirement()));
         }
     }
 
@@ -280,6 +292,11 @@ public final class ReplicationEngine implements ReplicationProtocol {
     }
 
     @Override
+    public void recoverGroup(Consumer<OperationResult> callback) {
+        recovery.submitRequest(callback);
+    }
+
+    @Override
     public OperationResult trustDisk() {
         return node.trust.trustDisk();
     }
@@ -304,6 +321,9 @@ public final class ReplicationEngine implements ReplicationProtocol {
     }
 
     private @Nullable String findProblem() {
+        if (recovery.isRetired()) {
+            return recovery.describeRetirement();
+        }
         return role instanceof ReplicaRole replica ? replica.findProblem() : null;
     }
 }

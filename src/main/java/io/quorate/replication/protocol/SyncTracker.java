@@ -12,6 +12,7 @@ final class SyncTracker {
     private long changeSequence;
     private long requestedSequence;
     private long syncedSequence;
+    private long truncationSequence;
     private long durableIndex;
 
     SyncTracker(long durableIndex) {
@@ -25,6 +26,7 @@ final class SyncTracker {
     /** A sync requested before a truncation says nothing about the entries that later take the same indexes. */
     void recordTruncation(long lastKeptIndex) {
         recordChange();
+        truncationSequence = changeSequence;
         durableIndex = Math.min(durableIndex, lastKeptIndex);
         for (int remaining = pendingSyncs.size(); remaining > 0; remaining--) {
             PendingSync sync = pendingSyncs.removeFirst();
@@ -55,6 +57,10 @@ final class SyncTracker {
 
     boolean isSynced(long sequence) {
         return sequence <= syncedSequence;
+    }
+
+    boolean isTruncationSynced() {
+        return isSynced(truncationSequence);
     }
 
     long getDurableIndex() {

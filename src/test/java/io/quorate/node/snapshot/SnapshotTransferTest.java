@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTransferTest {
+    private static final long GROUP_ID = 7;
     private static final NodeId SOURCE = new NodeId("g1-n1");
     private static final int SOURCE_INDEX = 3;
 
@@ -41,6 +42,7 @@ class SnapshotTransferTest {
     private PeerFixture fixture;
     private Store source;
     private SnapshotServer server;
+    private volatile long sourceGroupId = GROUP_ID;
     private PeerNetwork targetNetwork;
 
     @BeforeEach
@@ -54,7 +56,8 @@ class SnapshotTransferTest {
             source.getApplier().writeBatch();
             source.flush();
         }
-        server = new SnapshotServer(source, directory.resolve("outgoing"), fixture.startNetwork(SOURCE));
+        server = new SnapshotServer(
+                source, () -> sourceGroupId, directory.resolve("outgoing"), fixture.startNetwork(SOURCE));
         targetNetwork = fixture.startNetwork(new NodeId("g1-n2"));
     }
 
@@ -108,6 +111,12 @@ class SnapshotTransferTest {
     }
 
     @Test
+    void refusesSnapshotOfAnotherGroupIdentity() {
+        sourceGroupId = GROUP_ID + 1;
+        assertThatThrownBy(() -> downloadSnapshot(1, () -> false)).hasMessageContaining("another group identity");
+    }
+
+    @Test
     void refusesSnapshotBelowMinimumIndex() {
         assertThatThrownBy(() -> downloadSnapshot(4, () -> false)).hasMessage("applied index=3, required index=4");
     }
@@ -122,6 +131,7 @@ class SnapshotTransferTest {
     private SnapshotInstaller createInstaller(Store target) {
         return new SnapshotInstaller(
                 target,
+                () -> GROUP_ID,
                 directory.resolve("incoming"),
                 targetNetwork,
                 snapshot ->
@@ -141,8 +151,8 @@ class SnapshotTransferTest {
 
     private Path downloadSnapshot(long minimumIndex, BooleanSupplier isCancelled) throws IOException {
         try (RequestChannel channel = targetNetwork.openRequestChannel(SOURCE, SnapshotMessage.SERVICE)) {
-            return new SnapshotDownload(channel, directory.resolve("incoming"), SOURCE, isCancelled)
-                    .downloadSnapshot(minimumIndex);
+            return new SnapshotDownload(channel::sendRequest, directory.resolve("incoming"), SOURCE, isCancelled)
+                    .downloadSnapshot(GROUP_ID, minimumIndex);
         }
     }
 }

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.replication.Member;
 import io.quorate.replication.MembershipChange;
 import io.quorate.replication.OperationResult;
+import io.quorate.replication.ReplicationProtocol;
+import io.quorate.replication.TrustState;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +31,46 @@ class MembershipScenarioTest extends GroupScenario {
         assertThat(n6.getStatus().membership().members())
                 .extracting(Member::id)
                 .containsExactly(n1.id, n2.id, n3.id, n4.id, n6.id);
+    }
+
+    @Test
+    void recoversFromOneNodeOnlyWithoutMajorityAndRetiresTheOldPrimary() {
+        assertThat(group.runOperation(n5, ReplicationProtocol::recoverGroup).detail())
+                .contains("can still reach");
+        group.isolate(n5);
+
+        assertThat(group.runOperation(n5, ReplicationProtocol::recoverGroup).outcome())
+                .isEqualTo(COMPLETED);
+
+        group.network.healLinks();
+        group.waitUntil("the retirement of the old primary", () -> n1.getTrust() == TrustState.STALE);
+        assertNoPromotion();
+        commitWrites(1);
+        assertThat(List.of(n1, n2, n3, n4))
+                .allSatisfy(
+                        machine -> assertThat(machine.getStatus().problem()).contains("quorate node add " + machine));
+    }
+
+    @Test
+    void removedMembersCannotPromoteWithTheVoteOfANodeThatAwaitsASnapshot() {
+        group.isolate(n4, n5);
+        changeMembership(new MembershipChange.Remove(n4.id));
+        changeMembership(new MembershipChange.Remove(n5.id));
+        group.isolate(n3);
+        group.retainedEntryCount = 0;
+        while (n1.getStatus().baseIndex() <= getLastIndex(n3)) {
+            commitWrites(10);
+        }
+        group.network.unblockLink(n1, n3);
+        group.network.unblockLink(n3, n1);
+        group.waitUntil(
+                "the reset of the log of n3",
+                () -> n3.getStatus().baseIndex() > n3.getStatus().appliedIndex());
+
+        group.network.healLinks();
+        group.isolate(n1, n2);
+
+        assertNoPromotion();
     }
 
     @Test

@@ -1,15 +1,14 @@
 package io.quorate.replication.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.testing.SeededDefect;
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -110,7 +109,7 @@ class SimulatorTest {
                         "two promises for one epoch",
                         PROTOCOL + "ReplicationEngine",
                         "if (epoch > node.getEpoch()) {",
-                        "if (epoch >= node.getEpoch()) {"),
+                        "if (epoch > node.getEpoch() || (epoch == node.getEpoch() && role instanceof ReplicaRole)) {"),
                 createDefect(
                         "a commit index beyond the matched log",
                         PROTOCOL + "AppendReceiver",
@@ -127,12 +126,10 @@ class SimulatorTest {
     @MethodSource("listDefects")
     void reportsViolatedPromiseForSeededDefect(SeededDefect defect, @TempDir Path overlayDirectory) throws Exception {
         try (URLClassLoader loader = defect.createClassLoader(overlayDirectory)) {
-            Method runSeeds = loader.loadClass(Simulator.class.getName()).getMethod("runSeeds", long.class, long.class);
+            Method search = loader.loadClass(Simulator.class.getName()).getMethod("findViolatedPromise", long.class);
 
-            assertThatThrownBy(() -> runSeeds.invoke(null, 0L, SEED_COUNT))
-                    .isInstanceOf(InvocationTargetException.class)
-                    .cause()
-                    .hasMessageFindingMatch("^seed=\\d+ failed.*: P[1-5]: ");
+            Optional<?> violation = (Optional<?>) search.invoke(null, SEED_COUNT);
+            assertThat(violation).isPresent();
         }
     }
 }

@@ -1,0 +1,5 @@
+/** The commands of docs/recovery.md: membership changes, group recovery and backups. */
+@NullMarked
+package io.quorate.cli.recovery;
+
+import org.jspecify.annotations.NullMarked;

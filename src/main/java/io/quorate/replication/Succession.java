@@ -1,0 +1,29 @@
+package io.quorate.replication;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Relates a group that was recovered or restored to the group that it succeeds. The successor has a new identity, and
+ * its epochs start in the next range, so that nodes and clients can tell which of the two is current.
+ */
+public final class Succession {
+    private static final long EPOCH_RANGE_SIZE = 1_000_000;
+
+    private Succession() {}
+
+    /** Returns the state of the first member of the successor of a group that has reached {@code previousEpoch}. */
+    public static DurableState createState(long previousEpoch, LogBase base, RandomGenerator random) {
+        long epoch = (previousEpoch / EPOCH_RANGE_SIZE + 1) * EPOCH_RANGE_SIZE;
+        return new DurableState(random.nextLong() | 1, epoch, TrustState.VERIFIED, 0, base);
+    }
+
+    public static Membership createMembership(NodeId soleMember, String descriptor) {
+        return new Membership(List.of(new Member(soleMember, descriptor, true, 0, 0)));
+    }
+
+    /** Returns whether a group in {@code epoch} succeeds another group in {@code otherEpoch}. */
+    public static boolean isSuccessor(long epoch, long otherEpoch) {
+        return epoch / EPOCH_RANGE_SIZE > otherEpoch / EPOCH_RANGE_SIZE;
+    }
+}

@@ -1,0 +1,103 @@
+package io.quorate.replication.protocol;
+
+import io.quorate.replication.EntryKind;
+import io.quorate.replication.LogBase;
+import io.quorate.replication.LogPosition;
+import io.quorate.replication.Member;
+import io.quorate.replication.Membership;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.OperationResult;
+import io.quorate.replication.Succession;
+import io.quorate.replication.message.Envelope;
+import io.quorate.replication.message.Message.FromPrimary;
+import io.quorate.replication.message.Message.ProbeReply;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes this node the only member of a successor group, and retires it if another node has done so. */
+final class GroupRecovery {
+    private final NodeContext node;
+    private @Nullable NodeId successorMember;
+    private @Nullable Consumer<OperationResult> pendingRequest;
+    private long requestDeadlineMillis;
+
+    GroupRecovery(NodeContext node) {
+        this.node = node;
+    }
+
+    void submitRequest(Consumer<OperationResult> callback) {
+        if (pendingRequest != null) {
+            callback.accept(OperationResult.refused("another recovery request is in progress"));
+            return;
+        }
+        pendingRequest = callback;
+        // A primary needs two timeouts to step down, and then one to probe.
+        requestDeadlineMillis = node.nowMillis + 4L * node.settings.primaryTimeoutMillis();
+    }
+
+    /** Returns whether the group was recovered in this call. {@code waiters} then answer the request. */
+    boolean poll(RoleHandler role, PromotionWaiters waiters) {
+        Consumer<OperationResult> callback = pendingRequest;
+        if (callback == null) {
+            return false;
+        }
+        boolean majorityLost = role instanceof ReplicaRole replica && replica.hasLostSufficientSet();
+        if (!majorityLost && node.nowMillis < requestDeadlineMillis) {
+            return false;
+        }
+        pendingRequest = null;
+        String refusalReason =
+                majorityLost ? recoverGroup() : "node " + node.id + " can still reach a primary or a majority";
+        if (refusalReason == null) {
+            waiters.waitForPrimary(node.getEpoch(), node.id, callback);
+        } else {
+            callback.accept(OperationResult.refused(refusalReason));
+        }
+        return refusalReason == null;
+    }
+
+    /** Keeps every received entry and returns null, or returns why it changes nothing. */
+    private @Nullable String recoverGroup() {
+        Member member = node.getMembership().findMember(node.id);
+        if (member == null || node.isAwaitingSnapshot()) {
+            return "node " + node.id + " has no complete copy of the data";
+        }
+        if (successorMember != null) {
+            return "the group has already been recovered; node " + successorMember + " is a member";
+        }
+        Membership membership = Succession.createMembership(node.id, member.descriptor());
+        LocalLog log = node.log;
+        // The identity changes first: after a crash between these steps, no old member accepts the new entries.
+        log.saveState(Succession.createState(node.getEpoch(), log.getState().base(), node.random));
+        if (node.appliedIndex > log.getLastIndex()) {
+            log.reset(new LogBase(new LogPosition(node.getEpoch(), node.appliedIndex), membership));
+        } else {
+            log.append(EntryKind.EPOCH_START, new byte[0]);
+            log.append(EntryKind.MEMBERSHIP, membership.encode());
+        }
+        return null;
+    }
+
+    /** Handles a message of another group, and returns whether it has retired this node: it is now stale. */
+    boolean onForeignMessage(NodeId sender, Envelope envelope) {
+        if (Succession.isSuccessor(node.getEpoch(), envelope.epoch()) && envelope.message() instanceof FromPrimary) {
+            // A primary does not probe, so this is how it learns of the successor.
+            node.send(sender, new ProbeReply(0, false, node.createReport()));
+        }
+        if (successorMember != null || !Succession.isSuccessor(envelope.epoch(), node.getEpoch())) {
+            return false;
+        }
+        successorMember = sender;
+        node.trust.markStale(node.trust.getNonce());
+        return true;
+    }
+
+    boolean isRetired() {
+        return successorMember != null;
+    }
+
+    String describeRetirement() {
+        return "the group was recovered or restored without node %s; stop it, move its data directory away, start it and run 'quorate node add %1$s'"
+                .formatted(node.id);
+    }
+}
