@@ -127,7 +127,7 @@ SELECT COUNT(*), COUNT(a), COUNT(DISTINCT a), COUNT(DISTINCT a, e), SUM(a), AVG(
 SELECT MIN(id), MAX(id), MIN(a), MAX(b), MIN(d) FROM t
 --> (-6|5|1|cherry|2020-02-29 00:00:00.000) [INT, INT, INT, TEXT, DATETIME]
 SELECT MIN(e), MAX(e), MAX(c) - MIN(c) FROM t IGNORE INDEX (ke)
---> (z|x|102.25) [TEXT, TEXT, DECIMAL]
+--> (x|z|102.25) [TEXT, TEXT, DECIMAL]
 SELECT MAX(b), MIN(b) FROM t WHERE a = 2
 --> (cherry|Äpfel) [TEXT, TEXT]
 SELECT COUNT(*), SUM(a), MAX(id), COALESCE(MAX(a), 0) + 1 FROM t WHERE id > 100

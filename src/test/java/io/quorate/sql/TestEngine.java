@@ -69,6 +69,10 @@ public final class TestEngine implements DdlService, AutoCloseable {
         return engine.holdWrites(getTable(tableName).id());
     }
 
+    SessionResult findSessionResult(long sessionId) {
+        return store.findSessionResult(sessionId);
+    }
+
     void stepDown() {
         log.stepDown();
         engine.handleStepDown();

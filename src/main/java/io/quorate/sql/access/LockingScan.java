@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A lookup by primary key locks each key first, whether or not it exists, and so reads pending images without
  * waiting. Any other path finds its rows in the applied data. If one of them has changed by the time it is locked, the
- * scan keeps its locks and starts again, so its result is always the set of matching rows at one applied index.
+ * scan locks the rest and starts again, so its result is always the set of matching rows at one applied index.
  */
 public final class LockingScan {
     private final AccessPath path;
@@ -84,9 +84,9 @@ public final class LockingScan {
         if (row != null && (Arrays.equals(row.getImage(), image) || isOnlyMatch(row))) {
             addRow(row);
         } else {
-            outdated = row != null || mode.lockWait() != Statement.LockWait.SKIP_LOCKED;
+            outdated |= row != null || mode.lockWait() != Statement.LockWait.SKIP_LOCKED;
         }
-        return !outdated && rows.size() < maxRowCount;
+        return rows.size() < maxRowCount;
     }
 
     /** Lets writes of one row by a unique key use its pending image, as those by its primary key do. */

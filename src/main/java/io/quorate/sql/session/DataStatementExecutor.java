@@ -28,7 +28,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         session.transactions.checkEpoch();
         session.transactions.checkWritable();
         long epoch = session.requireWritableEpoch();
-        return executeWithLocks(statement, execution.getPlan(statement), epoch);
+        return executeWithLocks(statement, epoch);
     }
 
     private void runQuery(Statement.Select select, QueryPlan plan) {
@@ -47,12 +47,13 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         }
     }
 
-    private Outcome executeWithLocks(Statement.DataStatement statement, Plan plan, long epoch) {
+    private Outcome executeWithLocks(Statement.DataStatement statement, long epoch) {
         SessionTransactions transactions = execution.session.transactions;
         Transaction transaction = transactions.getOrBeginTransaction();
         int undoPosition = transaction.getUndoPosition();
         UpdateResult result = null;
         try {
+            Plan plan = execution.getPlan(statement);
             if (plan instanceof WritePlan write) {
                 if (!hasIgnore(statement)) {
                     execution.enforceStrictMode();

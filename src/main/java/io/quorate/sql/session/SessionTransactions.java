@@ -22,11 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The transaction boundaries, savepoints and table locks of one session. */
 final class SessionTransactions {
+    /** A larger transaction is ended on a worker thread. */
+    private static final int MAX_INLINE_LOCK_COUNT = 2000;
+
     private record Savepoint(String name, int undoPosition) {}
 
     private final TransactionManager manager;
     private final SessionState state;
     private final Executor eventLoop;
+    private final Executor workers;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final List<TableHold> tableLocks = new ArrayList<>();
     private @Nullable Transaction transaction;
@@ -40,7 +44,8 @@ final class SessionTransactions {
     private @Nullable Boolean nextRepeatableRead;
     private @Nullable Boolean nextReadOnly;
 
-    SessionTransactions(TransactionManager manager, SessionState state, Executor eventLoop) {
+    SessionTransactions(TransactionManager manager, SessionState state, Executor eventLoop, Executor workers) {
+        this.workers = workers;
         this.manager = manager;
         this.state = state;
         this.eventLoop = eventLoop;
@@ -48,6 +53,10 @@ final class SessionTransactions {
 
     boolean isMultiStatement() {
         return multiStatement;
+    }
+
+    boolean isLarge() {
+        return transaction != null && transaction.getLockCount() > MAX_INLINE_LOCK_COUNT;
     }
 
     boolean hasWrites() {
@@ -110,8 +119,9 @@ final class SessionTransactions {
     }
 
     CompletableFuture<@Nullable Void> commit(@Nullable SessionResult result) {
+        Executor executor = isLarge() ? workers : eventLoop;
         Transaction ended = detachTransaction(true);
-        return ended == null ? ExecutionControl.COMPLETED : ended.commit(result, eventLoop);
+        return ended == null ? ExecutionControl.COMPLETED : ended.commit(result, executor);
     }
 
     void rollback() {

@@ -66,7 +66,8 @@ final class SqlSession implements Session {
     SqlSession(EngineServices services, SessionOptions options) {
         this.services = services;
         this.options = options;
-        this.transactions = new SessionTransactions(services.getTransactions(), state, options.eventLoop());
+        this.transactions =
+                new SessionTransactions(services.getTransactions(), state, options.eventLoop(), services.workers);
     }
 
     @Override

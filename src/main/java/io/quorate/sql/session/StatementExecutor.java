@@ -40,13 +40,7 @@ final class StatementExecutor {
         return switch (execution.getStatement()) {
             case Statement.DataStatement statement ->
                 new DataStatementExecutor(runner, execution).executeStatement(statement);
-            case Statement.EndTransaction(boolean commit)
-            when commit ->
-                new Outcome(
-                        UpdateResult.EMPTY,
-                        null,
-                        transactions.commit(execution.createSessionResult(UpdateResult.EMPTY)));
-            case Statement.EndTransaction _ -> runCommand(transactions::rollback);
+            case Statement.EndTransaction(boolean commit) -> endTransaction(commit);
             case Statement.Begin begin -> runCommand(() -> beginTransaction(begin));
             case Statement.Savepoint(String name) -> runCommand(() -> transactions.addSavepoint(name));
             case Statement.RollbackToSavepoint(String name) -> runCommand(() -> transactions.rollbackToSavepoint(name));
@@ -74,6 +68,18 @@ final class StatementExecutor {
     private static Outcome runCommand(Runnable command) {
         command.run();
         return Outcome.OK;
+    }
+
+    private Outcome endTransaction(boolean commit) {
+        if (transactions.isLarge()) {
+            execution.control.requireWorker();
+        }
+        return commit
+                ? new Outcome(
+                        UpdateResult.EMPTY,
+                        null,
+                        transactions.commit(execution.createSessionResult(UpdateResult.EMPTY)))
+                : runCommand(transactions::rollback);
     }
 
     private void beginTransaction(Statement.Begin begin) {

@@ -8,9 +8,6 @@ public sealed interface Statement {
     /** A statement that has a plan. */
     sealed interface DataStatement extends Statement {}
 
-    /** A statement that changes only the state of the session's transaction. */
-    sealed interface TransactionStatement extends Statement {}
-
     record Select(
             boolean distinct,
             List<SelectItem> items,
@@ -45,20 +42,20 @@ public sealed interface Statement {
     record Explain(DataStatement statement) implements Statement {}
 
     /** BEGIN or START TRANSACTION; {@code readOnly} is null if no access mode is given. */
-    record Begin(@Nullable Boolean readOnly, boolean consistentSnapshot) implements TransactionStatement {}
+    record Begin(@Nullable Boolean readOnly, boolean consistentSnapshot) implements Statement {}
 
     /** COMMIT or ROLLBACK. */
-    record EndTransaction(boolean commit) implements TransactionStatement {}
+    record EndTransaction(boolean commit) implements Statement {}
 
-    record Savepoint(String name) implements TransactionStatement {}
+    record Savepoint(String name) implements Statement {}
 
-    record RollbackToSavepoint(String name) implements TransactionStatement {}
+    record RollbackToSavepoint(String name) implements Statement {}
 
-    record ReleaseSavepoint(String name) implements TransactionStatement {}
+    record ReleaseSavepoint(String name) implements Statement {}
 
     /** SET TRANSACTION without a scope, which affects only the next transaction. */
     record SetNextTransaction(
-            @Nullable String isolation, @Nullable Boolean readOnly) implements TransactionStatement {}
+            @Nullable String isolation, @Nullable Boolean readOnly) implements Statement {}
 
     /** SET; each target is a user or system variable. */
     record SetVariables(List<Assignment> assignments) implements Statement {}

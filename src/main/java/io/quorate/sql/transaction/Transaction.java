@@ -64,6 +64,10 @@ public final class Transaction {
         return readOnly;
     }
 
+    public int getLockCount() {
+        return locks.size();
+    }
+
     public boolean hasSnapshot() {
         return snapshot != null;
     }
@@ -187,8 +191,8 @@ public final class Transaction {
         tables.forEach(TableWrites::leaveGate);
     }
 
-    /** Ends the transaction, also if this method throws. A submitted commit completes on {@code eventLoop}. */
-    public CompletableFuture<@Nullable Void> commit(@Nullable SessionResult sessionResult, Executor eventLoop) {
+    /** Ends the transaction, also if this method throws. A submitted commit completes on {@code executor}. */
+    public CompletableFuture<@Nullable Void> commit(@Nullable SessionResult sessionResult, Executor executor) {
         byte[] payload;
         try {
             payload = undoLog.isEmpty() ? null : buildPayload(sessionResult);
@@ -203,7 +207,7 @@ public final class Transaction {
         CompletableFuture<@Nullable Void> commit = new CompletableFuture<>();
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
         synchronized (this) {
-            manager.commitService.submit(epoch, payload, error -> eventLoop.execute(() -> finishCommit(commit, error)));
+            manager.commitService.submit(epoch, payload, error -> executor.execute(() -> finishCommit(commit, error)));
             release(commit);
         }
         return commit;

@@ -1,0 +1,138 @@
+package io.quorate.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.schema.value.Text;
+import io.quorate.store.SessionResult;
+import java.math.BigDecimal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SessionTest extends EngineTestBase {
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            READER; SELECT COUNT(*) FROM t; 2
+            READER; DELETE FROM t; error 1142
+            READER; SELECT * FROM t FOR SHARE; error 1142
+            READER; LOCK TABLES t WRITE; error 1142
+            WRITER; DELETE FROM t; ok 2
+            WRITER; TRUNCATE t; error 1142
+            WRITER; /*!50000 DROP TABLE t */; error 1142
+            WRITER; KILL 1; error 1095
+            """)
+    void enforcesRole(Role role, String statement, String expected) {
+        assertThat(engine.openSession(role).execute(statement)).isEqualTo(expected);
+    }
+
+    @Test
+    void plansPreparedStatementForEachParameterType() {
+        PreparedStatement statement = first.prepare("SELECT id + ? FROM t WHERE id = ? LIMIT ?");
+        assertThat(first.execute(statement, 1L, 1L, 1L)).isEqualTo("2");
+        assertThat(first.execute(statement, new BigDecimal("0.50"), Text.of("2"), 1.0))
+                .isEqualTo("2.50");
+        assertThat(first.execute(statement, new BigDecimal("0.125"), Text.of("2"), 1.0))
+                .isEqualTo("2.125");
+        assertThat(first.execute(statement, null, 2.0, 1L)).isEqualTo("NULL");
+    }
+
+    @Test
+    void namesColumnsByTheirSourceText() {
+        assertThat(first.startStatement(
+                                "SELECT DISTINCT t.ID, n  +  1, 'x', IF(n, 1, 2) AS y, @@version FROM t WHERE n = 3")
+                        .join()
+                        .columns())
+                .extracting(ResultColumn::name)
+                .containsExactly("ID", "n  +  1", "x", "y", "@@version");
+    }
+
+    @Test
+    void restoresStateAndTakesOverNamedLocks() {
+        first.executeAll(
+                "SET @a = 1.50, @b = 'x', @c = 2e0, time_zone = '+02:00', character_set_results = NULL",
+                "DO GET_LOCK('lock', 0)");
+        byte[] state = first.callSession(Session::exportState);
+        assertThatThrownBy(() -> second.updateSession(session -> session.importState(state)))
+                .hasMessageContaining("connection 1 holds it");
+
+        TestSession successor = engine.openSession(Role.ADMIN, 1);
+        successor.updateSession(session -> session.importState(state));
+        first.updateSession(Session::close);
+        assertThat(successor.execute("SELECT @a, @b, @c, @@time_zone, @@character_set_results, IS_USED_LOCK('lock')"))
+                .isEqualTo("1.50|x|2|+02:00|NULL|1");
+    }
+
+    @Test
+    void passesNamedLockToWaiterAtDisconnection() {
+        first.executeAll("DO GET_LOCK('lock', 0)");
+        assertThat(second.execute("SELECT GET_LOCK('lock', 0.05)")).isEqualTo("0");
+        var waiting = second.startStatement("SELECT GET_LOCK('lock', -1)");
+        assertNoReply(waiting);
+        first.close();
+        assertThat(getSummary(waiting)).isEqualTo("1");
+    }
+
+    @Test
+    void refusesStatementsOutsideRequiredEpoch() {
+        first.updateSession(session -> session.requireEpoch(1));
+        engine.stepDown();
+        assertThat(first.execute("SELECT COUNT(*) FROM t")).isEqualTo("error 1290");
+        assertThat(second.execute("SELECT COUNT(*), @@read_only FROM t")).isEqualTo("2|1");
+        log.startNextEpoch();
+        assertThat(first.execute("DELETE FROM t")).isEqualTo("error 1290");
+        assertThat(second.execute("DELETE FROM t")).isEqualTo("ok 2");
+    }
+
+    @Test
+    void recordsResultUnderCommitTag() {
+        first.updateSession(session -> session.setCommitTag(new CommitTag(77, 2)));
+        first.executeAll("INSERT INTO t (n) VALUES (1), (2)", "BEGIN", "DELETE FROM t");
+        assertThat(engine.findSessionResult(77)).isEqualTo(new SessionResult(77, 2, 2, 3));
+        first.updateSession(session -> session.setCommitTag(new CommitTag(77, 4)));
+        first.executeAll("BEGIN");
+        assertThat(engine.findSessionResult(77)).isEqualTo(new SessionResult(77, 3, 0, 0));
+    }
+
+    @Test
+    void hasEachEffectOnceWhenStatementMovesToWorker() {
+        first.executeAll(
+                "INSERT INTO t (n) VALUES (0)" + ", (0)".repeat(19_997),
+                "SET @count = 0",
+                "UPDATE t SET n = (@count := @count + 1) ORDER BY id");
+        assertThat(first.startStatement("SELECT id - n FROM t").join().rows())
+                .hasSize(20_000)
+                .containsOnly("0");
+        assertThat(first.execute("SELECT id FROM t ORDER BY n % 5000, id DESC LIMIT 3, 2"))
+                .isEqualTo("5000; 15001");
+    }
+
+    @Test
+    void refusesStatementsBeyondLimits() {
+        assertThat(first.execute("SELECT " + "(".repeat(10_000) + "1" + ")".repeat(10_000)))
+                .isEqualTo("error 1436");
+        assertThat(first.execute("SELECT 1" + " + 1".repeat(100_000))).isEqualTo("error 1436");
+        assertThat(first.execute("SELECT " + "NOT ".repeat(100_000) + "1")).isEqualTo("error 1436");
+        assertThat(first.execute("SELECT COUNT(*) FROM t WHERE id = 1" + " OR id = 7".repeat(5_000)))
+                .isEqualTo("1");
+        assertThat(first.execute("SELECT REPEAT('x', 1e9)")).isEqualTo("NULL");
+        assertThatThrownBy(() -> first.prepare("SELECT ?" + ", ?".repeat(SqlLimits.MAX_PARAMETER_COUNT)))
+                .hasMessageContaining("placeholders");
+        first.executeAll("SET max_execution_time = 50");
+        assertThat(first.execute("SELECT SLEEP(30) FROM t")).isEqualTo("error 3024");
+    }
+
+    @Test
+    void refusesOversizedRowsTransactionsAndSorts() {
+        first.executeAll(
+                "CREATE TABLE wide (id INT AUTO_INCREMENT PRIMARY KEY, a LONGBLOB, b LONGBLOB)",
+                "INSERT INTO t (n) VALUES (0)" + ", (0)".repeat(40));
+        assertThat(first.execute("INSERT INTO wide (a, b) VALUES (REPEAT('x', 9e6), a)"))
+                .isEqualTo("error 1118");
+        assertThat(first.execute("INSERT INTO wide (a) VALUES ('')" + ", (REPEAT('x', 9e6))".repeat(8)))
+                .isEqualTo("error 1197");
+        assertThat(first.execute("SELECT REPEAT('x', 9e6 + id) FROM t ORDER BY -id"))
+                .isEqualTo("error 1038");
+        assertThat(first.execute("SELECT COUNT(*) FROM wide")).isEqualTo("0");
+    }
+}
