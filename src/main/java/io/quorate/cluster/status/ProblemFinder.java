@@ -85,8 +85,8 @@ final class ProblemFinder {
     /** Mentions recovery in the description only, so that a script that runs every problem's command cannot lose data. */
     private String describeLastResort() {
         return view.listStatuses().stream()
-                .filter(status -> status.state() != State.EMPTY)
-                .max(Comparator.comparingLong(NodeStatus::commitIndex).thenComparingLong(NodeStatus::logIndex))
+                .filter(status -> status.trust() != Trust.STALE)
+                .max(Comparator.comparingLong(NodeStatus::epoch).thenComparingLong(NodeStatus::logIndex))
                 .map(status ->
                         ", or if they are lost permanently run 'quorate group recover %s --from %s --accept-data-loss'"
                                 .formatted(view.name(), status.id()))

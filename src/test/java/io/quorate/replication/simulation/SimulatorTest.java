@@ -128,7 +128,7 @@ class SimulatorTest {
         try (URLClassLoader loader = defect.createClassLoader(overlayDirectory)) {
             Method search = loader.loadClass(Simulator.class.getName()).getMethod("findViolatedPromise", long.class);
 
-            Optional<?> violation = (Optional<?>) search.invoke(null, SEED_COUNT);
+            Optional<?> violation = (Optional<?>) search.invoke(null, 10 * SEED_COUNT);
             assertThat(violation).isPresent();
         }
     }

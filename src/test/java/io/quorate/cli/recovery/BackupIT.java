@@ -1,0 +1,101 @@
+package io.quorate.cli.recovery;
+
+import static io.quorate.cli.recovery.SampleTable.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class BackupIT {
+    @RegisterExtension
+    final ClusterFixture cluster = new ClusterFixture(1);
+
+    @TempDir
+    Path backup;
+
+    private CommandResult verifyBackup() {
+        return CommandResult.runCommand("backup", "verify", backup.toString());
+    }
+
+    private CommandResult restoreBackup() {
+        return cluster.runCommand("backup", "restore", backup.toString(), "--to=g1-n1");
+    }
+
+    private String readGroupId() {
+        return cluster.readGroup(GROUP).listStatuses().getFirst().groupId();
+    }
+
+    @Test
+    void restoresRowsAndRunningMigrationUnderNewIdentityAndRefusesDamagedBackup() throws Exception {
+        SampleTable table = new SampleTable(cluster);
+        cluster.runCommand(
+                        "migration",
+                        "start",
+                        "ALTER TABLE items MODIFY id BIGINT, ALGORITHM=COPY",
+                        "--database=shop",
+                        "--id=widen",
+                        "--postpone-cut-over")
+                .assertExitCode(0);
+        List<String> expectedRows = table.readRows(cluster.waitForPrimary(GROUP));
+        List<String> ids = table.listVoterIds();
+        String oldGroupId = readGroupId();
+
+        JsonNode created = cluster.runJsonCommand("backup", "create", GROUP, backup.toString());
+
+        assertThat(cluster.listReplicas(GROUP)).contains(created.get("node").asString());
+        assertThat(verifyBackup().assertExitCode(0).stdout())
+                .contains("log_index=" + created.get("log_index").asLong());
+        cluster.runCommand("backup", "create", GROUP, backup.toString()).assertExitCode(3);
+        table.insertRows(10);
+        assertThat(restoreBackup().assertExitCode(3).stderr()).contains("stop them first");
+        ids.forEach(id -> cluster.getProcess(id).kill());
+        assertThat(restoreBackup().assertExitCode(3).stderr()).contains("not an empty directory");
+        ids.forEach(table::eraseNode);
+        assertDamageIsRefused();
+
+        restoreBackup().assertExitCode(0);
+
+        cluster.startProcess(ids.getFirst());
+        table.addEmptyNodes(ids.subList(1, ids.size()));
+        assertThat(readGroupId()).isNotEqualTo(oldGroupId);
+        cluster.runCommand("migration", "complete", "widen").assertExitCode(0);
+        ClusterFixture.waitUntil(
+                "the migration has completed",
+                () -> cluster.runJsonCommand("migration", "show", "widen")
+                        .get("state")
+                        .asString()
+                        .equals("completed"));
+        assertThat(table.listVoterIds()).isEqualTo(ids);
+        table.waitForRowsOnEveryMember(expectedRows);
+        verifyBackup().assertExitCode(0);
+    }
+
+    private void assertDamageIsRefused() throws IOException {
+        Path file = backup.resolve("tables")
+                .toFile()
+                .listFiles((_, name) -> name.endsWith(".sst"))[0]
+                .toPath();
+        byte[] original = Files.readAllBytes(file);
+        byte[] damaged = original.clone();
+        damaged[damaged.length / 2] ^= 1;
+        Files.write(file, damaged);
+        assertThat(verifyBackup().assertExitCode(1).stderr())
+                .contains(file.getFileName().toString());
+        restoreBackup().assertExitCode(1);
+        Files.write(file, original);
+
+        Path manifestFile = backup.resolve("backup.json");
+        String manifest = Files.readString(manifestFile);
+        Files.writeString(manifestFile, "{\"format_version\": 2}");
+        assertThat(verifyBackup().assertExitCode(1).stderr()).contains("format version=2");
+        Files.writeString(manifestFile, manifest);
+    }
+}

@@ -1,0 +1,62 @@
+package io.quorate.cli.recovery;
+
+import static io.quorate.cli.recovery.SampleTable.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.CommandResult;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class GroupRecoveryIT {
+    @RegisterExtension
+    final ClusterFixture cluster = new ClusterFixture(1);
+
+    private CommandResult recoverFrom(String id) {
+        return cluster.runCommand("group", "recover", GROUP, "--from", id, "--accept-data-loss");
+    }
+
+    @Test
+    void recoversFromOneSurvivorAndExcludesTheOldMembersUntilTheyAreErased() throws Exception {
+        SampleTable table = new SampleTable(cluster);
+        table.assertCompleteOnEveryMember();
+        String survivor = cluster.listReplicas(GROUP).getFirst();
+        List<String> oldMembers =
+                table.listVoterIds().stream().filter(id -> !id.equals(survivor)).toList();
+        assertThat(recoverFrom(survivor).assertExitCode(3).stderr()).contains("majority");
+        oldMembers.forEach(id -> cluster.getProcess(id).kill());
+        cluster.runCommand("failover", GROUP, "--yes").assertExitCode(3);
+        assertThat(cluster.runCommand("group", "recover", GROUP, "--from", survivor)
+                        .assertExitCode(3)
+                        .stderr())
+                .contains("--accept-data-loss");
+
+        recoverFrom(survivor).assertExitCode(0);
+
+        table.insertRows(10);
+        cluster.getProcess(survivor).kill();
+        cluster.startProcess(survivor);
+        oldMembers.parallelStream().forEach(cluster::startProcess);
+        for (String id : oldMembers) {
+            ClusterFixture.waitUntil(
+                    id + " is stale",
+                    () -> cluster.getCluster()
+                            .getClient()
+                            .getAdminClient()
+                            .findStatus(cluster.getConfig().getNode(id).httpAddress(), ClusterFixture.TIMEOUT)
+                            .filter(status -> status.trust() == NodeStatus.Trust.STALE && status.primary() == null)
+                            .isPresent());
+        }
+        assertThat(table.listVoterIds()).containsExactly(survivor);
+        assertThat(cluster.runCommand("node", "add", oldMembers.getFirst())
+                        .assertExitCode(3)
+                        .stderr())
+                .contains("another group identity");
+
+        table.addEmptyNodes(oldMembers);
+        assertThat(table.listVoterIds()).hasSize(5);
+        table.assertCompleteOnEveryMember();
+    }
+}

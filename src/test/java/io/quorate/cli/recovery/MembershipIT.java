@@ -1,0 +1,106 @@
+package io.quorate.cli.recovery;
+
+import static io.quorate.cli.recovery.SampleTable.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.admin.GroupMember;
+import io.quorate.cluster.security.Credentials;
+import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.CommandResult;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class MembershipIT {
+    @RegisterExtension
+    final ClusterFixture cluster = new ClusterFixture(1).withRouters(1);
+
+    /** Puts a node with new addresses in the place of {@code oldId} in the cluster file. */
+    private void editClusterFile(String oldId, String newId) {
+        NodeConfig spare = cluster.getSpareGroup().nodes().getFirst();
+        NodeConfig node = new NodeConfig(
+                newId,
+                GROUP,
+                cluster.getConfig().getNode(oldId).zone(),
+                spare.peerAddress(),
+                spare.sqlAddress(),
+                spare.httpAddress(),
+                spare.dataDirectory());
+        cluster.replaceGroups(List.of(new GroupConfig(
+                GROUP,
+                cluster.getConfig().listNodes().stream()
+                        .map(old -> old.id().equals(oldId) ? node : old)
+                        .toList())));
+    }
+
+    private Connection connectToRouter() throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:mysql://" + cluster.getConfig().getRouter(null).writeAddress() + "/",
+                Credentials.ADMIN_USER,
+                cluster.getCluster().getCredentials().adminPassword());
+    }
+
+    @Test
+    void replacesRunningPrimaryUnderWritesWhileNodesAndRouterKeepTheOldClusterFile() throws Exception {
+        SampleTable table = new SampleTable(cluster);
+        String oldId = cluster.waitForPrimary(GROUP);
+        assertThat(cluster.runCommand("node", "replace", oldId)
+                        .assertExitCode(3)
+                        .stderr())
+                .contains("has no replacement");
+        editClusterFile(oldId, "g1-n6");
+        assertThat(cluster.runCommand("node", "replace", oldId)
+                        .assertExitCode(3)
+                        .stderr())
+                .contains("quorate node run g1-n6");
+        cluster.startProcess("g1-n6");
+
+        try (Connection connection = connectToRouter();
+                Statement statement = connection.createStatement()) {
+            CompletableFuture<CommandResult> replacement = CompletableFuture.supplyAsync(
+                    () -> cluster.runCommand("node", "replace", oldId, "--timeout=2m"), Thread::startVirtualThread);
+            while (!replacement.isDone()) {
+                statement.execute(table.createInsert(1));
+            }
+            replacement.join().assertExitCode(0);
+            assertThat(table.listVoterIds()).hasSize(5).contains("g1-n6").doesNotContain(oldId);
+
+            cluster.runCommand("switchover", GROUP, "--to=g1-n6", "--yes").assertExitCode(0);
+            statement.execute(table.createInsert(1));
+        }
+        table.assertCompleteOnEveryMember();
+    }
+
+    @Test
+    void movesDeadNodeToNewAddressAndRefusesRemovalThatCostsTheMajority() throws Exception {
+        SampleTable table = new SampleTable(cluster);
+        List<String> replicas = cluster.listReplicas(GROUP);
+        String movedId = replicas.getFirst();
+        cluster.getProcess(movedId).kill();
+        editClusterFile(movedId, movedId);
+        cluster.startProcess(movedId);
+
+        cluster.runCommand("node", "replace", movedId, "--timeout=2m").assertExitCode(0);
+
+        assertThat(cluster.readGroup(GROUP).findNode(movedId).orElseThrow().member())
+                .isEqualTo(GroupMember.fromConfig(cluster.getConfig().getNode(movedId)));
+        table.assertCompleteOnEveryMember();
+
+        cluster.getProcess(replicas.get(1)).kill();
+        cluster.getProcess(replicas.get(2)).kill();
+        table.insertRows(1);
+        assertThat(cluster.runCommand("node", "remove", movedId, "--yes")
+                        .assertExitCode(3)
+                        .stderr())
+                .contains("without a reachable majority");
+        cluster.runCommand("node", "remove", replicas.get(1), "--yes").assertExitCode(0);
+        assertThat(table.listVoterIds()).hasSize(4).doesNotContain(replicas.get(1));
+    }
+}

@@ -1,0 +1,91 @@
+package io.quorate.cli.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.platform.Directories;
+import io.quorate.testing.ClusterFixture;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A table of consecutive ids, and the process steps that the recovery tests share. */
+final class SampleTable {
+    static final String GROUP = "g1";
+
+    private final ClusterFixture cluster;
+    private int rowCount;
+
+    SampleTable(ClusterFixture cluster) throws SQLException {
+        this.cluster = cluster;
+        cluster.executeSql(
+                GROUP,
+                "CREATE DATABASE shop",
+                "CREATE TABLE shop.items (id INT PRIMARY KEY, label VARCHAR(64), KEY by_label (label))");
+        insertRows(5000);
+    }
+
+    void insertRows(int count) throws SQLException {
+        cluster.executeSql(GROUP, createInsert(count));
+    }
+
+    /** Returns the statement that adds the next {@code count} rows, which the caller must execute. */
+    String createInsert(int count) {
+        rowCount += count;
+        return IntStream.range(rowCount - count, rowCount)
+                .mapToObj(id -> "(%d, '%s')".formatted(id, UUID.randomUUID()))
+                .collect(Collectors.joining(", ", "INSERT INTO shop.items VALUES ", ""));
+    }
+
+    List<String> readRows(String nodeId) throws SQLException {
+        List<String> rows = new ArrayList<>();
+        try (Connection connection = cluster.connectToNode(nodeId);
+                Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery("SELECT id, label FROM shop.items ORDER BY id")) {
+            while (result.next()) {
+                rows.add(result.getInt(1) + " " + result.getString(2));
+            }
+        }
+        return rows;
+    }
+
+    void assertCompleteOnEveryMember() throws SQLException {
+        List<String> expectedRows = readRows(cluster.waitForPrimary(GROUP));
+        assertThat(expectedRows).hasSize(rowCount);
+        waitForRowsOnEveryMember(expectedRows);
+    }
+
+    void waitForRowsOnEveryMember(List<String> expectedRows) {
+        cluster.waitUntilHealthy(GROUP);
+        for (String id : listVoterIds()) {
+            ClusterFixture.waitUntil(
+                    id + " has the expected rows", () -> readRows(id).equals(expectedRows));
+        }
+    }
+
+    List<String> listVoterIds() {
+        return cluster.readGroup(GROUP).listVoters().stream()
+                .map(GroupView.NodeView::id)
+                .toList();
+    }
+
+    void eraseNode(String id) {
+        cluster.getProcess(id).kill();
+        Directories.deleteRecursively(cluster.getConfig().getNode(id).dataDirectory());
+    }
+
+    /** Restarts the nodes with empty data directories, and adds them to the group. */
+    void addEmptyNodes(List<String> ids) {
+        ids.forEach(this::eraseNode);
+        ids.parallelStream().forEach(cluster::startProcess);
+        cluster.runCommand(Stream.concat(Stream.of("node", "add"), ids.stream()).toArray(String[]::new))
+                .assertExitCode(0);
+    }
+}
