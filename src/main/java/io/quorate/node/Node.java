@@ -14,6 +14,7 @@ import io.quorate.migration.pacing.Pacer;
 import io.quorate.node.account.AccountEndpoints;
 import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.admin.AdminService;
+import io.quorate.node.admin.DrainMarker;
 import io.quorate.node.admin.RecoveryEndpoints;
 import io.quorate.node.admin.TrafficMonitor;
 import io.quorate.node.migration.MigrationService;
@@ -39,7 +40,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +59,7 @@ public final class Node implements AutoCloseable {
     private final TrafficMonitor traffic = new TrafficMonitor(registry);
     private final Pacer pacer = new Pacer();
     private final NodeOptions options;
+    private final DrainMarker drainMarker;
     private final NodeStorage storage;
     private final Store store;
     private final TlsContexts tls;
@@ -70,6 +71,7 @@ public final class Node implements AutoCloseable {
 
     private Node(NodeOptions options) throws IOException {
         this.options = options;
+        drainMarker = new DrainMarker(options.config().dataDirectory());
         NodeConfig config = options.config();
         DataDirectory directory = options.getDataDirectory();
         tls = resources.register(TlsContexts.open(options.credentials(), config.id()));
@@ -163,14 +165,9 @@ public final class Node implements AutoCloseable {
     }
 
     private void startSqlListener(SqlEngine engine, AccountRegistry accounts) {
-        LongConsumer readRecorder = pacer::recordReadLatency;
+
         SqlListener.Backend backend = new SqlListener.Backend(
-                engine::openSession,
-                driver.getCommitService(),
-                driver.getReplica(),
-                store,
-                accounts,
-                readRecorder.andThen(traffic::recordRead));
+                engine, driver.getCommitService(), driver.getReplica(), store, accounts, pacer, traffic, drainMarker);
         resources
                 .register(new SqlListener(backend, options.credentials(), options.getSqlThreadCount(), registry))
                 .bindAddress(options.config().sqlAddress(), tls);
@@ -196,6 +193,7 @@ public final class Node implements AutoCloseable {
                         store,
                         tls,
                         traffic,
+                        drainMarker,
                         events::listEvents,
                         List::of,
                         faults));

@@ -2,7 +2,7 @@ package io.quorate.router;
 
 import io.netty.channel.EventLoopGroup;
 import io.quorate.cluster.ClusterConfig;
-import io.quorate.cluster.ClusterFile;
+import io.quorate.cluster.ClusterFileWatcher;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
@@ -16,12 +16,13 @@ final class GroupDirectory {
     private final RouterContext router;
     private final EventLoopGroup monitorLoops;
     private final Map<String, GroupMonitor> monitors = new ConcurrentHashMap<>();
+    private final ClusterFileWatcher clusterFile;
     private volatile ClusterConfig cluster;
-    private long loadedModificationMillis;
 
     GroupDirectory(ClusterConfig cluster, RouterContext router, EventLoopGroup monitorLoops) {
         this.cluster = cluster;
         this.router = router;
+        clusterFile = new ClusterFileWatcher(cluster);
         this.monitorLoops = monitorLoops;
     }
 
@@ -39,11 +40,10 @@ final class GroupDirectory {
     }
 
     /** Reads the cluster file again if it has changed, so that an added group needs no restart. */
-    synchronized void reloadClusterFile() {
-        long modificationMillis = cluster.file().toFile().lastModified();
-        if (modificationMillis != loadedModificationMillis) {
-            loadedModificationMillis = modificationMillis;
-            cluster = ClusterFile.read(cluster.file());
+    void reloadClusterFile() {
+        ClusterConfig current = clusterFile.readConfig();
+        if (!current.equals(cluster)) {
+            cluster = current;
             for (GroupConfig group : cluster.groups()) {
                 GroupMonitor monitor = monitors.get(group.name());
                 if (monitor != null) {

@@ -65,6 +65,9 @@ public interface Session extends AutoCloseable {
 
     boolean holdsNamedLocks();
 
+    /** Returns whether there is a transaction, a table lock or a SET TRANSACTION, which {@link #exportState} omits. */
+    boolean hasTransactionState();
+
     /** Rolls back, releases named locks and restores all variables; keeps the database. */
     void reset();
 

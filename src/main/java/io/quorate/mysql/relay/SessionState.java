@@ -7,6 +7,7 @@ import java.util.Map;
  * What a node needs to continue a session that another node served. The router keeps it and does not interpret
  * {@code entries}.
  *
+ * @param inTransaction whether the session has a transaction or table locks, which no other node can continue
  * @param holdsResources whether the session has named locks or open cursors
  * @param observedIndex an upper bound of the log indexes whose effects the session has seen
  * @param entries from a router, all entries; from a node, the changed ones, where an empty value is a removal

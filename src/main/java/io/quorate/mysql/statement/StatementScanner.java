@@ -15,8 +15,7 @@ public final class StatementScanner {
     private static final int CLASSIFIED_PREFIX_BYTES = 64;
     private static final Pattern KILL =
             Pattern.compile("KILL\\s+(?:(?:QUERY|CONNECTION)\\s+)?(\\d{1,18})\\b", Pattern.CASE_INSENSITIVE);
-    private static final Pattern ROLLBACK =
-            Pattern.compile("ROLLBACK(?:\\s+WORK)?\\s*(?:$|;|/\\*|--|#)", Pattern.CASE_INSENSITIVE);
+    private static final Pattern ROLLBACK = Pattern.compile("ROLLBACK(?:\\s+WORK)?", Pattern.CASE_INSENSITIVE);
     private static final Pattern INTRODUCER =
             Pattern.compile("\\b_(?:binary|latin1|ascii|utf8(?:mb[34])?)\\s*['\"]\\z", Pattern.CASE_INSENSITIVE);
 
@@ -52,8 +51,13 @@ public final class StatementScanner {
 
     /** Returns whether the statement at {@code offset} rolls back the whole transaction. */
     public static boolean isRollback(byte[] text, int offset) {
-        return ROLLBACK.matcher(decodePrefix(text, skipToFirstWord(text, offset)))
-                .lookingAt();
+        int start = skipToFirstWord(text, offset);
+        Matcher matcher = ROLLBACK.matcher(decodePrefix(text, start));
+        if (!matcher.lookingAt()) {
+            return false;
+        }
+        int next = skipToFirstWord(text, start + matcher.end());
+        return next == text.length || text[next] == ';';
     }
 
     /** Converts a latin1 statement to UTF-8. A literal with an introducer, such as _binary, keeps its bytes. */

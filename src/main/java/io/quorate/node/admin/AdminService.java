@@ -30,6 +30,7 @@ public final class AdminService {
             Store store,
             TlsContexts tls,
             TrafficMonitor traffic,
+            DrainMarker drainMarker,
             Supplier<List<GroupEvent>> events,
             Supplier<List<String>> alerts,
             @Nullable FaultInjection faultInjection) {}
@@ -37,7 +38,7 @@ public final class AdminService {
     private AdminService() {}
 
     public static void registerRoutes(HttpRoutes routes, PrometheusRegistry registry, Dependencies node) {
-        DrainMarker drainMarker = new DrainMarker(node.config().dataDirectory());
+        DrainMarker drainMarker = node.drainMarker();
         StatusReader statusReader = new StatusReader(node, drainMarker);
         NodeMetrics.registerGauges(registry, statusReader::readStatus);
         routes.addPublicPage("/primary", _ -> answerCheck(statusReader.readStatus(), NodeStatus::isWritable));

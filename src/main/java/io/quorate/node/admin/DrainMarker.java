@@ -6,16 +6,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Whether this node is drained. The marker is a file, so that it survives the restart for which the node was drained. */
-final class DrainMarker {
+public final class DrainMarker {
     private final Path file;
     private volatile boolean drained;
 
-    DrainMarker(Path dataDirectory) {
+    public DrainMarker(Path dataDirectory) {
         file = dataDirectory.resolve("drained");
         drained = Files.exists(file);
     }
 
-    boolean isDrained() {
+    public boolean isDrained() {
         return drained;
     }
 

@@ -29,8 +29,8 @@ final class DirectSession implements CommandHandler, ResponseTarget {
         openLogins = context.openLogins();
         Channel channel = connection.getChannel();
         session = context.openSession(login, account.role(), channel.eventLoop(), connection::close);
-        ResponseWriter response = new ResponseWriter(
-                session, login.capabilities(), channel, this, context.backend().readLatencyRecorder());
+        ResponseWriter response =
+                new ResponseWriter(session, login.capabilities(), channel, this, context.statistics());
         processor = new CommandProcessor(session, login.capabilities(), response, StateRecorder.DISCARDING, context);
     }
 

@@ -43,8 +43,8 @@ record ListenerContext(
     /** Opens a session in the character set of {@code login}; as in MySQL, an unknown one means the default. */
     Session openSession(Login login, Role role, Executor eventLoop, Runnable closeConnection) {
         boolean foundRows = Capabilities.hasFlag(login.capabilities(), Capabilities.FOUND_ROWS);
-        Session session = backend.sessionFactory()
-                .apply(new SessionOptions(
+        Session session = backend.engine()
+                .openSession(new SessionOptions(
                         login.connectionId(), login.user(), login.host(), role, foundRows, eventLoop, closeConnection));
         Collation.findById(login.collationId()).ifPresent(session::setConnectionCollation);
         return session;

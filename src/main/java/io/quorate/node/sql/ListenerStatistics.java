@@ -4,16 +4,21 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.mysql.server.ListenerLimits;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** The counters of the SQL listener, for Prometheus and COM_STATISTICS. Thread-safe. */
 final class ListenerStatistics {
+    private static final int READS_PER_PACER_SAMPLE = 16;
+
     private final long startNanos = System.nanoTime();
+    private final SqlListener.Backend backend;
     private final ListenerLimits limits;
     private final Counter commands;
     private final Counter deniedLogins;
 
-    ListenerStatistics(ListenerLimits limits, PrometheusRegistry registry) {
+    ListenerStatistics(SqlListener.Backend backend, ListenerLimits limits, PrometheusRegistry registry) {
+        this.backend = backend;
         this.limits = limits;
         commands = Counter.builder()
                 .name("quorate_sql_commands_total")
@@ -34,6 +39,14 @@ final class ListenerStatistics {
 
     void countCommand() {
         commands.inc();
+    }
+
+    /** Only inline reads pace migrations: the duration of a long statement says nothing about the node's load. */
+    void recordRead(long latencyNanos, boolean inline) {
+        backend.traffic().recordRead(latencyNanos);
+        if (inline && ThreadLocalRandom.current().nextInt(READS_PER_PACER_SAMPLE) == 0) {
+            backend.pacer().recordReadLatency(latencyNanos);
+        }
     }
 
     void countDeniedLogin() {

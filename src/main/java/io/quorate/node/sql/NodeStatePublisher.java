@@ -46,7 +46,7 @@ final class NodeStatePublisher {
                 .collect(Collectors.toMap(member -> member.id().name(), Member::descriptor));
         var _ = watcher.sendPackets(RelayCodec.encodeMessage(new RelayMessage.NodeState(
                 backend.commits().getWritableEpoch(),
-                replica.isServingReads(),
+                replica.isServingReads() && !backend.drainMarker().isDrained(),
                 backend.store().getAppliedIndex(),
                 replica.getApplyLag().toMillis(),
                 members)));

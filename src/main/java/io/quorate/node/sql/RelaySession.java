@@ -56,6 +56,9 @@ final class RelaySession implements ResponseTarget {
     /** Whether the client has yet to learn that its transaction ended with an earlier attachment. */
     private boolean transactionLost;
 
+    /** The writable epoch on which the running command relies; a read on the primary relies on it too. */
+    private long commandEpoch;
+
     private boolean running;
     private boolean terminated;
 
@@ -67,12 +70,8 @@ final class RelaySession implements ResponseTarget {
         int capabilities = attach.login().capabilities();
         session = context.openSession(
                 attach.login(), account.role(), eventLoop, () -> eventLoop.execute(this::killSession));
-        ResponseWriter response = new ResponseWriter(
-                session,
-                capabilities,
-                connection.getChannel(),
-                this,
-                context.backend().readLatencyRecorder());
+        ResponseWriter response =
+                new ResponseWriter(session, capabilities, connection.getChannel(), this, context.statistics());
         processor = new CommandProcessor(session, capabilities, response, changedEntries::put, context);
     }
 
@@ -202,6 +201,8 @@ final class RelaySession implements ResponseTarget {
             commandPayload = request.command().payload();
         }
         running = true;
+        commandEpoch =
+                attach.epoch() == Attach.READ_ONLY ? context.backend().commits().getWritableEpoch() : attach.epoch();
         session.setCommitTag(new CommitTag(attach.sessionId(), request.sequence()));
         processor.executeCommand(
                 new Packet(commandPayload, request.command().nextSequenceId()), request.statementOffset(), interceptor);
@@ -246,9 +247,8 @@ final class RelaySession implements ResponseTarget {
     }
 
     private boolean isCausedByStepDown(SqlException error) {
-        return attach.epoch() != Attach.READ_ONLY
-                && (error.getCode() == ErrorCode.OUTCOME_UNKNOWN
-                        || attach.epoch() != context.backend().commits().getWritableEpoch());
+        return error.getCode() == ErrorCode.OUTCOME_UNKNOWN
+                || commandEpoch != context.backend().commits().getWritableEpoch();
     }
 
     private SessionState collectUpdate() {
@@ -257,7 +257,7 @@ final class RelaySession implements ResponseTarget {
             changedEntries.put(StateRecorder.SQL_STATE_KEY, session.exportState());
         }
         return new SessionState(
-                transactionLost || session.isInTransaction(),
+                transactionLost || session.hasTransactionState(),
                 session.holdsNamedLocks() || processor.hasOpenCursors(),
                 session.getLastInsertId(),
                 context.backend().store().getAppliedIndex(),

@@ -16,9 +16,7 @@ import io.quorate.sql.Session;
 import io.quorate.sql.UpdateResult;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,27 +26,21 @@ import org.jspecify.annotations.Nullable;
 final class ResponseWriter {
     private static final int PART_BYTES = 128 << 10;
     private static final int WRITE_TIMEOUT_SECONDS = 60;
-    private static final int COMMANDS_PER_LATENCY_SAMPLE = 16;
 
     private final PacketWriter out = new PacketWriter();
     private final Session session;
     private final int capabilities;
     private final Channel channel;
     private final ResponseTarget target;
-    private final LongConsumer readLatencyRecorder;
+    private final ListenerStatistics statistics;
     private ResultShape queryShape = ResultShape.EMPTY;
     private int nextStatementOffset;
 
-    /** When the running command started, if its latency is sampled, and 0 otherwise. */
-    private long sampleStartNanos;
+    private long commandStartNanos;
 
     ResponseWriter(
-            Session session,
-            int capabilities,
-            Channel channel,
-            ResponseTarget target,
-            LongConsumer readLatencyRecorder) {
-        this.readLatencyRecorder = readLatencyRecorder;
+            Session session, int capabilities, Channel channel, ResponseTarget target, ListenerStatistics statistics) {
+        this.statistics = statistics;
         this.session = session;
         this.capabilities = capabilities;
         this.channel = channel;
@@ -58,8 +50,7 @@ final class ResponseWriter {
     void beginResponse(int sequenceId) {
         out.setSequenceId(sequenceId);
         nextStatementOffset = 0;
-        sampleStartNanos =
-                ThreadLocalRandom.current().nextInt(COMMANDS_PER_LATENCY_SAMPLE) == 0 ? System.nanoTime() : 0;
+        commandStartNanos = System.nanoTime();
     }
 
     /** Returns the sink of a COM_QUERY statement, which another follows at {@code followingOffset} unless that is 0. */
@@ -146,6 +137,7 @@ final class ResponseWriter {
         private final @Nullable ServerStatement statement;
         private ResultSetEncoder encoder = ResultShape.EMPTY.encoder();
         private @Nullable ChannelFuture previousPart;
+        private boolean inline;
 
         Sink(@Nullable ServerStatement statement) {
             this.statement = statement;
@@ -153,10 +145,7 @@ final class ResponseWriter {
 
         @Override
         public void beginResultSet(List<ResultColumn> columns) {
-            if (!channel.eventLoop().inEventLoop()) {
-                // The duration of a long statement says nothing about the load on this node.
-                sampleStartNanos = 0;
-            }
+            inline = channel.eventLoop().inEventLoop();
             if (statement == null) {
                 queryShape = queryShape.withColumns(columns, session);
                 encoder = queryShape.encoder();
@@ -190,9 +179,7 @@ final class ResponseWriter {
 
         @Override
         public void endResultSet() {
-            if (sampleStartNanos != 0) {
-                readLatencyRecorder.accept(System.nanoTime() - sampleStartNanos);
-            }
+            statistics.recordRead(System.nanoTime() - commandStartNanos, inline);
             sendEnd(findCursor() == null ? 0 : ServerStatus.CURSOR_EXISTS);
         }
 

@@ -7,6 +7,7 @@ import io.quorate.cluster.Address;
 import io.quorate.cluster.NettyTransport;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.cluster.security.TlsContexts;
+import io.quorate.migration.pacing.Pacer;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.PasswordProof;
 import io.quorate.mysql.auth.PasswordVerifier;
@@ -16,28 +17,29 @@ import io.quorate.mysql.server.CommandHandler;
 import io.quorate.mysql.server.ConnectionInitializer;
 import io.quorate.mysql.server.ListenerLimits;
 import io.quorate.node.account.AccountRegistry;
+import io.quorate.node.admin.DrainMarker;
+import io.quorate.node.admin.TrafficMonitor;
 import io.quorate.node.replica.Replica;
 import io.quorate.sql.CommitService;
-import io.quorate.sql.Session;
-import io.quorate.sql.SessionOptions;
+import io.quorate.sql.SqlEngine;
 import io.quorate.store.Store;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
 
 /** Serves the MySQL protocol to clients and routers, on event loops of its own. */
 public final class SqlListener implements AutoCloseable {
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
 
-    /** The parts of the node that execute what the listener receives; {@code sessionFactory} is the SQL engine's. */
+    /** The parts of the node that execute what the listener receives. */
     public record Backend(
-            Function<SessionOptions, Session> sessionFactory,
+            SqlEngine engine,
             CommitService commits,
             Replica replica,
             Store store,
             AccountRegistry accounts,
-            LongConsumer readLatencyRecorder) {}
+            Pacer pacer,
+            TrafficMonitor traffic,
+            DrainMarker drainMarker) {}
 
     private final ListenerContext context;
     private final NodeStatePublisher publisher;
@@ -51,7 +53,11 @@ public final class SqlListener implements AutoCloseable {
         ListenerLimits limits = ListenerLimits.fromHeapSize();
         OpenLogins openLogins = new OpenLogins(backend.accounts());
         context = new ListenerContext(
-                backend, limits, new ListenerStatistics(limits, registry), openLogins, new ConcurrentHashMap<>());
+                backend,
+                limits,
+                new ListenerStatistics(backend, limits, registry),
+                openLogins,
+                new ConcurrentHashMap<>());
         publisher = new NodeStatePublisher(backend);
         routerVerifier = PasswordVerifier.fromPassword(credentials.adminToken());
         eventLoops = NettyTransport.createEventLoopGroup("sql", eventLoopCount);

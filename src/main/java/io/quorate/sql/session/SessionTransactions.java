@@ -59,6 +59,14 @@ final class SessionTransactions {
         return transaction != null && transaction.getLockCount() > MAX_INLINE_LOCK_COUNT;
     }
 
+    boolean hasState() {
+        return multiStatement
+                || holdsWriteLocks()
+                || lockedSnapshot != null
+                || nextRepeatableRead != null
+                || nextReadOnly != null;
+    }
+
     boolean hasWrites() {
         return transaction != null && transaction.getUndoPosition() > 0;
     }

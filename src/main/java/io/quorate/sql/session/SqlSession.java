@@ -315,6 +315,11 @@ final class SqlSession implements Session {
     }
 
     @Override
+    public boolean hasTransactionState() {
+        return transactions.hasState();
+    }
+
+    @Override
     public void reset() {
         releaseResources();
         state.setSettings(initialSettings);

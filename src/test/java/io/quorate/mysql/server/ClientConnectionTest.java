@@ -1,0 +1,128 @@
+package io.quorate.mysql.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.quorate.mysql.Command;
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.Responses;
+import io.quorate.mysql.TestPackets;
+import io.quorate.schema.ErrorCode;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class ClientConnectionTest {
+    private static final int MEMORY_LIMIT_BYTES = 100_000;
+
+    private final ListenerLimits limits = new ListenerLimits(2, MEMORY_LIMIT_BYTES);
+    private final List<Packet> commands = new ArrayList<>();
+    private ClientConnection lastConnection;
+
+    private CommandHandler startLogin(ClientConnection connection) {
+        lastConnection = connection;
+        connection.acceptLogin("");
+        return new CommandHandler() {
+            @Override
+            public void handleCommand(Packet packet) {
+                commands.add(packet);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    private EmbeddedClient connectFrom(InetAddress address) {
+        return new EmbeddedClient(address, limits, (connection, _, _) -> startLogin(connection));
+    }
+
+    private EmbeddedClient connectAndLogIn() {
+        EmbeddedClient client = connectFrom(InetAddress.getLoopbackAddress());
+        assertThat(client.sendLogin("user", "password", "").getType()).isEqualTo(Responses.OK);
+        return client;
+    }
+
+    private static void assertClosedWith(EmbeddedClient client, Packet response, ErrorCode expected) {
+        assertThat(Responses.readError(response).getCode()).isEqualTo(expected);
+        assertThat(client.getChannel().isOpen()).isFalse();
+    }
+
+    @Test
+    void requiresTlsFromNonLoopbackAddress() {
+        EmbeddedClient client = connectFrom(InetAddress.ofLiteral("192.0.2.1"));
+        assertClosedWith(client, client.sendLogin("user", "password", ""), ErrorCode.SECURE_TRANSPORT_REQUIRED);
+        assertThat(lastConnection).isNull();
+    }
+
+    @Test
+    void refusesConnectionsAboveLimitUntilOneCloses() {
+        EmbeddedClient first = connectAndLogIn();
+        connectAndLogIn();
+        EmbeddedClient third = connectFrom(InetAddress.getLoopbackAddress());
+        assertClosedWith(third, third.pollPacket(), ErrorCode.TOO_MANY_CONNECTIONS);
+        first.getChannel().finish();
+        assertThat(limits.getConnectionCount()).isEqualTo(1);
+    }
+
+    @Test
+    void closesConnectionThatDoesNotLogIn() {
+        EmbeddedChannel channel = connectFrom(InetAddress.getLoopbackAddress()).getChannel();
+        channel.advanceTimeBy(31, TimeUnit.SECONDS);
+        channel.runPendingTasks();
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void refusesLargePacketBeforeLogin() {
+        EmbeddedClient client = connectFrom(InetAddress.getLoopbackAddress());
+        client.pollPacket();
+        client.sendBytes(TestPackets.encodePacket(new byte[20_000]));
+        assertClosedWith(client, client.pollPacket(), ErrorCode.PACKET_TOO_LARGE);
+    }
+
+    @Test
+    void refusesRequestWhileOthersHoldRequestMemory() {
+        byte[] request = TestPackets.encodePacket(new byte[MEMORY_LIMIT_BYTES]);
+        EmbeddedClient refused = connectAndLogIn();
+        EmbeddedClient holder = connectAndLogIn();
+        holder.sendBytes(request);
+        refused.sendBytes(request);
+        assertClosedWith(refused, refused.pollPacket(), ErrorCode.OUT_OF_RESOURCES);
+
+        // Both finishing a command and closing its connection release its memory.
+        lastConnection.finishCommand(new byte[0]);
+        holder.sendBytes(request);
+        holder.getChannel().finish();
+        connectAndLogIn().sendBytes(request);
+        assertThat(commands).hasSize(3);
+    }
+
+    @Test
+    void runsPipelinedCommandsInOrderAndStopsReadingMeanwhile() {
+        EmbeddedClient client = connectAndLogIn();
+        for (byte index = 0; index < 10; index++) {
+            client.sendBytes(TestPackets.encodePacket(new byte[] {Command.QUERY, index}));
+        }
+        assertThat(client.getChannel().config().isAutoRead()).isFalse();
+        for (byte index = 0; index < 10; index++) {
+            assertThat(commands.getLast().payload()[1]).isEqualTo(index);
+            lastConnection.finishCommand(new byte[0]);
+        }
+        assertThat(client.getChannel().config().isAutoRead()).isTrue();
+    }
+
+    @Test
+    void sendsRunningCommandsResponseBeforeClosing() {
+        EmbeddedClient client = connectAndLogIn();
+        client.sendBytes(TestPackets.encodePacket(new byte[] {Command.PING}));
+        lastConnection.closeAfterResponse(Duration.ZERO);
+        assertThat(client.pollPacket()).isNull();
+        lastConnection.finishCommand(TestPackets.encodePacket(new byte[] {Responses.OK}));
+        assertThat(client.pollPacket().getType()).isEqualTo(Responses.OK);
+        assertThat(client.getChannel().isOpen()).isFalse();
+    }
+}

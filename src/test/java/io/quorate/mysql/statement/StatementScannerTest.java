@@ -1,0 +1,72 @@
+package io.quorate.mysql.statement;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StatementScannerTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ';'",
+                "SELECT \";\"",
+                "SELECT `;\\`",
+                "SELECT 'a\\';'",
+                "SELECT 'a'';'",
+                "SELECT /* ; ' */ 1",
+                "SELECT -- ;'\n 1",
+                "SELECT # ;\n 1",
+                "SELECT 1--1",
+                "SELECT 4/2"
+            })
+    void endsStatementAtFirstSemicolonOutsideQuotesAndComments(String statement) {
+        byte[] text = (statement + "; SELECT ';'").getBytes(UTF_8);
+        int end = StatementScanner.findStatementEnd(text, 0, true);
+        assertThat(end).isEqualTo(statement.length());
+        assertThat(StatementScanner.findNextStatement(text, end)).isEqualTo(end + 2);
+    }
+
+    @Test
+    void treatsBackslashAsTextUnderNoBackslashEscapes() {
+        byte[] text = "SELECT 'a\\'; SELECT 1".getBytes(UTF_8);
+        assertThat(StatementScanner.findStatementEnd(text, 0, false)).isEqualTo(11);
+        assertThat(StatementScanner.findStatementEnd(text, 0, true)).isEqualTo(text.length);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "KILL 7, 7",
+        "/* x */ kill  query 1048577;, 1048577",
+        "KILL CONNECTION 3, 3",
+        "KILL @id, -1",
+        "SELECT 1, -1"
+    })
+    void findsKillTarget(String statement, long expectedId) {
+        assertThat(StatementScanner.findKillTarget(statement.getBytes(UTF_8), 0).orElse(-1))
+                .isEqualTo(expectedId);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "rollback, true",
+        "/* x */ ROLLBACK WORK;, true",
+        "ROLLBACK TO a, false",
+        "ROLLBACK /**/ TO a, false",
+        "COMMIT, false"
+    })
+    void recognizesRollbackOfWholeTransaction(String statement, boolean expected) {
+        assertThat(StatementScanner.isRollback(statement.getBytes(UTF_8), 0)).isEqualTo(expected);
+    }
+
+    @Test
+    void convertsLatin1ExceptInBinaryLiterals() {
+        byte[] converted =
+                StatementScanner.convertFromLatin1("SELECT 'é', _binary 'é' AS é".getBytes(ISO_8859_1), true);
+        assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT 'Ã©', _binary 'é' AS Ã©");
+    }
+}

@@ -1,0 +1,88 @@
+package io.quorate.router;
+
+import static io.quorate.testing.SqlAssertions.queryLong;
+
+import io.quorate.cluster.Address;
+import io.quorate.cluster.local.LocalProcess;
+import io.quorate.cluster.security.Credentials;
+import io.quorate.testing.ClusterFixture;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+
+/** Connects to the router of a test cluster and changes the primary of its group g1. */
+record RouterClient(ClusterFixture cluster) {
+    static final String GROUP = "g1";
+
+    enum Promotion {
+        KILL,
+        PAUSE,
+        SWITCHOVER
+    }
+
+    static String formatUrl(Address address) {
+        return "jdbc:mysql://%s/shop?useServerPrepStmts=true&allowMultiQueries=true&socketTimeout=%d"
+                .formatted(address, ClusterFixture.TIMEOUT.toMillis());
+    }
+
+    /** Recreates the database, with a table of counters 0 to 9 that are all zero. */
+    void resetDatabase() throws SQLException {
+        cluster.executeSql(
+                GROUP,
+                "DROP DATABASE IF EXISTS shop",
+                "CREATE DATABASE shop",
+                "CREATE TABLE shop.counters (id INT PRIMARY KEY, value INT NOT NULL DEFAULT 0)",
+                "INSERT INTO shop.counters (id) VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9)");
+    }
+
+    Connection connectTo(Address address) throws SQLException {
+        return DriverManager.getConnection(
+                formatUrl(address),
+                Credentials.ADMIN_USER + "@" + GROUP,
+                cluster.getCluster().getCredentials().adminPassword());
+    }
+
+    Connection connectForWrites() throws SQLException {
+        return connectTo(cluster.getConfig().getRouter(null).writeAddress());
+    }
+
+    Connection connectForReads() throws SQLException {
+        return connectTo(cluster.getConfig().getRouter(null).readAddress());
+    }
+
+    /** Returns once another node is primary and the group is healthy again. */
+    void replacePrimary(Promotion promotion) {
+        String previous = cluster.waitForPrimary(GROUP);
+        LocalProcess process = cluster.getProcess(previous);
+        switch (promotion) {
+            case KILL -> process.kill();
+            case PAUSE -> process.pause();
+            case SWITCHOVER -> cluster.runCommand("switchover", GROUP, "--yes").assertExitCode(0);
+        }
+        ClusterFixture.waitUntil(
+                "another node is primary", () -> !cluster.waitForPrimary(GROUP).equals(previous));
+        if (promotion == Promotion.PAUSE) {
+            process.resume();
+        }
+        cluster.startProcess(previous);
+        cluster.waitUntilHealthy(GROUP);
+    }
+
+    /** Starts {@code statement} as a migration that waits for {@code quorate migration complete}. */
+    void startPostponedMigration(String id, String statement) {
+        cluster.runCommand("migration", "start", statement, "--database=shop", "--id=" + id, "--postpone-cut-over")
+                .assertExitCode(0);
+    }
+
+    /** Waits until a session on the primary runs a statement that starts with {@code prefix}. */
+    void waitForStatement(String prefix) {
+        ClusterFixture.waitUntil("the primary runs " + prefix, () -> {
+            try (Connection connection = cluster.connectToPrimary(GROUP)) {
+                return queryLong(
+                                connection,
+                                "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE '" + prefix + "%'")
+                        > 0;
+            }
+        });
+    }
+}

@@ -1,0 +1,160 @@
+package io.quorate.router;
+
+import static io.quorate.testing.SqlAssertions.assertSqlError;
+import static io.quorate.testing.SqlAssertions.executeSql;
+import static io.quorate.testing.SqlAssertions.queryLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.ClusterFile;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.RouterConfig;
+import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.testing.ClusterFixture;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Resets only the connections between the router and the nodes; the primary stays in its epoch. */
+class RouterConnectionResetIT {
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1).withRouters(1);
+
+    @AutoClose
+    private static ResettingProxy proxy;
+
+    private static Router proxiedRouter;
+
+    private final RouterClient router = new RouterClient(CLUSTER);
+
+    @BeforeAll
+    static void startRouterBehindProxy() throws IOException {
+        ClusterConfig original = CLUSTER.getConfig();
+        proxy = new ResettingProxy(original.getGroup(RouterClient.GROUP));
+        NodeConfig sparePorts = CLUSTER.getSpareGroup().nodes().getFirst();
+        RouterConfig config = new RouterConfig(
+                original.getRouter(null).id(),
+                null,
+                sparePorts.sqlAddress(),
+                sparePorts.peerAddress(),
+                sparePorts.httpAddress());
+        ClusterConfig proxied = new ClusterConfig(
+                original.file().resolveSibling("proxied.yaml"),
+                original.credentialsDirectory(),
+                original.memoryProfile(),
+                original.coordinatorGroup(),
+                List.of(new GroupConfig(RouterClient.GROUP, proxy.listProxiedNodes())),
+                List.of(config),
+                List.of());
+        ClusterFile.write(proxied);
+        proxiedRouter = Router.start(proxied, CLUSTER.getCluster().getCredentials(), config);
+    }
+
+    @AfterAll
+    static void stopRouter() {
+        proxiedRouter.close();
+    }
+
+    @BeforeEach
+    void resetDatabase() throws SQLException {
+        proxy.setResetCondition(_ -> false);
+        router.resetDatabase();
+    }
+
+    private Connection connectThroughProxy() throws SQLException {
+        return router.connectTo(CLUSTER.getSpareGroup().nodes().getFirst().sqlAddress());
+    }
+
+    /** Resets the first attempt of every request: while the node runs it, or by dropping its response. */
+    private static void resetEachFirstAttempt(boolean dropResponse) {
+        AtomicBoolean isFirstAttempt = new AtomicBoolean();
+        proxy.setResetCondition(message -> {
+            if (message instanceof RelayMessage.Request request) {
+                isFirstAttempt.set(request.retryAfterIndex() == RelayMessage.Request.FIRST_ATTEMPT);
+                return isFirstAttempt.get() && !dropResponse;
+            }
+            return dropResponse && isFirstAttempt.get();
+        });
+    }
+
+    @Test
+    void appliesConcurrentStatementsExactlyOnce() throws Exception {
+        int expectedResetCount = proxy.getResetCount() + 500;
+        Random random = new Random(1);
+        proxy.setResetCondition(_ -> random.nextInt(10) == 0);
+        CounterLoad.assertExactlyOnceDuring(
+                this::connectThroughProxy,
+                () -> ClusterFixture.waitUntil(
+                        "enough connections are reset", () -> proxy.getResetCount() >= expectedResetCount));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void appliesEachKindOfStatementExactlyOnce(boolean dropResponse) throws SQLException {
+        try (Connection connection = connectThroughProxy()) {
+            int initialResetCount = proxy.getResetCount();
+            resetEachFirstAttempt(dropResponse);
+            executeSql(
+                    connection,
+                    "SET @count = 0",
+                    "SET @count = @count + 1",
+                    "SELECT GET_LOCK('job', 60)",
+                    "CREATE TABLE drafts (id INT AUTO_INCREMENT PRIMARY KEY)",
+                    "RENAME TABLE drafts TO notes",
+                    "TRUNCATE notes",
+                    "ALTER TABLE notes ADD COLUMN content BLOB",
+                    "ALTER TABLE notes ADD COLUMN size INT, ALGORITHM=COPY",
+                    "DROP TABLE counters");
+            try (PreparedStatement insert = connection.prepareStatement("INSERT INTO notes (content) VALUES (?)")) {
+                insert.setBinaryStream(1, new ByteArrayInputStream(new byte[30_000]));
+                assertThat(insert.executeUpdate()).isEqualTo(1);
+            }
+            assertThat(queryLong(connection, "SELECT SUM(LENGTH(content)) FROM notes"))
+                    .isEqualTo(30_000);
+            assertThat(queryLong(connection, "SELECT LAST_INSERT_ID()"))
+                    .isEqualTo(queryLong(connection, "SELECT id FROM notes"));
+            assertThat(queryLong(connection, "SELECT @count")).isEqualTo(1);
+            assertThat(queryLong(connection, "SELECT RELEASE_LOCK('job')")).isEqualTo(1);
+            assertThat(queryLong(connection, "SELECT IS_FREE_LOCK('job')")).isEqualTo(1);
+            assertThat(proxy.getResetCount() - initialResetCount).isGreaterThanOrEqualTo(17);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COMMIT", "SET autocommit = 1", "BEGIN", "CREATE TABLE other (id INT PRIMARY KEY)"})
+    void reportsCommitWhoseResponseWasLost(String committingStatement) throws SQLException {
+        try (Connection connection = connectThroughProxy()) {
+            executeSql(connection, "SET autocommit = 0", "UPDATE counters SET value = value + 1");
+            resetEachFirstAttempt(true);
+            executeSql(connection, committingStatement);
+            proxy.setResetCondition(_ -> false);
+            executeSql(connection, "ROLLBACK");
+            assertThat(queryLong(connection, "SELECT SUM(value) FROM counters")).isEqualTo(10);
+        }
+    }
+
+    @Test
+    void abortsTransactionWhoseConnectionWasReset() throws SQLException {
+        try (Connection connection = connectThroughProxy()) {
+            executeSql(connection, "BEGIN", "UPDATE counters SET value = 1 WHERE id = 1");
+            AtomicBoolean armed = new AtomicBoolean(true);
+            proxy.setResetCondition(_ -> armed.getAndSet(false));
+            assertSqlError(1213, () -> executeSql(connection, "UPDATE counters SET value = 1 WHERE id = 2"));
+            assertThat(queryLong(connection, "SELECT SUM(value) FROM counters")).isZero();
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package io.quorate.router;
+
+import static io.quorate.router.RouterClient.GROUP;
+import static io.quorate.testing.SqlAssertions.assertSqlError;
+import static io.quorate.testing.SqlAssertions.executeSql;
+import static io.quorate.testing.SqlAssertions.queryLong;
+import static io.quorate.testing.SqlAssertions.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.security.Credentials;
+import io.quorate.router.RouterClient.Promotion;
+import io.quorate.testing.ClusterFixture;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.flywaydb.core.Flyway;
+import org.flywaydb.core.api.output.MigrateResult;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RouterFailoverIT {
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1).withRouters(1);
+
+    private static final String READ_COUNTER = "SELECT value FROM counters WHERE id = 1";
+
+    private final RouterClient router = new RouterClient(CLUSTER);
+
+    @AutoClose("shutdownNow")
+    private final ExecutorService executor = Executors.newCachedThreadPool();
+
+    @BeforeEach
+    void resetDatabase() throws SQLException {
+        router.resetDatabase();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void appliesAutocommitStatementsExactlyOnce(Promotion promotion) throws Exception {
+        CounterLoad.assertExactlyOnceDuring(router::connectForWrites, () -> {
+            for (int count = 0; count < 3; count++) {
+                router.waitForStatement("UPDATE");
+                router.replacePrimary(promotion);
+            }
+        });
+    }
+
+    @Test
+    void keepsSessionStateAndNamedLocksAndAbortsOpenTransactions() throws Exception {
+        try (Connection holder = router.connectForWrites();
+                Connection waiter = router.connectForWrites();
+                Connection committer = router.connectForWrites();
+                Connection aborter = router.connectForWrites()) {
+            executeSql(
+                    holder,
+                    "SET @name = 'kept', time_zone = '+02:00'",
+                    "CREATE TABLE serials (id INT AUTO_INCREMENT PRIMARY KEY)",
+                    "INSERT INTO serials VALUES (NULL)",
+                    "SELECT GET_LOCK('job', 60)");
+            String readState =
+                    "SELECT CONCAT_WS(' ', @name, @@time_zone, DATABASE(), LAST_INSERT_ID(), CONNECTION_ID())";
+            String expectedState = queryString(holder, readState);
+            Future<Long> waiterResult = executor.submit(() -> queryLong(waiter, "SELECT GET_LOCK('job', 600)"));
+            router.waitForStatement("SELECT GET_LOCK");
+            executeSql(committer, "BEGIN", "UPDATE counters SET value = 5 WHERE id = 1");
+            executeSql(aborter, "BEGIN", "UPDATE counters SET value = 5 WHERE id = 2");
+
+            router.replacePrimary(Promotion.KILL);
+
+            assertThat(queryString(holder, readState))
+                    .startsWith("kept +02:00 shop 1 ")
+                    .isEqualTo(expectedState);
+            assertThat(waiterResult).isNotDone();
+            assertThat(queryLong(holder, "SELECT RELEASE_LOCK('job')")).isEqualTo(1);
+            assertThat(waiterResult.get()).isEqualTo(1);
+            assertSqlError(1213, () -> executeSql(committer, "COMMIT"));
+            executeSql(aborter, "ROLLBACK");
+            assertThat(queryLong(committer, "SELECT SUM(value) FROM counters")).isZero();
+        }
+    }
+
+    @Test
+    void completesFlywayMigrationWhilePrimaryIsKilled(@TempDir Path scripts) throws Exception {
+        // A postponed migration of the same table keeps Flyway's ALTER TABLE waiting until after the kill.
+        router.startPostponedMigration("earlier", "ALTER TABLE counters ADD KEY by_value (value)");
+        Files.writeString(scripts.resolve("V2__rewrite.sql"), """
+                ALTER TABLE counters MODIFY value BIGINT NOT NULL, ADD COLUMN priority INT NOT NULL DEFAULT 1;
+                UPDATE counters SET priority = priority + 1;
+                """);
+        Flyway flyway = Flyway.configure()
+                .dataSource(
+                        "jdbc:mysql://" + CLUSTER.getConfig().getRouter(null).writeAddress() + "/shop",
+                        Credentials.ADMIN_USER,
+                        CLUSTER.getCluster().getCredentials().adminPassword())
+                .locations("filesystem:" + scripts)
+                .baselineOnMigrate(true)
+                .load();
+        Future<MigrateResult> result = executor.submit(flyway::migrate);
+        router.waitForStatement("ALTER TABLE");
+
+        router.replacePrimary(Promotion.KILL);
+        assertThat(result).isNotDone();
+        CLUSTER.runCommand("migration", "complete", "earlier").assertExitCode(0);
+
+        assertThat(result.get().migrationsExecuted).isEqualTo(1);
+        assertThat(flyway.migrate().migrationsExecuted).isZero();
+        try (Connection connection = router.connectForWrites()) {
+            assertThat(queryLong(connection, "SELECT SUM(priority) FROM counters"))
+                    .isEqualTo(20);
+        }
+    }
+
+    @Test
+    void neverReadsOlderDataOrLayoutWhileReplicasFail() throws Exception {
+        List<String> replicas = CLUSTER.listReplicas(GROUP);
+        List<String> delayed = replicas.subList(2, 4);
+        delayed.forEach(
+                id -> CLUSTER.runCommand("fault", "delay-apply", id, "10m").assertExitCode(0));
+        try (Connection writer = router.connectForWrites();
+                Connection reader = router.connectForReads()) {
+            executeSql(writer, "ALTER TABLE counters ADD COLUMN added INT DEFAULT 3", "UPDATE counters SET value = 7");
+            ClusterFixture.waitUntil("the reader sees the update", () -> queryLong(reader, READ_COUNTER) == 7);
+            assertSqlError(1290, () -> executeSql(reader, "DELETE FROM counters"));
+
+            // Only the delayed replicas and the primary remain, while a read is in progress.
+            Future<Long> slowRead = executor.submit(
+                    () -> queryLong(reader, "SELECT value + added + SLEEP(1) FROM counters WHERE id = 1"));
+            CLUSTER.getProcess(replicas.get(0)).kill();
+            CLUSTER.getProcess(replicas.get(1)).pause();
+            assertThat(slowRead.get()).isEqualTo(10);
+            assertThat(queryLong(reader, READ_COUNTER)).isEqualTo(7);
+            assertSqlError(1290, () -> executeSql(reader, "DELETE FROM counters"));
+        } finally {
+            CLUSTER.getProcess(replicas.get(1)).resume();
+            delayed.forEach(
+                    id -> CLUSTER.runCommand("fault", "delay-apply", id, "0s").assertExitCode(0));
+        }
+    }
+
+    @Test
+    void killsQueriesAndConnectionsByTheirRouterIds() throws Exception {
+        for (Callable<Connection> connector :
+                List.<Callable<Connection>>of(router::connectForWrites, router::connectForReads)) {
+            try (Connection target = connector.call();
+                    Connection killer = connector.call()) {
+                long id = queryLong(target, "SELECT CONNECTION_ID()");
+                Future<?> query = executor.submit(() ->
+                        assertSqlError(1317, () -> executeSql(target, "SELECT * FROM counters WHERE SLEEP(600) = 0")));
+                ClusterFixture.waitUntil("the query has ended", () -> {
+                    executeSql(killer, "KILL QUERY " + id);
+                    return query.isDone();
+                });
+                query.get();
+                assertThat(queryLong(target, READ_COUNTER)).isZero();
+                executeSql(killer, "KILL " + id);
+                ClusterFixture.waitUntil("the connection is closed", () -> !target.isValid(0));
+            }
+        }
+    }
+
+    @Test
+    void refusesWritesWithoutMajorityAndResumesOnSameConnection() throws Exception {
+        try (Connection connection = router.connectForWrites()) {
+            String primary = CLUSTER.waitForPrimary(GROUP);
+            Stream.concat(CLUSTER.listReplicas(GROUP).stream().limit(2), Stream.of(primary))
+                    .forEach(id -> CLUSTER.getProcess(id).kill());
+            assertSqlError(1290, router::connectForWrites).hasMessageContaining("no majority, reachable=2/5");
+            assertSqlError(1290, () -> executeSql(connection, "UPDATE counters SET value = value + 10"));
+
+            CLUSTER.startProcess(primary);
+            ClusterFixture.waitUntil("the router accepts writes", () -> {
+                try {
+                    executeSql(connection, "UPDATE counters SET value = value + 1");
+                    return true;
+                } catch (SQLException e) {
+                    assertThat(e.getErrorCode()).isEqualTo(1290);
+                    return false;
+                }
+            });
+            assertThat(queryLong(connection, READ_COUNTER)).isEqualTo(1);
+        }
+    }
+}
