@@ -27,8 +27,8 @@ public record ColumnChange(Column source, Column target) {
         boolean keepsEveryCharacter =
                 to.kind().isString() && to.kind() != TypeKind.CHAR && to.kind() != TypeKind.BINARY;
         return switch (from.kind().getFamily()) {
-            case INTEGER, DECIMAL, DATE, TIME, DATETIME, DOUBLE, JSON ->
-                keepsEveryCharacter || to.kind() == TypeKind.CHAR;
+            case INTEGER, DECIMAL, DATE, TIME, DATETIME, DOUBLE -> keepsEveryCharacter || to.kind() == TypeKind.CHAR;
+            case JSON -> to.kind().isText();
             case TEXT, BINARY -> keepsEveryCharacter;
             case ENUM ->
                 keepsEveryCharacter

@@ -12,6 +12,7 @@ public final class DefinitionCodec {
     private static final int CONSTANT_DEFAULT = 1;
     private static final int CURRENT_TIMESTAMP_DEFAULT = 2;
     private static final int AUTO_INCREMENT_DEFAULT = 3;
+    private static final int DROPPED_DEFAULT = 4;
 
     private DefinitionCodec() {}
 
@@ -74,6 +75,7 @@ public final class DefinitionCodec {
         output.writeString(column.name());
         output.writeBoolean(column.nullable());
         switch (column.defaultValue()) {
+            case ColumnDefault.Dropped() -> output.writeByte(DROPPED_DEFAULT);
             case ColumnDefault.None() -> output.writeByte(NO_DEFAULT);
             case ColumnDefault.CurrentTimestamp() -> output.writeByte(CURRENT_TIMESTAMP_DEFAULT);
             case ColumnDefault.AutoIncrement() -> output.writeByte(AUTO_INCREMENT_DEFAULT);
@@ -103,6 +105,7 @@ public final class DefinitionCodec {
     private static ColumnDefault readDefault(ColumnType type, ByteReader input) {
         int tag = input.readByte();
         return switch (tag) {
+            case DROPPED_DEFAULT -> new ColumnDefault.Dropped();
             case NO_DEFAULT -> new ColumnDefault.None();
             case CURRENT_TIMESTAMP_DEFAULT -> new ColumnDefault.CurrentTimestamp();
             case AUTO_INCREMENT_DEFAULT -> new ColumnDefault.AutoIncrement();

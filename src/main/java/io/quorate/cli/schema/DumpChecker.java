@@ -1,8 +1,8 @@
 package io.quorate.cli.schema;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.quorate.mysql.statement.StatementScanner;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.ddl.DdlParser;
@@ -29,6 +29,8 @@ final class DumpChecker {
     record Report(long statementCount, List<Problem> problems) {}
 
     private static final int MAX_EXCERPT_LENGTH = 60;
+    private static final Pattern STORED_PROGRAM =
+            Pattern.compile("(?i)(/\\*!\\d*\\s*)?CREATE\\b[^(]*?\\s(TRIGGER|PROCEDURE|FUNCTION|EVENT)\\s");
     private static final Pattern ZERO_DATE =
             Pattern.compile("\\d{4}-(00-\\d\\d|\\d\\d-00)( \\d\\d:\\d\\d:\\d\\d(\\.\\d+)?)?");
 
@@ -54,7 +56,7 @@ final class DumpChecker {
 
     private List<SqlException> listErrors(byte[] text, String excerpt) {
         try {
-            if (StatementScanner.findStatementEnd(text, 0, true) < text.length) {
+            if (STORED_PROGRAM.matcher(new String(text, ISO_8859_1)).lookingAt()) {
                 // The body of a stored program has semicolons, which would give a syntax error instead of error 1235.
                 return DdlParser.listErrors(new String(text, UTF_8).replace(';', ','));
             }

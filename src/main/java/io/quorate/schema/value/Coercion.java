@@ -12,6 +12,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Coercion {
     private static final Instant MIN_TIMESTAMP = Instant.ofEpochSecond(1);
     private static final Instant END_TIMESTAMP = Instant.ofEpochSecond(1L << 31);
+
+    /** The strings without any time field that MySQL stores as 00:00:00 without a warning. */
+    private static final Pattern EMPTY_TIME = Pattern.compile("\\s*+-?(\\.|[eE][-+]?\\d.*)?\\s*+");
 
     private Coercion() {}
 
@@ -86,6 +90,9 @@ public final class Coercion {
 
     private static Object coerceDateTime(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
         LocalDateTime dateTime = Temporals.toDateTime(value, zone);
+        if (dateTime != null && Temporals.roundDateTime(dateTime, type.scale()).getYear() > Temporals.MAX_YEAR) {
+            errors.reportError(ErrorCode.DATETIME_OVERFLOW, "Datetime field overflow");
+        }
         Object result = dateTime == null
                 ? null
                 : fitDateTime(
@@ -114,14 +121,27 @@ public final class Coercion {
 
     private static Duration coerceTime(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
         Duration time = Temporals.toTime(value, zone);
-        if (time != null && time.abs().compareTo(Temporals.MAX_TIME) <= 0) {
+        if (time == null) {
+            return coerceInvalidTime(value, zone, errors);
+        }
+        if (time.abs().compareTo(Temporals.MAX_TIME) <= 0) {
             return Temporals.roundTime(time, type.scale());
         }
         errors.reportIncorrectValue("time", value);
-        if (time == null) {
+
+        return time.isNegative() ? Temporals.MAX_TIME.negated() : Temporals.MAX_TIME;
+    }
+
+    private static Duration coerceInvalidTime(Object value, ZoneId zone, CoercionErrors errors) {
+        String text = ValueFormat.format(value, 0, zone);
+        if (EMPTY_TIME.matcher(text).matches()) {
             return Duration.ZERO;
         }
-        return time.isNegative() ? Temporals.MAX_TIME.negated() : Temporals.MAX_TIME;
+        errors.reportIncorrectValue("time", value);
+        if (text.chars().anyMatch(Character::isDigit)) {
+            throw SqlException.unsupported("storing the valid part of an invalid TIME value");
+        }
+        return Duration.ZERO;
     }
 
     private static Text coerceJson(Object value, CoercionErrors errors) {

@@ -43,7 +43,7 @@ record CoercionErrors(Column column, long rowNumber, Consumer<SqlException> hand
                         .formatted(typeName, ValueFormat.describeValue(value, ValueFormat.UNKNOWN_SCALE)));
     }
 
-    private void reportError(ErrorCode code, String problem) {
+    void reportError(ErrorCode code, String problem) {
         handler.accept(new SqlException(code, problem + " for " + describeLocation()));
     }
 }

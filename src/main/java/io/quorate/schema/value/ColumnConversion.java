@@ -5,7 +5,10 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * where MySQL's result depends on the source type.
  */
 public final class ColumnConversion {
+    private static final int MAX_DOUBLE_LENGTH = 24;
+
     private ColumnConversion() {}
 
     /**
@@ -31,6 +36,7 @@ public final class ColumnConversion {
         }
         try {
             checkSupported(sourceType, target.type());
+            checkFits(value, sourceType, target);
             return Coercion.coerce(adaptValue(value, sourceType, target.type(), zone), target, zone, 0);
         } catch (SqlException e) {
             throw new SqlException(
@@ -42,9 +48,49 @@ public final class ColumnConversion {
 
     /** Throws error 1235 for a change of type that {@link #convertValue} does not implement. */
     public static void checkSupported(ColumnType source, ColumnType target) {
-        // The result would depend on the date on which each node converts the row.
-        if (source.kind() == TypeKind.TIME && target.kind().isTemporal() && target.kind() != TypeKind.TIME) {
+        TypeKind kind = target.kind();
+        boolean isSupported = switch (source.kind()) {
+            // The result would depend on the date on which each node converts the row.
+            case TIME -> kind == TypeKind.TIME || !kind.isTemporal();
+            case DECIMAL, FLOAT, DOUBLE -> !kind.isTemporal();
+            case JSON -> kind == TypeKind.JSON || kind.isString();
+            default -> true;
+        };
+        if (!isSupported) {
             throw SqlException.unsupported("converting a column from " + source.toSql() + " to " + target.toSql());
+        }
+    }
+
+    /** Throws the errors for which ALTER TABLE has other codes, or stricter rules, than INSERT. */
+    private static void checkFits(Object value, ColumnType source, Column column) {
+        ColumnType target = column.type();
+        boolean changesOnlyLength = source.kind().isString()
+                && !source.kind().isLargeObject()
+                && source.kind() == target.kind()
+                && source.collation() == target.collation();
+        if (changesOnlyLength
+                && (value instanceof Text text
+                                ? text.countCharacters()
+                                : ValueFormat.toBytes(value, 0, ZoneOffset.UTC).length)
+                        > target.length()) {
+            throw new SqlException(ErrorCode.DATA_TRUNCATED, "Data truncated for column '" + column.name() + "'");
+        }
+        boolean hasTrailingCharacters = source.kind().isString()
+                && target.kind() == TypeKind.DECIMAL
+                && NumericText.parse(ValueFormat.format(value, 0, ZoneOffset.UTC))
+                                .status()
+                        == NumericText.Status.TRUNCATED;
+        if (hasTrailingCharacters && source.kind().isLargeObject()) {
+            throw SqlException.unsupported("discarding the characters after a number in column " + column.name());
+        }
+        boolean exceedsLong = value instanceof BigDecimal number
+                && target.kind().isInteger()
+                && number.setScale(0, RoundingMode.HALF_UP).toBigInteger().bitLength()
+                        >= Long.SIZE + (source.unsigned() ? 1 : 0);
+        if (hasTrailingCharacters || exceedsLong) {
+            throw new SqlException(
+                    ErrorCode.TRUNCATED_INCORRECT_VALUE,
+                    "Truncated incorrect DECIMAL value for column '" + column.name() + "'");
         }
     }
 
@@ -53,8 +99,20 @@ public final class ColumnConversion {
             return new Binary(
                     source.collation().getCharacterSet().encodeText(new Text(ValueFormat.toBytes(value, 0, zone))));
         }
-        return source.kind().isTemporal() && target.kind().isString()
-                ? new Text(ValueFormat.toBytes(value, source.scale(), zone))
-                : value;
+        if (value instanceof BigDecimal number && target.kind().isInteger()) {
+            return number.setScale(0, RoundingMode.HALF_UP);
+        }
+        if (value instanceof Double number
+                && target.kind().isString()
+                && target.kind().isLargeObject()) {
+            return Text.of(ValueFormat.formatFloatingPoint(number, MAX_DOUBLE_LENGTH));
+        }
+        if (target.kind().isNumeric()
+                || (source.kind().isNumeric() && target.kind().isString())) {
+            return value;
+        }
+        boolean passesThroughText = source.kind().isNumeric()
+                || (source.kind().isTemporal() && !target.kind().isTemporal());
+        return passesThroughText ? new Text(ValueFormat.toBytes(value, source.scale(), zone)) : value;
     }
 }

@@ -12,6 +12,8 @@ import java.time.ZoneId;
 
 /** Coercion to the numeric types. */
 final class NumberCoercion {
+    private static final int MAX_PARSED_INTEGER_DIGITS = 81;
+
     private NumberCoercion() {}
 
     static Number coerceNumber(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
@@ -38,17 +40,30 @@ final class NumberCoercion {
     }
 
     private static Number coerceString(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
-        NumericText parsed = NumericText.parse(ValueFormat.format(value, 0, zone));
-        boolean isComplete = parsed.status() == NumericText.Status.COMPLETE;
-        if (type.kind() == TypeKind.DECIMAL && !isComplete) {
-            errors.reportIncorrectValue("decimal", value);
-            return fitNumber(parsed.value(), type, errors::reportOutOfRange);
+        String text = ValueFormat.format(value, 0, zone);
+        if (type.kind().isInteger()) {
+            return coerceStringToInteger(value, text, type, errors);
         }
-        BigDecimal number = type.kind().isInteger() ? parsed.value().setScale(0, RoundingMode.HALF_UP) : parsed.value();
-        Number result = fitNumber(number, type, errors::reportOutOfRange);
-        if (type.kind().isInteger() && parsed.status() == NumericText.Status.INVALID) {
+        NumericText parsed = NumericText.parse(text);
+        if (parsed.status() != NumericText.Status.COMPLETE
+                || (type.kind() == TypeKind.DECIMAL
+                        && parsed.value().precision() - parsed.value().scale() > MAX_PARSED_INTEGER_DIGITS)) {
+            errors.reportIncorrectValue(type.kind().getSqlName(), value);
+        }
+        boolean isNegativeZero = parsed.value().signum() == 0
+                && text.stripLeading().startsWith("-")
+                && parsed.status() != NumericText.Status.INVALID;
+        return fitNumber(isNegativeZero ? (Number) (-0.0) : parsed.value(), type, errors::reportOutOfRange);
+    }
+
+    private static Number coerceStringToInteger(Object value, String text, ColumnType type, CoercionErrors errors) {
+        // MySQL accepts an exponent without digits here, and only here.
+        NumericText parsed = NumericText.parse(text.endsWith("e") || text.endsWith("E") ? text + "0" : text);
+        Number result = fitInteger(parsed.value().setScale(0, RoundingMode.HALF_UP), type, errors::reportOutOfRange);
+        if (parsed.status() == NumericText.Status.INVALID) {
             errors.reportIncorrectValue("integer", value);
-        } else if (!isComplete) {
+        } else if (parsed.status() == NumericText.Status.TRUNCATED
+                || (value instanceof Binary && !text.equals(text.stripTrailing()))) {
             errors.reportTruncation();
         }
         return result;

@@ -11,12 +11,17 @@ import io.quorate.schema.collation.CollationKeys;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Coercion to the text, binary and ENUM types. */
 final class StringCoercion {
-    private static final Pattern ENUM_INDEX = Pattern.compile("\\s*+\\+?\\d{1,5}");
+    private static final Pattern ENUM_INDEX = Pattern.compile("\\s*+[-+]?\\d{1,5}");
     private static final int MAX_ENUM_INDEX_LENGTH = 5;
     private static final int MAX_REPORTED_BYTES = 6;
+
+    private static final int MAX_FLOAT_LENGTH = 12;
+    private static final int MAX_DOUBLE_LENGTH_IN_LARGE_OBJECT = 22;
+    private static final int NO_ENUM_INDEX = -1;
 
     private StringCoercion() {}
 
@@ -38,10 +43,14 @@ final class StringCoercion {
     }
 
     private static byte[] formatValue(Object value, ColumnType type, ZoneId zone) {
-        byte[] bytes = ValueFormat.toBytes(value, ValueFormat.UNKNOWN_SCALE, zone);
-        if ((value instanceof Double || value instanceof Float)
-                && !type.kind().isLargeObject()
-                && bytes.length > type.length()) {
+        if (!(value instanceof Double || value instanceof Float)) {
+            return ValueFormat.toBytes(value, ValueFormat.UNKNOWN_SCALE, zone);
+        }
+        int maxDoubleLength = type.kind().isLargeObject() ? MAX_DOUBLE_LENGTH_IN_LARGE_OBJECT : Integer.MAX_VALUE;
+        byte[] bytes = ValueFormat.formatFloatingPoint(
+                        (Number) value, value instanceof Float ? MAX_FLOAT_LENGTH : maxDoubleLength)
+                .getBytes(UTF_8);
+        if (!type.kind().isLargeObject() && bytes.length > type.length()) {
             throw SqlException.unsupported("rounding a floating-point number to fit " + type.toSql());
         }
         return bytes;
@@ -76,10 +85,14 @@ final class StringCoercion {
         if (firstInvalidOffset >= 0) {
             errors.reportIncorrectValue(
                     "string", Text.of(ValueFormat.escapeBytes(bytes, firstInvalidOffset, MAX_REPORTED_BYTES)));
-        } else if (new Text(bytes).stripTrailingSpaces().bytes().length > position) {
+        } else if (IntStream.range(position, bytes.length).anyMatch(i -> !isWhitespace(bytes[i]))) {
             errors.reportTooLong();
         }
         return new Text(output.toByteArray());
+    }
+
+    private static boolean isWhitespace(byte character) {
+        return character == ' ' || (character >= '\t' && character <= '\r');
     }
 
     static Binary coerceBinary(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
@@ -98,20 +111,27 @@ final class StringCoercion {
         int index = value instanceof Number number
                 ? (int) number.doubleValue()
                 : findEnumIndex(toText(value, type, zone).stripTrailingSpaces(), type);
-        if (index >= 1 && index <= type.enumValues().size()) {
+        // The string '0' selects the empty value, but the number 0 does not.
+        if (index >= (value instanceof Number ? 1 : 0)
+                && index <= type.enumValues().size()) {
             return EnumValue.of(type, index);
         }
         errors.reportTruncation();
         return EnumValue.of(type, 0);
     }
 
-    /** Returns the index of the label that equals {@code text}, else the number that it spells, else 0. */
+    /** Returns the index of the label that equals {@code text}, else the number that it spells. */
     private static int findEnumIndex(Text text, ColumnType type) {
         String label = text.toString();
         int position = type.enumValues().indexOf(label);
+        if (position < 0 && !Text.of(label).equals(text)) {
+            throw SqlException.unsupported("malformed text as an ENUM value");
+        }
         CollationKeys collation = CollationKeys.of(type.collation());
         for (int i = 0; position < 0 && i < type.enumValues().size(); i++) {
-            if (collation.compare(type.enumValues().get(i).getBytes(UTF_8), text.bytes()) == 0) {
+            // The suffix prevents padding, which MySQL does not apply to labels.
+            if (collation.compare((type.enumValues().get(i) + ".").getBytes(UTF_8), (label + ".").getBytes(UTF_8))
+                    == 0) {
                 position = i;
             }
         }
@@ -121,6 +141,6 @@ final class StringCoercion {
         return label.length() <= MAX_ENUM_INDEX_LENGTH
                         && ENUM_INDEX.matcher(label).matches()
                 ? Integer.parseInt(label.strip())
-                : 0;
+                : NO_ENUM_INDEX;
     }
 }

@@ -168,9 +168,8 @@ public final class Temporals {
                 .findFirst()
                 .orElseThrow();
         LocalDateTime dateTime = parseDateTime("0".repeat(length - digits.length()) + digits);
-        return dateTime == null || length < MIN_DATE_TIME_LENGTH
-                ? dateTime
-                : dateTime.plusNanos(getFractionNanos(number));
+        long nanos = getFractionNanos(number);
+        return dateTime == null || (length < MIN_DATE_TIME_LENGTH && nanos != 0) ? null : dateTime.plusNanos(nanos);
     }
 
     private static @Nullable Duration convertNumberToTime(BigDecimal number) {

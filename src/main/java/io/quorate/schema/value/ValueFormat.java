@@ -19,7 +19,7 @@ public final class ValueFormat {
     /** As a {@code scale}: six fractional digits if the value has a fraction of a second, otherwise none. */
     public static final int UNKNOWN_SCALE = -1;
 
-    private static final MathContext FLOAT_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+    private static final int FLOAT_DIGIT_COUNT = 6;
     private static final int MAX_PLAIN_EXPONENT = 15;
     private static final int MAX_DESCRIPTION_LENGTH = 128;
 
@@ -49,8 +49,7 @@ public final class ValueFormat {
             case Instant instant -> formatDateTime(LocalDateTime.ofInstant(instant, zone), scale);
             case Duration time -> formatTime(time, scale);
             case Double number -> formatDouble(number);
-            case Float number ->
-                number == 0 ? formatDouble(number) : formatDigits(new BigDecimal(number).round(FLOAT_DIGITS));
+            case Float number -> formatFloatingPoint(number, Integer.MAX_VALUE);
             case Binary binary -> new String(binary.bytes(), UTF_8);
             case EnumValue enumValue -> enumValue.label().toString();
             default -> value.toString();
@@ -79,19 +78,42 @@ public final class ValueFormat {
     }
 
     public static String formatDouble(double value) {
+        return formatFloatingPoint(value, Integer.MAX_VALUE);
+    }
+
+    /** Formats a {@code Float} with six digits, or a {@code Double} with as many as identify it and fit {@code maxLength}. */
+    static String formatFloatingPoint(Number number, int maxLength) {
+        double value = number.doubleValue();
         if (value == 0) {
             return Double.compare(value, 0) < 0 ? "-0" : "0";
         }
-        return formatDigits(BigDecimal.valueOf(value));
+        BigDecimal digits = (number instanceof Float
+                        ? roundDigits(value, FLOAT_DIGIT_COUNT)
+                        : BigDecimal.valueOf(value))
+                .stripTrailingZeros();
+        int exponent = getExponent(digits);
+        if (exponent >= -MAX_PLAIN_EXPONENT && (exponent < MAX_PLAIN_EXPONENT || digits.scale() > 0)) {
+            String plain = digits.toPlainString();
+            if (plain.length() <= maxLength) {
+                return plain;
+            }
+        }
+        String scientific = formatScientific(digits);
+        int excessLength = scientific.length() - maxLength;
+        return excessLength <= 0 ? scientific : formatScientific(roundDigits(value, digits.precision() - excessLength));
     }
 
-    private static String formatDigits(BigDecimal value) {
-        BigDecimal stripped = value.stripTrailingZeros();
-        int exponent = stripped.precision() - stripped.scale() - 1;
-        if (exponent >= -MAX_PLAIN_EXPONENT && (exponent < MAX_PLAIN_EXPONENT || stripped.scale() > 0)) {
-            return stripped.toPlainString();
-        }
-        return stripped.scaleByPowerOfTen(-exponent).toPlainString() + "e" + exponent;
+    private static BigDecimal roundDigits(double value, int digitCount) {
+        return new BigDecimal(value).round(new MathContext(digitCount, RoundingMode.HALF_EVEN));
+    }
+
+    private static int getExponent(BigDecimal value) {
+        return value.precision() - value.scale() - 1;
+    }
+
+    private static String formatScientific(BigDecimal value) {
+        return value.scaleByPowerOfTen(-getExponent(value)).stripTrailingZeros().toPlainString() + "e"
+                + getExponent(value);
     }
 
     private static String formatDateTime(LocalDateTime dateTime, int scale) {

@@ -68,7 +68,7 @@ final class ColumnListEditor {
                 if (clause != null) {
                     yield column.withDefault(clause.resolveDefault(column, zone));
                 }
-                yield column.isAutoIncrement() ? column : column.withDefault(new ColumnDefault.None());
+                yield column.isAutoIncrement() ? column : column.withDefault(new ColumnDefault.Dropped());
             }
         };
     }

@@ -5,6 +5,7 @@ import io.quorate.sql.CommitTag;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.UpdateResult;
+import io.quorate.sql.parse.TokenCursor;
 import io.quorate.store.Catalog;
 import io.quorate.store.CatalogChange;
 import io.quorate.store.SessionResult;
@@ -21,7 +22,8 @@ public final class DdlExecutor {
         this.service = service;
     }
 
-    public UpdateResult execute(String sql, StatementContext context) {
+    public UpdateResult execute(String statementText, StatementContext context) {
+        String sql = TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode());
         DdlStatement statement = DdlParser.parseStatement(sql, context.getDatabase());
         long epoch = context.requireWritableEpoch();
         Catalog catalog = store.getCatalog();

@@ -72,6 +72,7 @@ public final class DefinitionFormatter {
                                                 && type.kind().isLargeObject())
                                 ? " DEFAULT NULL"
                                 : "";
+                    case ColumnDefault.Dropped() -> "";
                     case ColumnDefault.Constant(Object value) -> " DEFAULT " + formatLiteral(value, type, zone);
                     case ColumnDefault.CurrentTimestamp() -> " DEFAULT " + formatCurrentTimestamp(type);
                     case ColumnDefault.AutoIncrement() -> " AUTO_INCREMENT";

@@ -5,6 +5,7 @@ import io.quorate.sql.DdlService;
 import io.quorate.sql.ResultColumn;
 import io.quorate.sql.RowSet;
 import io.quorate.sql.StatementContext;
+import io.quorate.sql.parse.TokenCursor;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import java.util.List;
@@ -21,7 +22,8 @@ public final class MetadataService {
     }
 
     /** Runs a SHOW or DESCRIBE statement that has no WHERE clause. */
-    public RowSet executeShow(String sql, StatementContext context) {
+    public RowSet executeShow(String statementText, StatementContext context) {
+        String sql = TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode());
         try (ReadView view = store.openReadView()) {
             return new ShowExecutor(sql, new SystemRows(store, view, context), ddlService).executeStatement();
         }

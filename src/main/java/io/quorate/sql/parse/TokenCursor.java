@@ -1,9 +1,11 @@
 package io.quorate.sql.parse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.syntax.Node;
 import java.util.ArrayList;
@@ -40,6 +42,24 @@ public final class TokenCursor {
         byte[] bytes = sql.getBytes(UTF_8);
         return new TokenCursor(
                 StatementNormalizer.removeComments(bytes, 0, bytes.length, new LexicalMode(false, false)));
+    }
+
+    /** Returns a statement without comments, written for {@code mode}, as the equivalent text in the default mode. */
+    public static String convertToDefaultMode(String sql, LexicalMode mode) {
+        if (!mode.ansiQuotes() && !mode.noBackslashEscapes()) {
+            return sql;
+        }
+        TokenCursor cursor = new TokenCursor(new StatementText(sql.getBytes(UTF_8), mode));
+        return cursor.tokens.stream()
+                .map(token -> switch (token.value()) {
+                    case String name
+                    when token.type() == TokenType.QUOTED_IDENTIFIER -> SqlQuoting.quoteIdentifier(name);
+                    case Node.Literal _
+                    when mode.noBackslashEscapes() ->
+                        cursor.getText(List.of(token)).replace("\\", "\\\\");
+                    case null, default -> cursor.getText(List.of(token));
+                })
+                .collect(joining(" "));
     }
 
     private Token createToken(Lexer lexer) {

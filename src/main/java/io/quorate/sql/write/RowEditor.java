@@ -55,7 +55,7 @@ final class RowEditor {
             case ColumnDefault.CurrentTimestamp _ -> getCurrentTimestamp(column.type(), context);
             case ColumnDefault.AutoIncrement _ -> 0L;
             case ColumnDefault.None _ when column.nullable() -> null;
-            case ColumnDefault.None _ -> {
+            case ColumnDefault.None _, ColumnDefault.Dropped _ -> {
                 if (column.type().kind() != TypeKind.ENUM) {
                     context.reportInvalidData(new SqlException(
                             ErrorCode.NO_DEFAULT_VALUE, "Field '" + column.name() + "' doesn't have a default value"));

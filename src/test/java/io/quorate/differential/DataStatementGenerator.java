@@ -1,0 +1,161 @@
+package io.quorate.differential;
+
+import static java.util.stream.Collectors.joining;
+
+import io.quorate.schema.Column;
+import io.quorate.schema.RandomSchemas;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Generates queries and writes whose results do not depend on the execution plan. */
+final class DataStatementGenerator {
+    private final TableDefinition table;
+    private final RandomSchemas schemas;
+    private final Random random;
+    private final SqlLiterals literals;
+    private final ExpressionGenerator expressions;
+
+    DataStatementGenerator(TableDefinition table, Random random) {
+        this.table = table;
+        this.random = random;
+        schemas = new RandomSchemas(random);
+        literals = new SqlLiterals(schemas, random);
+        expressions = new ExpressionGenerator(table, schemas, random);
+    }
+
+    String getFullScan() {
+        return "SELECT * FROM t ORDER BY " + listKeyColumns();
+    }
+
+    String generateQuery() {
+        String column = schemas.chooseElement(table.columns().stream()
+                        .filter(candidate -> !candidate.type().kind().isLargeObject())
+                        .toList())
+                .name();
+        return switch (random.nextInt(12)) {
+            case 0, 1 ->
+                "SELECT * FROM t%s WHERE %s ORDER BY %s"
+                        .formatted(generateIndexHint(), generateFilter(), listKeyColumns());
+            case 2 ->
+                "SELECT * FROM t WHERE %s ORDER BY %s %s, %s LIMIT %d, %d"
+                        .formatted(
+                                generateFilter(),
+                                column,
+                                random.nextBoolean() ? "ASC" : "DESC",
+                                listKeyColumns(),
+                                random.nextInt(3),
+                                random.nextInt(6));
+            case 3 ->
+                "SELECT COUNT(*) a, COUNT(%s) b, COUNT(DISTINCT %s) c%s FROM t WHERE %s"
+                        .formatted(column, column, generateAggregates(), generateFilter());
+            case 4 ->
+                "SELECT COUNT(*) a%s FROM t GROUP BY %s HAVING a > %d ORDER BY %s"
+                        .formatted(generateAggregates(), column, random.nextInt(2), column);
+            case 5 ->
+                chooseColumn(DataStatementGenerator::hasUniqueRepresentation)
+                        .map(name -> "SELECT DISTINCT " + name + " FROM t ORDER BY 1 DESC")
+                        .orElseGet(this::getFullScan);
+            default ->
+                "SELECT %s AS e FROM t ORDER BY %s"
+                        .formatted(
+                                expressions.generateExpression(ExpressionGenerator.ANY, random.nextInt(1, 3)),
+                                listKeyColumns());
+        };
+    }
+
+    String generateWrite() {
+        String selection =
+                " WHERE %s ORDER BY %s LIMIT %d".formatted(generateFilter(), listKeyColumns(), random.nextInt(1, 4));
+        return switch (random.nextInt(8)) {
+            case 0 -> "DELETE FROM t" + selection;
+            case 1, 2 -> "UPDATE t SET " + generateAssignment() + selection;
+            case 3 -> generateInsert("REPLACE");
+            case 4 -> generateInsert("INSERT") + " ON DUPLICATE KEY UPDATE " + generateAssignment();
+            case 5 -> generateInsert("INSERT IGNORE");
+            default -> generateInsert("INSERT");
+        };
+    }
+
+    String generateInsert(String verb) {
+        // InnoDB and Quorate leave different gaps after a failed insert, so AUTO_INCREMENT values are explicit.
+        List<Column> columns = table.columns().stream()
+                .filter(column -> column.isAutoIncrement() || random.nextInt(20) != 0)
+                .toList();
+        String rows = Stream.generate(() -> columns.stream()
+                        .map(column -> generateLiteral(column, 20))
+                        .collect(joining(", ", "(", ")")))
+                .limit(random.nextInt(1, 4))
+                .collect(joining(", "));
+        return "%s INTO t (%s) VALUES %s"
+                .formatted(verb, columns.stream().map(Column::name).collect(joining(", ")), rows);
+    }
+
+    private String generateLiteral(Column column, int unusualValueInterval) {
+        if (column.isAutoIncrement()) {
+            return Integer.toString(random.nextInt(1, 40));
+        }
+        return random.nextInt(unusualValueInterval) == 0
+                ? SqlLiterals.formatLiteral(literals.generateValue(column.type()))
+                : literals.generateValidLiteral(column);
+    }
+
+    private String generateAssignment() {
+        Column column = schemas.chooseElement(table.columns());
+        TypeKind kind = column.type().kind();
+        return column.name() + " = "
+                + switch (column.isAutoIncrement() ? -1 : random.nextInt(8)) {
+                    case 0 -> "DEFAULT";
+                    case 1 -> "NULL";
+                    case 2, 3 ->
+                        kind.isNumeric()
+                                ? column.name() + " + 1"
+                                : kind.isString() ? "CONCAT(" + column.name() + ", 'a')" : column.name();
+                    default -> generateLiteral(column, 2);
+                };
+    }
+
+    private String generateFilter() {
+        return Stream.generate(expressions::generateColumnPredicate)
+                .limit(random.nextInt(1, 3))
+                .collect(joining(random.nextBoolean() ? " AND " : " OR "));
+    }
+
+    private String generateIndexHint() {
+        return random.nextBoolean()
+                ? ""
+                : " FORCE INDEX (" + schemas.chooseElement(table.indexes()).name() + ")";
+    }
+
+    private String generateAggregates() {
+        return chooseColumn(TypeKind::isExactNumeric)
+                        .map(name -> ", SUM(%s) d, AVG(%s) e".formatted(name, name))
+                        .orElse("")
+                + chooseColumn(DataStatementGenerator::hasUniqueRepresentation)
+                        .map(name -> ", MIN(%s) f, MAX(%s) g".formatted(name, name))
+                        .orElse("");
+    }
+
+    /** Returns whether equal values are identical, so that it does not matter which of them a server returns. */
+    private static boolean hasUniqueRepresentation(TypeKind kind) {
+        return kind.isExactNumeric() || kind.isTemporal() || (kind.isBinary() && !kind.isLargeObject());
+    }
+
+    private Optional<String> chooseColumn(Predicate<TypeKind> filter) {
+        List<String> names = table.columns().stream()
+                .filter(column -> filter.test(column.type().kind()))
+                .map(Column::name)
+                .toList();
+        return names.isEmpty() ? Optional.empty() : Optional.of(schemas.chooseElement(names));
+    }
+
+    private String listKeyColumns() {
+        return table.getIndexColumns(table.primaryKey()).stream()
+                .map(Column::name)
+                .collect(joining(", "));
+    }
+}

@@ -1,0 +1,140 @@
+package io.quorate.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.ddl.CreateTable;
+import io.quorate.sql.ddl.DdlParser;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements of one seed on Quorate and on MySQL, and collects the differences. */
+final class DifferentialRun {
+    record Result(List<String> differences, int comparedCount, int unsupportedCount) {}
+
+    private static final int ROUND_COUNT = 8;
+    private static final int WRITES_PER_ROUND = 10;
+    private static final int QUERIES_PER_ROUND = 30;
+
+    /**
+     * Errors for a row that does not fit. If several rows or columns do not fit, which is reported first depends on the
+     * algorithm; {@link ValueDifferentialIT} compares the exact code for single values.
+     */
+    private static final Set<Integer> ROW_ERROR_CODES = Set.of(1062, 1138, 1264, 1265, 1292, 1366, 1406, 3140, 3144);
+
+    private static final List<String> METADATA_QUERIES = List.of("SHOW FULL COLUMNS FROM t", """
+            SELECT column_name, data_type, character_maximum_length, character_octet_length, numeric_precision, numeric_scale,
+              datetime_precision, character_set_name
+            FROM information_schema.columns WHERE table_schema = DATABASE() ORDER BY ordinal_position""", """
+            SELECT index_name, seq_in_index, column_name, non_unique, nullable
+            FROM information_schema.statistics WHERE table_schema = DATABASE() ORDER BY 1, 2""");
+
+    private final Connection quorate;
+    private final Connection mysql;
+    private final long seed;
+    private final Random random;
+    private final List<String> differences = new ArrayList<>();
+    private String tableStatement = "";
+    private String lastChange = "";
+    private boolean hasDiverged;
+    private int comparedCount;
+    private int unsupportedCount;
+
+    DifferentialRun(Connection quorate, Connection mysql, long seed) {
+        this.quorate = quorate;
+        this.mysql = mysql;
+        this.seed = seed;
+        random = Seeds.createRandom(seed);
+    }
+
+    Result compareServers() throws SQLException {
+        DdlGenerator ddl = new DdlGenerator(random);
+        Stream.of(
+                        "CREATE DATABASE seed" + seed,
+                        "USE seed" + seed,
+                        "SET NAMES utf8mb4",
+                        "SET time_zone = '%s'".formatted(random.nextBoolean() ? "+00:00" : "+05:30"))
+                .forEach(this::compareChange);
+        if (compareChange(ddl.generateCreateTable()) instanceof Outcome.Update) {
+            for (int round = 0; round < ROUND_COUNT && !hasDiverged; round++) {
+                TableDefinition table = readTable();
+                runDataStatements(new DataStatementGenerator(table, random));
+                compareChange(ddl.generateAlterTable(table));
+                METADATA_QUERIES.forEach(this::compareChange);
+                compareChange(new DataStatementGenerator(readTable(), random).getFullScan());
+            }
+        }
+        compareStatement("DROP DATABASE seed" + seed);
+        return new Result(differences, comparedCount, unsupportedCount);
+    }
+
+    private void runDataStatements(DataStatementGenerator statements) {
+        for (int i = 0; i < WRITES_PER_ROUND; i++) {
+            compareChange(statements.generateWrite());
+            compareChange(statements.getFullScan());
+        }
+        for (int i = 0; i < QUERIES_PER_ROUND && !hasDiverged; i++) {
+            compareStatement(statements.generateQuery());
+        }
+    }
+
+    private TableDefinition readTable() throws SQLException {
+        try (Statement statement = quorate.createStatement();
+                ResultSet result = statement.executeQuery("SHOW CREATE TABLE t")) {
+            assertThat(result.next()).isTrue();
+            tableStatement = result.getString(2);
+            return ((CreateTable) DdlParser.parseStatement(tableStatement, "test"))
+                    .buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
+        }
+    }
+
+    /** Compares a statement that changes or reads the whole state; after a difference in one, the rest are skipped. */
+    private @Nullable Outcome compareChange(String sql) {
+        if (hasDiverged) {
+            return null;
+        }
+        int differenceCount = differences.size();
+        Outcome outcome = compareStatement(sql);
+        hasDiverged = differences.size() > differenceCount;
+        if (!(outcome instanceof Outcome.Rows)) {
+            lastChange = sql;
+        }
+        return outcome;
+    }
+
+    private Outcome compareStatement(String sql) {
+        Outcome actual = Outcome.executeStatement(quorate, sql);
+        if (actual.hasErrorCode(ErrorCode.NOT_SUPPORTED.getNumber())) {
+            unsupportedCount++;
+            return actual;
+        }
+        comparedCount++;
+        Outcome expected = Outcome.executeStatement(mysql, sql);
+        if (!expected.matches(actual) && !(sql.startsWith("ALTER") && isRowError(expected) && isRowError(actual))) {
+            differences.add("seed %d: %s%n  mysql:   %s%n  quorate: %s%n  last change: %s%n  table: %s"
+                    .formatted(
+                            seed,
+                            sql,
+                            expected.describeDifference(actual),
+                            actual.describeDifference(expected),
+                            lastChange,
+                            tableStatement.replace("\n ", "")));
+        }
+        return actual;
+    }
+
+    private static boolean isRowError(Outcome outcome) {
+        return ROW_ERROR_CODES.stream().anyMatch(outcome::hasErrorCode);
+    }
+}

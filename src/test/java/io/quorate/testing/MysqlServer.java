@@ -1,0 +1,115 @@
+package io.quorate.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.quorate.cluster.local.PortReservation;
+import io.quorate.platform.Directories;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** A temporary MySQL server for a static {@code @RegisterExtension} field. Without mysqld, the class is skipped. */
+public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
+    private final String password = UUID.randomUUID().toString();
+    private Path directory;
+    private PortReservation ports;
+    private Process process;
+
+    /** Returns a MySQL program from {@code $QUORATE_MYSQL_HOME/bin} or {@code $PATH}. */
+    public static Optional<Path> findProgram(String name) {
+        Stream<String> home =
+                Stream.ofNullable(System.getenv("QUORATE_MYSQL_HOME")).map(path -> path + "/bin");
+        return Stream.concat(home, Arrays.stream(System.getenv("PATH").split(File.pathSeparator)))
+                .map(path -> Path.of(path, name))
+                .filter(Files::isExecutable)
+                .findFirst();
+    }
+
+    /** Connects as root with Connector/J. */
+    public Connection openConnection() throws SQLException {
+        return DriverManager.getConnection("jdbc:mysql://127.0.0.1:" + getPort() + "/", "root", password);
+    }
+
+    public int getPort() {
+        return ports.getLayout().nodeBasePort();
+    }
+
+    public String getPassword() {
+        return password;
+    }
+
+    @Override
+    public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
+        Path program = findProgram("mysqld").orElseGet(() -> {
+            String reason =
+                    "SKIPPED %s: it needs a MySQL 9.6 server, and mysqld is in neither $QUORATE_MYSQL_HOME/bin nor $PATH"
+                            .formatted(context.getDisplayName());
+            System.err.println(reason);
+            return abort(reason);
+        });
+        directory = Files.createTempDirectory("quorate-mysql-");
+        ports = PortReservation.reservePorts(1);
+        process = startProcess(program, "--initialize-insecure");
+        assertThat(process.waitFor()).as(this::readLog).isZero();
+        Path script = Files.writeString(
+                directory.resolve("init.sql"), "ALTER USER root@localhost IDENTIFIED BY '" + password + "';\n");
+        process = startProcess(program, "--init-file=" + script);
+        Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
+        ClusterFixture.waitUntil("mysqld accepts connections", () -> {
+            assertThat(process.isAlive()).as(this::readLog).isTrue();
+            return readLog().contains("ready for connections");
+        });
+    }
+
+    @Override
+    public void afterAll(ExtensionContext context) throws IOException, InterruptedException {
+        if (process != null) {
+            process.destroyForcibly().waitFor();
+            ports.close();
+            Directories.deleteRecursively(directory);
+        }
+    }
+
+    private Process startProcess(Path program, String option) throws IOException {
+        return new ProcessBuilder(
+                        program.toString(),
+                        "--no-defaults",
+                        "--user=" + System.getProperty("user.name"),
+                        "--datadir=" + directory.resolve("data"),
+                        "--socket=" + directory.resolve("socket"),
+                        "--bind-address=127.0.0.1",
+                        "--port=" + getPort(),
+                        "--mysqlx=OFF",
+                        "--skip-log-bin",
+                        "--innodb-flush-method=nosync",
+                        "--innodb-flush-log-at-trx-commit=0",
+                        "--default-time-zone=+00:00",
+                        "--character-set-server=utf8mb4",
+                        "--collation-server=utf8mb4_0900_ai_ci",
+                        option)
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("mysqld.log").toFile())
+                .start();
+    }
+
+    private String readLog() {
+        try {
+            return Files.readString(directory.resolve("mysqld.log"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
