@@ -26,6 +26,7 @@ import io.quorate.cluster.admin.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -40,8 +41,9 @@ import picocli.CommandLine.ScopeType;
         footer =
                 "%nExit codes: 0 success, 1 failure, 2 invalid usage, 3 refused with nothing changed, 4 outcome unknown.",
         versionProvider = Main.class,
-        synopsisSubcommandLabel = "COMMAND",
-        subcommands = {
+        synopsisSubcommandLabel = "COMMAND")
+public final class Main implements IVersionProvider {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             LocalCommand.class,
             InitCommand.class,
@@ -61,9 +63,8 @@ import picocli.CommandLine.ScopeType;
             SchemaCommand.class,
             CertificateCommand.class,
             FaultCommand.class,
-            BenchCommand.class
-        })
-public final class Main implements IVersionProvider {
+            BenchCommand.class);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -75,11 +76,18 @@ public final class Main implements IVersionProvider {
     boolean versionRequested;
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+    /** Registers only the subcommand that {@code arguments} name, if any, because building all of them slows every start. */
+    public static CommandLine createCommandLine(String... arguments) {
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        CommandLine commandLine = new CommandLine(new Main());
+        (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+        return commandLine
                 .registerConverter(Duration.class, new DurationConverter())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

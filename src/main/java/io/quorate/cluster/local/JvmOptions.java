@@ -37,6 +37,11 @@ public final class JvmOptions {
 
     public static List<String> listOptions(ProcessConfig process, MemoryProfile profile) {
         List<String> options = new ArrayList<>(COMMON);
+        Installation.findClassArchive().ifPresent(archive -> options.add("-XX:SharedArchiveFile=" + archive));
+        if (profile == MemoryProfile.SMALL) {
+            // At its preferred address the class-data archive needs no relocation, so all nodes share its pages.
+            options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+        }
         options.addAll(
                 switch (process) {
                     case NodeConfig _ -> profile == MemoryProfile.SMALL ? SMALL_NODE : STANDARD_NODE;
