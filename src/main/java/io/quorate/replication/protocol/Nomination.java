@@ -22,15 +22,16 @@ record Nomination(NodeId nominee, long highestEpoch) {
                 && !report.isAwaitingSnapshot();
     }
 
-    /** Returns the node with the most received log among those that can serve soon, or else among all eligible. */
+    /** Returns the node with the most received log among those that can serve soonest. */
     static Optional<NodeId> chooseNominee(ReportSet set, ReplicationSettings settings) {
         NodeReport mostReceived = set.findMostReceived().getValue();
         ToLongFunction<NodeReport> backlog =
-                report -> mostReceived.lastPosition().index() - report.appliedIndex();
+                report -> Math.max(0, mostReceived.lastPosition().index() - report.appliedIndex());
         // Backlogs are compared coarsely, so that nodes that probe at slightly different times agree.
         long backlogUnit = settings.maxPromotionBacklog() / 4 + 1L;
         Comparator<NodeReport> preference = Comparator.comparing(NodeReport::readiness)
-                .thenComparing(report -> backlog.applyAsLong(report) > settings.maxPromotionBacklog())
+                .thenComparingLong(
+                        report -> Long.highestOneBit(backlog.applyAsLong(report) / settings.maxPromotionBacklog()))
                 .thenComparing(NodeReport::lastPosition, Comparator.reverseOrder())
                 .thenComparingLong(report -> backlog.applyAsLong(report) / backlogUnit);
         return set.reports().entrySet().stream()

@@ -1,0 +1,21 @@
+# Bugs in replication and recovery
+
+Seeds refer to the simulator as it was when the bug was found.
+
+| Bug | Effect | Found by | Fix |
+|---|---|---|---|
+| A node that awaited a snapshot required no log position of a candidate. The argument for that held for one membership only. | A removed member was promoted with the vote of another removed member, and **lacked committed writes**. | Simulator, seed 2323: one in 20,000, after 340,000 seeds of a weaker fault schedule had missed it | The node requires its log base. `removedMembersCannotPromoteWithTheVoteOfANodeThatAwaitsASnapshot` |
+| The primary stopped counting a replica that was behind its record, but never told it. | The replica was not readmitted in that epoch. | Simulator, 15 of the first 3,000 seeds | The primary sends `MarkStale`. |
+| A membership change counted a replica that had not yet replied as verified. | A removal just after a promotion could leave no majority. | Reading the code for seed 288697 | Such a replica does not count for a change. |
+| A snapshot transfer did not check the group identity. | After a recovery, an old member could supply diverged tables. | Review of `node.snapshot` | The request carries the identity. |
+| A replica could flush tables beyond a divergent log tail whose truncation was not durable. | A recovery from that node after a power loss would apply the tail. | Designing `group recover` | The commit index waits for the truncation's fsync. |
+| The design keyed the disk witness by a disk id. | Erase a disk, rejoin, restore a copy of the first disk: it matched the witness that it had left behind. | Review of the design, before any code | The witness is keyed by node, and has a random id that changes when trust is lowered. |
+
+## Failures that were the simulation's own
+
+| Failure | Cause | Change |
+|---|---|---|
+| A new member never caught up (2 of 340,000 seeds) | The scaled-down window held 25 entries, less than the load during one 450 ms fsync. | The window holds 62 entries. Slow disks stay slow during the liveness check. |
+| No primary after the faults (seed 288697) | A removal raised the number of verified nodes required, after the one point at which the test applied `trust-disk`. | The test applies the documented rule every 5 s. |
+| A migration never ended (544 of 20,000) | Two nodes dead and one build failed: no majority can be ready, and the dead nodes may return. This is a limit of the product; the operator starts a node or cancels. | Runs with failing builds leave no node dead. |
+| A replacement never ended (seed 13933) | At a fixed 100 ms retry interval, the test moved the primary away just as often as a migration moved it back. | The interval is random. |

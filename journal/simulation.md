@@ -1,0 +1,26 @@
+# Making the simulator find bugs
+
+**Problem.** The first simulator passed 40,000 seeds, which says nothing unless it also fails on wrong code. I measured
+its strength as the first seed that reports a seeded defect. A defect is a patch of one source file, compiled into a
+separate class loader by the test.
+
+| Defect | Independent random faults | With bare majorities, bursts, and faults at role changes |
+|---|---|---|
+| An unverified node counts toward a bare majority | not in 3,000 | 66 |
+| Two promises for one epoch | 567 | 15 |
+| Commit index beyond the matched log | 736 | 22 |
+| Read without confirmation | 71 | 4 |
+| Promotion by applied index | 122 | 163 |
+| Acknowledgement before fsync | 35 | 212 |
+
+Each figure is one sample, so only large differences mean anything, and I did not measure the three changes
+separately. Independent faults mostly leave four or five nodes with the same log, where one wrong node does no harm.
+The new fault cuts off a random largest minority with refused connections, so that successive majorities share a single
+node. The stronger schedule then found the one safety bug in bugs-replication.md.
+
+Committing an inherited entry by counting copies did not lose data in 3,000 seeds of the stronger schedule: that needs
+three interrupted promotions in one order. The checker therefore also rejects any commit that ends at an inherited entry.
+
+**Fidelity against speed.** Real log files and RocksDB would cost about a second for each seed, by estimate. The
+simulator models the weakest storage that `LogStorage` allows instead, at about 6 ms of CPU for each seed of 6,000
+events. It does not run the threads of `node`, the segment format or the shadow table builder.
