@@ -9,6 +9,9 @@ import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * The size of a build on one node.
@@ -34,6 +37,25 @@ public record BuildEstimate(long rowCount, long builtBytes) {
     /** Returns the peak additional space: sorted runs and the files that are merged from them exist together. */
     public long getRequiredBytes() {
         return 2 * builtBytes;
+    }
+
+    /** Describes the voters that lack space if the others are no majority. A voter that is not listed may have space. */
+    public Optional<String> findDiskShortage(Map<String, Long> availableBytesByVoter, int voterCount) {
+        List<String> shortages = availableBytesByVoter.entrySet().stream()
+                .filter(voter -> voter.getValue() < getRequiredBytes())
+                .map(voter -> voter.getKey() + " has " + formatBytes(voter.getValue()))
+                .sorted()
+                .toList();
+        if (builtBytes == 0 || voterCount - shortages.size() > voterCount / 2) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "it needs about %s of disk space on a majority of the nodes, but %s; free some space and start it again"
+                        .formatted(formatBytes(getRequiredBytes()), String.join(", ", shortages)));
+    }
+
+    private static String formatBytes(long bytes) {
+        return Math.ceilDiv(Math.max(bytes, 0), 1 << 20) + " MiB";
     }
 
     private static double sampleSizeRatio(ReadView view, Keyspace rows, MigrationPlan plan, ZoneId zone) {

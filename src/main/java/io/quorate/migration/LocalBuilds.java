@@ -8,7 +8,6 @@ import io.quorate.store.ApplyExecutor;
 import io.quorate.store.Batch;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.Store;
-import io.quorate.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -197,7 +196,8 @@ public final class LocalBuilds implements AutoCloseable {
         try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
             paths.filter(path -> !retained.contains(path)).forEach(Directories::deleteRecursively);
         } catch (IOException e) {
-            throw new StoreException("cannot clean the migration directory " + directory, e);
+            // The node can serve without this directory; only its builds fail.
+            LOG.warn("cannot clean the migration directory {}: {}", directory, e.toString());
         }
     }
 

@@ -5,6 +5,7 @@ import io.quorate.store.CatalogChange;
 import io.quorate.store.SessionResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs DDL through the replicated log. No method blocks, and futures fail with {@code SqlException}. */
@@ -16,10 +17,11 @@ public interface DdlService {
     /**
      * Runs an ALTER TABLE, CREATE INDEX or DROP INDEX statement on {@code table} as a migration, or attaches to an
      * unfinished migration with the same statement. Completes at the end of the migration. The statement is planned
-     * once the earlier migrations of the table have finished.
+     * once the earlier migrations of the table have finished. {@code table} is not resolved for a statement that a
+     * router repeats, because its migration may have renamed the table.
      */
     CompletableFuture<@Nullable Void> alterTable(
-            long epoch, TableDefinition table, String statement, StatementContext context);
+            long epoch, Supplier<TableDefinition> table, String statement, StatementContext context);
 
     /** Returns the result of SHOW MIGRATIONS. */
     RowSet listMigrations();

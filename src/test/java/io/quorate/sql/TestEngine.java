@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A SQL engine on a real store and a {@link TestLog}, with a database named {@code test} and without migrations. */
@@ -95,7 +96,7 @@ public final class TestEngine implements DdlService, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> alterTable(
-            long epoch, TableDefinition table, String statement, StatementContext context) {
+            long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
         return CompletableFuture.failedFuture(SqlException.unsupported("migrations in TestEngine"));
     }
 

@@ -88,6 +88,9 @@ final class MigrationDriver {
             return commitEntry(new MigrationEntry.Start(migration.getId(), plan));
         } catch (SqlException e) {
             return rollBack(migration, e.getCode(), e.getMessage());
+        } catch (RuntimeException e) {
+            LOG.error("cannot plan migration {}", migration.getId(), e);
+            return rollBack(migration, ErrorCode.INTERNAL_ERROR, "cannot plan the migration: " + e);
         }
     }
 

@@ -19,7 +19,9 @@ import io.quorate.store.Catalog;
 import io.quorate.store.Store;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -73,7 +75,17 @@ final class MigrationPlanner {
         }
         AlterPlan plan = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
                 .planChange(source, time, spec.zone());
+        checkNameIsAvailable(catalog, plan.target());
         return new MigrationPlan(layoutVersion, source, plan.target(), plan.autoIncrement());
+    }
+
+    /** The cut-over checks this too, but only after the whole build. */
+    private static void checkNameIsAvailable(Catalog catalog, TableDefinition target) {
+        TableDefinition existing =
+                catalog.findTable(catalog.getDatabase(target.database()).name(), target.name());
+        if (existing != null && existing.id() != target.id()) {
+            throw new SqlException(ErrorCode.TABLE_EXISTS, "Table '" + target.name() + "' already exists");
+        }
     }
 
     private TableDefinition planInverse(String id, TableDefinition current) {
@@ -114,26 +126,13 @@ final class MigrationPlanner {
         return new SqlException(ErrorCode.INVALID_ARGUMENTS, "cannot revert migration " + id + ": " + reason);
     }
 
-    /** Describes the nodes that lack space if the others are no majority. A node without a report may have space. */
     Optional<String> findDiskShortage(BuildEstimate estimate) {
-        long requiredBytes = estimate.getRequiredBytes();
         List<Member> voters = reports.listVoters();
-        List<String> fullNodes = voters.stream()
-                .flatMap(voter -> reports
-                        .findReport(voter)
-                        .filter(report -> requiredBytes > 0 && report.availableDiskBytes() < requiredBytes)
-                        .map(report -> voter.id() + " has " + formatBytes(report.availableDiskBytes()))
-                        .stream())
-                .toList();
-        if (voters.size() - fullNodes.size() > voters.size() / 2) {
-            return Optional.empty();
+        Map<String, Long> availableBytes = new HashMap<>();
+        for (Member voter : voters) {
+            reports.findReport(voter)
+                    .ifPresent(report -> availableBytes.put(voter.id().name(), report.availableDiskBytes()));
         }
-        return Optional.of(
-                "it needs about %s of disk space on a majority of the nodes, but %s; free some space and start it again"
-                        .formatted(formatBytes(requiredBytes), String.join(", ", fullNodes)));
-    }
-
-    private static String formatBytes(long bytes) {
-        return Math.ceilDiv(Math.max(bytes, 0), 1 << 20) + " MiB";
+        return estimate.findDiskShortage(availableBytes, voters.size());
     }
 }

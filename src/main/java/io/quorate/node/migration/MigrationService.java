@@ -133,7 +133,7 @@ public final class MigrationService implements AutoCloseable {
                 "%s, error %d (%s)"
                         .formatted(table, rolledBack.code().getNumber(), Names.formatConstant(rolledBack.code()));
             case Stage.Completed completed when completed.leftOutNodes().isEmpty() -> table;
-            case Stage.Completed completed -> table + ", without " + String.join(", ", completed.leftOutNodes());
+            case Stage.Completed completed -> table + ", not yet ready: " + String.join(", ", completed.leftOutNodes());
         };
         GroupEvent.Type type =
                 finished instanceof Stage.Completed ? GroupEvent.Type.CUT_OVER : GroupEvent.Type.ROLLBACK;

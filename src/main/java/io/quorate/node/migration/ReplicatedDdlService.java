@@ -60,10 +60,15 @@ final class ReplicatedDdlService implements DdlService {
 
     @Override
     public CompletableFuture<@Nullable Void> alterTable(
-            long epoch, TableDefinition table, String statement, StatementContext context) {
+            long epoch, Supplier<TableDefinition> tableResolver, String statement, StatementContext context) {
+        String id = createId(context.getCommitTag());
+        if (migrations.get().findById(id).isPresent()) {
+            return awaitEnd(id, epoch);
+        }
+        TableDefinition table = tableResolver.get();
         String defaultDatabase = Objects.requireNonNullElse(context.getDatabase(), table.database());
         MigrationSpec spec = new MigrationSpec(
-                createId(context.getCommitTag()),
+                id,
                 table.id(),
                 table.database(),
                 table.name(),
@@ -72,11 +77,9 @@ final class ReplicatedDdlService implements DdlService {
                 context.getTimeZone(),
                 null,
                 false);
-        Migrations current = migrations.get();
-        Optional<Migration> existing = current.findById(spec.id())
-                .or(() -> current.listUnfinished().stream()
-                        .filter(migration -> migration.spec().hasSameChange(spec))
-                        .findFirst());
+        Optional<Migration> existing = migrations.get().listUnfinished().stream()
+                .filter(migration -> migration.spec().hasSameChange(spec))
+                .findFirst();
         if (existing.isPresent()) {
             return awaitEnd(existing.get().getId(), epoch);
         }

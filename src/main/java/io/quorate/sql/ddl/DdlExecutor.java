@@ -1,6 +1,5 @@
 package io.quorate.sql.ddl;
 
-import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitTag;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.StatementContext;
@@ -29,9 +28,10 @@ public final class DdlExecutor {
         Catalog catalog = store.getCatalog();
         CatalogChangePlanner planner = new CatalogChangePlanner(catalog, context);
         if (statement instanceof AlterTable alter) {
-            TableDefinition table = planner.getTable(alter.table());
-            if (!alter.clauses().clauses().isEmpty()) {
-                context.awaitResult(service.alterTable(epoch, table, sql, context));
+            if (alter.clauses().clauses().isEmpty()) {
+                planner.getTable(alter.table());
+            } else {
+                context.awaitResult(service.alterTable(epoch, () -> planner.getTable(alter.table()), sql, context));
             }
             return UpdateResult.EMPTY;
         }

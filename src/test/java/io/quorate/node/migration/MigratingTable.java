@@ -7,6 +7,8 @@ import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -51,6 +53,16 @@ final class MigratingTable {
 
     String getId() {
         return database;
+    }
+
+    Path getBuildDirectory(String node) {
+        return cluster.getCluster().getDirectory().resolve("nodes", node, "data", "migrations");
+    }
+
+    void waitForSnapshotInstallation(String node) {
+        ClusterFixture.waitUntil(
+                node + " has installed a snapshot",
+                () -> Files.readString(cluster.getProcess(node).getLogFile()).contains("installed a snapshot"));
     }
 
     Connection connectToPrimary() throws SQLException {

@@ -1,13 +1,10 @@
 package io.quorate.node.migration;
 
 import static io.quorate.node.migration.MigratingTable.GROUP;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.log.LogSettings;
 import io.quorate.testing.ClusterFixture;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,7 +58,7 @@ class MigrationChangeIT {
     }
 
     @Test
-    void rebuildsShadowTableOnNodeThatInstallsASnapshot() throws SQLException, IOException {
+    void rebuildsShadowTableOnNodeThatInstallsASnapshot() throws SQLException {
         String change = "MODIFY quantity VARCHAR(12)";
         MigratingTable table = new MigratingTable(CLUSTER, change);
         table.startMigration(change, "--postpone-cut-over");
@@ -77,7 +74,7 @@ class MigrationChangeIT {
         table.runControl("complete", "--wait").assertExitCode(0);
 
         table.assertEqualsExpected();
-        assertThat(Files.readString(CLUSTER.getProcess(replica).getLogFile())).contains("installed");
+        table.waitForSnapshotInstallation(replica);
     }
 
     private static void exceedLogRetention(MigratingTable table) throws SQLException {

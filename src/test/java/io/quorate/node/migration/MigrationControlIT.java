@@ -56,14 +56,14 @@ class MigrationControlIT {
     void cancelsReclaimsSpaceOnANodeThatWasDownAndRetries() throws SQLException {
         MigratingTable table = new MigratingTable(CLUSTER, REWRITE);
         table.startMigration(REWRITE, POSTPONE);
-        waitUntil("every node has build files", () -> countNodesWithBuildFiles() == 5);
+        waitUntil("every node has build files", () -> countNodesWithBuildFiles(table) == 5);
         String primary = CLUSTER.waitForPrimary(GROUP);
         CLUSTER.getProcess(primary).kill();
 
         table.runControl("cancel").assertExitCode(0);
         CLUSTER.startProcess(primary);
         assertThat(table.waitForState(State.ROLLED_BACK).error()).contains("1317", "cancelled");
-        waitUntil("no node has build files", () -> countNodesWithBuildFiles() == 0);
+        waitUntil("no node has build files", () -> countNodesWithBuildFiles(table) == 0);
 
         table.writeRandomRows();
         table.runControl("retry").assertExitCode(0);
@@ -296,9 +296,9 @@ class MigrationControlIT {
         }
     }
 
-    private static long countNodesWithBuildFiles() {
+    private static long countNodesWithBuildFiles(MigratingTable table) {
         return CLUSTER.getConfig().getGroup(GROUP).nodes().stream()
-                .map(node -> CLUSTER.getCluster().getDirectory().resolve("nodes", node.id(), "data", "migration"))
+                .map(node -> table.getBuildDirectory(node.id()))
                 .filter(directory -> directory.toFile().list().length > 0)
                 .count();
     }

@@ -1,0 +1,57 @@
+package io.quorate.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableChange;
+import io.quorate.schema.TableDefinition;
+import io.quorate.store.StoreFixture;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BuildEstimateTest {
+    @Test
+    void reportsShortageOnlyIfNoMajorityCanHaveSpace() {
+        BuildEstimate estimate = new BuildEstimate(1, 50 << 20);
+        Map<String, Long> availableBytes = new HashMap<>(Map.of("n1", 99L << 20, "n2", -1L, "n3", 100L << 20));
+        assertThat(estimate.findDiskShortage(availableBytes, 5)).isEmpty();
+
+        availableBytes.put("n4", 1L << 20);
+        assertThat(estimate.findDiskShortage(availableBytes, 5).orElseThrow())
+                .contains("about 100 MiB", "n1 has 99 MiB, n2 has 0 MiB, n4 has 1 MiB");
+        assertThat(new BuildEstimate(1, 0).findDiskShortage(availableBytes, 5)).isEmpty();
+    }
+
+    @Test
+    void estimatesLessSpaceForAnIndexThanForARewrite(@TempDir Path directory) {
+        try (StoreFixture fixture = new StoreFixture(directory)) {
+            LongStream.range(0, 2000)
+                    .forEach(id -> fixture.changeRow(
+                            null, fixture.encodeRow(id, id, UUID.randomUUID() + "-" + UUID.randomUUID())));
+            fixture.getStore().flush();
+            TableDefinition table = fixture.getTable();
+            IndexDefinition newIndex = new IndexDefinition(IndexDefinition.UNASSIGNED, "added", true, List.of(2));
+
+            BuildEstimate rewrite = estimateChange(fixture, new TableChange(table, table).planTarget(true));
+            BuildEstimate indexBuild =
+                    estimateChange(fixture, table.withIndexes(List.of(table.primaryKey(), newIndex)));
+
+            assertThat(rewrite.rowCount()).isEqualTo(2000);
+            assertThat((double) rewrite.builtBytes() / fixture.getStore().estimateTableBytes())
+                    .isBetween(0.7, 1.3);
+            assertThat(indexBuild.builtBytes()).isBetween(1L, rewrite.builtBytes() / 5);
+        }
+    }
+
+    private static BuildEstimate estimateChange(StoreFixture fixture, TableDefinition target) {
+        return BuildEstimate.estimateBuild(
+                fixture.getStore(), new MigrationPlan(1, fixture.getTable(), target, 0), ZoneOffset.UTC);
+    }
+}

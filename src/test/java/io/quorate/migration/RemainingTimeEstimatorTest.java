@@ -1,0 +1,30 @@
+package io.quorate.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class RemainingTimeEstimatorTest {
+    private final RemainingTimeEstimator estimator = new RemainingTimeEstimator();
+
+    @Test
+    void extrapolatesRecentRateAndGivesNoEstimateForAStalledBuild() {
+        assertThat(estimateAt(0, 0)).isNull();
+        assertThat(estimateAt(2, 0.25)).isEqualTo(Duration.ofSeconds(6));
+        assertThat(estimateAt(11, 0.25)).isNull();
+    }
+
+    @Test
+    void ignoresProgressFromBeforeARebuild() {
+        estimateAt(0, 0.75);
+        estimateAt(1, 0);
+
+        assertThat(estimateAt(2, 0.5)).isEqualTo(Duration.ofSeconds(1));
+    }
+
+    private Duration estimateAt(int seconds, double fraction) {
+        return estimator.estimateRemainingTime(fraction, TimeUnit.SECONDS.toNanos(seconds));
+    }
+}
