@@ -6,6 +6,7 @@ import io.quorate.replication.TrustState;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.NodeReport;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -133,13 +134,21 @@ final class Prober {
         }
         ReportSet reachable = collectReachableSet();
         if (!reachable.isSufficient()) {
-            return describeInsufficientSet(reachable);
+            return describeInsufficientSet(reachable) + describeStaleNodes(reachable);
         }
         return ReportSet.of(node.getMembership(), collectReports(ProbeReply::primaryLost))
                         .isSufficient()
                 ? "no reachable node can be primary: each has a full or stalled disk, or awaits a snapshot"
                 : "node %s has lost the primary, but other nodes still follow a primary or a candidate"
                         .formatted(node.id);
+    }
+
+    private String describeStaleNodes(ReportSet reachable) {
+        List<NodeId> staleIds = collectReports(_ -> true).keySet().stream()
+                .filter(id -> reachable.membership().isVoter(id)
+                        && !reachable.reports().containsKey(id))
+                .toList();
+        return staleIds.isEmpty() ? "" : " (stale after an empty, old or damaged disk: " + staleIds + ")";
     }
 
     private static String describeInsufficientSet(ReportSet reachable) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.replication.DiskCondition;
 import io.quorate.replication.OperationResult;
+import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.TrustState;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,11 @@ class DiskFaultScenarioTest extends GroupScenario {
         group.scheduler.runFor(10);
         group.network.healLinks();
         n3.start();
+        long refusalMillis = measureMillis(() -> assertThat(group.runOperation(n4, ReplicationProtocol::requestFailover)
+                        .detail())
+                .startsWith("no majority")
+                .contains("n3"));
+        assertThat(refusalMillis).isLessThan(600);
         assertNoPromotion();
 
         n2.start();

@@ -14,10 +14,12 @@ record TableLayout(long version, boolean hasConflict, List<Migration> migrations
 
     /** Returns the migration that is first in the queue, or null. */
     Migration findQueueHead() {
-        return migrations.stream()
-                .filter(migration -> !migration.isFinished())
-                .findFirst()
-                .orElse(null);
+        for (Migration migration : migrations) {
+            if (!migration.isFinished()) {
+                return migration;
+            }
+        }
+        return null;
     }
 
     /** Returns the id of the running build, or 0. */
