@@ -7,6 +7,8 @@ Seeds refer to the simulator as it was when the bug was found.
 | A node that awaited a snapshot required no log position of a candidate. The argument for that held for one membership only. | A removed member was promoted with the vote of another removed member, and **lacked committed writes**. | Simulator, seed 2323: one in 20,000, after 340,000 seeds of a weaker fault schedule had missed it | The node requires its log base. `removedMembersCannotPromoteWithTheVoteOfANodeThatAwaitsASnapshot` |
 | The primary stopped counting a replica that was behind its record, but never told it. | The replica was not readmitted in that epoch. | Simulator, 15 of the first 3,000 seeds | The primary sends `MarkStale`. |
 | A membership change counted a replica that had not yet replied as verified. | A removal just after a promotion could leave no majority. | Reading the code for seed 288697 | Such a replica does not count for a change. |
+| `quorate failover` succeeded at once if the node still believed in a primary. | Within a second of a silent loss of the majority, it reported a dead primary as reachable. | Scenario test `promotesNoLogThatLacksAWriteThatOneReporterForgot` | The node answers only after that primary has outlived the step-down timeout. |
+| Pending commits that a snapshot had skipped never matched an applied entry. | Their clients would wait forever. | Review of `node.replica` | They complete with an unknown outcome. |
 | A snapshot transfer did not check the group identity. | After a recovery, an old member could supply diverged tables. | Review of `node.snapshot` | The request carries the identity. |
 | A replica could flush tables beyond a divergent log tail whose truncation was not durable. | A recovery from that node after a power loss would apply the tail. | Designing `group recover` | The commit index waits for the truncation's fsync. |
 | The design keyed the disk witness by a disk id. | Erase a disk, rejoin, restore a copy of the first disk: it matched the witness that it had left behind. | Review of the design, before any code | The witness is keyed by node, and has a random id that changes when trust is lowered. |

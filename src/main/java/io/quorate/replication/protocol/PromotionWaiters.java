@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the operator requests that end when a primary has committed an entry of its epoch. */
 final class PromotionWaiters {
-    private record Waiter(
-            long minimumEpoch,
-            @Nullable NodeId expectedPrimary,
-            long refusalMillis,
-            long deadlineMillis,
-            Consumer<OperationResult> callback) {}
+    /** Returns the result, or null to keep waiting. {@code primary} is null until one has started its epoch. */
+    private interface Condition {
+        @Nullable
+        OperationResult findResult(@Nullable NodeId primary, @Nullable String problem);
+    }
+
+    private record Waiter(Condition condition, long deadlineMillis, Consumer<OperationResult> callback) {}
 
     private final NodeContext node;
     private final List<Waiter> waiters = new ArrayList<>();
@@ -28,22 +29,46 @@ final class PromotionWaiters {
 
     /** For a request that has changed something, and so can no longer be refused. */
     void waitForPrimary(long minimumEpoch, @Nullable NodeId expectedPrimary, Consumer<OperationResult> callback) {
-        waiters.add(new Waiter(minimumEpoch, expectedPrimary, Long.MAX_VALUE, computeDeadlineMillis(), callback));
+        addWaiter(callback, (primary, _) -> {
+            if (primary == null || node.getEpoch() < minimumEpoch) {
+                return null;
+            }
+            return expectedPrimary == null || expectedPrimary.equals(primary)
+                    ? OperationResult.completed(describePrimary(primary))
+                    : OperationResult.unknown(describePrimary(primary) + ", instead of " + expectedPrimary);
+        });
     }
 
-    /** For a request that is refused if probing shows that no node can be nominated. */
-    void waitForFailover(Consumer<OperationResult> callback) {
-        long refusalMillis = node.nowMillis + node.settings.primaryTimeoutMillis();
-        waiters.add(new Waiter(node.getEpoch(), null, refusalMillis, computeDeadlineMillis(), callback));
+    /** {@code hasPrimary} may be outdated: a primary that is cut off from its majority steps down after two timeouts. */
+    void waitForFailover(boolean hasPrimary, Consumer<OperationResult> callback) {
+        long requestEpoch = node.getEpoch();
+        long requestMillis = node.nowMillis;
+        addWaiter(callback, (primary, problem) -> {
+            long elapsedTimeoutCount = (node.nowMillis - requestMillis) / node.settings.primaryTimeoutMillis();
+            if (primary == null) {
+                return problem != null && elapsedTimeoutCount >= 1 ? OperationResult.refused(problem) : null;
+            }
+            if (!hasPrimary || node.getEpoch() > requestEpoch) {
+                return OperationResult.completed(describePrimary(primary));
+            }
+            return elapsedTimeoutCount >= 3 ? OperationResult.unnecessary(describePrimary(primary)) : null;
+        });
     }
 
-    private long computeDeadlineMillis() {
-        return node.nowMillis + 4L * node.settings.stallTimeoutMillis();
+    private String describePrimary(NodeId primary) {
+        return "node %s is the primary of epoch %d".formatted(primary, node.getEpoch());
+    }
+
+    private void addWaiter(Consumer<OperationResult> callback, Condition condition) {
+        waiters.add(new Waiter(condition, node.nowMillis + 4L * node.settings.stallTimeoutMillis(), callback));
     }
 
     void poll(RoleState state, Supplier<@Nullable String> problem) {
         waiters.removeIf(waiter -> {
-            OperationResult result = findResult(waiter, state, problem.get());
+            OperationResult result = waiter.condition().findResult(findStartedPrimary(state), problem.get());
+            if (result == null && node.nowMillis >= waiter.deadlineMillis()) {
+                result = OperationResult.unknown("no primary has started yet; run 'quorate status'");
+            }
             if (result != null) {
                 waiter.callback().accept(result);
             }
@@ -51,21 +76,9 @@ final class PromotionWaiters {
         });
     }
 
-    private @Nullable OperationResult findResult(Waiter waiter, RoleState state, @Nullable String problem) {
-        boolean started = state.primary() != null
-                && state.role() != Role.STARTING
-                && node.log.getOutline().getPosition(node.log.getCommitIndex()).epoch() == state.epoch();
-        if (started && state.epoch() >= waiter.minimumEpoch()) {
-            String detail = "node %s is the primary of epoch %d".formatted(state.primary(), state.epoch());
-            return waiter.expectedPrimary() == null || waiter.expectedPrimary().equals(state.primary())
-                    ? OperationResult.completed(detail)
-                    : OperationResult.unknown(detail + ", instead of " + waiter.expectedPrimary());
-        }
-        if (problem != null && node.nowMillis >= waiter.refusalMillis()) {
-            return OperationResult.refused(problem);
-        }
-        return node.nowMillis >= waiter.deadlineMillis()
-                ? OperationResult.unknown("no primary has started yet; run 'quorate status'")
-                : null;
+    private @Nullable NodeId findStartedPrimary(RoleState state) {
+        long commitEpoch =
+                node.log.getOutline().getPosition(node.log.getCommitIndex()).epoch();
+        return state.role() != Role.STARTING && commitEpoch == state.epoch() ? state.primary() : null;
     }
 }

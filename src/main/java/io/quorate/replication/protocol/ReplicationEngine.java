@@ -252,13 +252,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
 
     @Override
     public void requestFailover(Consumer<OperationResult> callback) {
-        NodeId primary = role.getState().primary();
-        if (primary == null) {
-            waiters.waitForFailover(callback);
-        } else {
-            callback.accept(OperationResult.unnecessary(
-                    "node %s is the primary of epoch %d and is reachable".formatted(primary, node.getEpoch())));
-        }
+        waiters.waitForFailover(role.getState().primary() != null, callback);
     }
 
     @Override
