@@ -8,7 +8,6 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.quorate.cluster.Address;
-import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.security.Credentials;
@@ -34,8 +33,12 @@ public final class AdminClient implements AutoCloseable {
      *     {@code OUTCOME_UNKNOWN} if a command was sent and no reply arrived
      */
     public <Q, R> R call(Address address, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
+        return call(address, endpoint, request, new BatchDeadline(timeout));
+    }
+
+    <Q, R> R call(Address address, Endpoint<Q, R> endpoint, Q request, BatchDeadline deadline) {
         FullHttpRequest httpRequest = encodeRequest(address, endpoint, request);
-        Deadline deadline = Deadline.after(timeout);
+
         Kind failureKind = Kind.UNREACHABLE;
         try {
             // A command uses a new connection, because a failure on a reused one would leave its outcome unknown.

@@ -43,16 +43,21 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public List<GroupView> readGroups(List<GroupConfig> groups) {
-        return Parallel.mapAll(groups, this::readGroup);
+        BatchDeadline deadline = new BatchDeadline(STATUS_TIMEOUT);
+        return Parallel.mapAll(groups, group -> readGroup(group, deadline));
     }
 
     /** Asks every member of {@code group} for its status, in parallel. */
     public GroupView readGroup(GroupConfig group) {
+        return readGroup(group, new BatchDeadline(STATUS_TIMEOUT));
+    }
+
+    private GroupView readGroup(GroupConfig group, BatchDeadline deadline) {
         List<GroupMember> configured =
                 group.nodes().stream().map(GroupMember::fromConfig).toList();
         List<GroupMember> previous = knownMembers.getOrDefault(group.name(), configured);
         Map<String, NodeView> replies = new HashMap<>();
-        readMissingNodes(Stream.concat(previous.stream(), configured.stream()).toList(), replies);
+        readMissingNodes(Stream.concat(previous.stream(), configured.stream()).toList(), replies, deadline);
         List<GroupMember> members = replies.values().stream()
                 .map(NodeView::status)
                 .filter(Objects::nonNull)
@@ -63,7 +68,7 @@ public final class ClusterClient implements AutoCloseable {
                 .map(NodeStatus::members)
                 .orElse(previous);
         knownMembers.put(group.name(), members);
-        readMissingNodes(members, replies);
+        readMissingNodes(members, replies, new BatchDeadline(STATUS_TIMEOUT));
         return new GroupView(
                 group.name(),
                 members.stream()
@@ -132,16 +137,17 @@ public final class ClusterClient implements AutoCloseable {
         return address;
     }
 
-    private void readMissingNodes(List<GroupMember> members, Map<String, NodeView> replies) {
+    private void readMissingNodes(List<GroupMember> members, Map<String, NodeView> replies, BatchDeadline deadline) {
         Map<String, GroupMember> missing = new HashMap<>();
         members.forEach(member -> missing.put(toReplyKey(member), member));
         missing.keySet().removeAll(replies.keySet());
-        Parallel.mapAll(missing.values(), this::readNode).forEach(node -> replies.put(toReplyKey(node.member()), node));
+        Parallel.mapAll(missing.values(), member -> readNode(member, deadline))
+                .forEach(node -> replies.put(toReplyKey(node.member()), node));
     }
 
-    private NodeView readNode(GroupMember member) {
+    private NodeView readNode(GroupMember member, BatchDeadline deadline) {
         try {
-            NodeStatus status = adminClient.call(member.httpAddress(), NodeApi.STATUS, Empty.INSTANCE, STATUS_TIMEOUT);
+            NodeStatus status = adminClient.call(member.httpAddress(), NodeApi.STATUS, Empty.INSTANCE, deadline);
             return status.id().equals(member.id())
                     ? new NodeView(member, status, null)
                     : new NodeView(

@@ -20,7 +20,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.quorate.cluster.Address;
-import io.quorate.cluster.Deadline;
 import io.quorate.cluster.NettyTransport;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -48,7 +47,7 @@ final class HttpTransport implements AutoCloseable {
 
     private final Path authorityFile;
     private final EventLoopGroup eventLoops = NettyTransport.createEventLoopGroup(
-            "admin-client", Math.min(4, Runtime.getRuntime().availableProcessors()));
+            "admin-client", Math.min(8, Runtime.getRuntime().availableProcessors()));
     private final Map<Address, Channel> idleChannels = new ConcurrentHashMap<>();
     private @Nullable TrustedAuthorities authorities;
 
@@ -57,12 +56,12 @@ final class HttpTransport implements AutoCloseable {
     }
 
     /** Returns an idle connection to {@code address}, or a new one. The server may have closed an idle one. */
-    Channel acquireChannel(Address address, Deadline deadline) throws IOException {
+    Channel acquireChannel(Address address, BatchDeadline deadline) throws IOException {
         Channel idle = idleChannels.remove(address);
         return idle != null && idle.isActive() ? idle : openChannel(address, deadline);
     }
 
-    Channel openChannel(Address address, Deadline deadline) throws IOException {
+    Channel openChannel(Address address, BatchDeadline deadline) throws IOException {
         SslContext tls = address.isLoopback() ? null : getTlsContext();
         ChannelFuture connection = new Bootstrap()
                 .group(eventLoops)
@@ -89,7 +88,7 @@ final class HttpTransport implements AutoCloseable {
     }
 
     /** Sends {@code request} and takes ownership of {@code channel}. */
-    Response sendRequest(Address address, Channel channel, FullHttpRequest request, Deadline deadline)
+    Response sendRequest(Address address, Channel channel, FullHttpRequest request, BatchDeadline deadline)
             throws IOException {
         ResponseHandler handler = channel.pipeline().get(ResponseHandler.class);
         if (handler == null) {
@@ -123,14 +122,14 @@ final class HttpTransport implements AutoCloseable {
         return authorities.context();
     }
 
-    private static void waitForResult(Future<?> result, Channel channel, Deadline deadline) throws IOException {
-        boolean done = result.awaitUninterruptibly(deadline.getRemaining().toMillis());
-        if (!result.isSuccess()) {
+    private static void waitForResult(Future<?> result, Channel channel, BatchDeadline deadline) throws IOException {
+        boolean done = deadline.waitForStep(result);
+        if (!done || !result.isSuccess()) {
             var _ = channel.close();
             throw done
                     ? new IOException(describeFailure(result.cause()), result.cause())
                     : new SocketTimeoutException(
-                            "no reply within " + deadline.timeout().toMillis() + " ms");
+                            "no reply within " + deadline.getTimeout().toMillis() + " ms");
         }
     }
 

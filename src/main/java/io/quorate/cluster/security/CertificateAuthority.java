@@ -15,7 +15,9 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.security.spec.AlgorithmParameterSpec;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.RSAKeyGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -44,7 +46,12 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** Issues the ECDSA P-256 certificates of one cluster. Only the host that runs {@code quorate init} needs its key. */
+/**
+ * Issues the certificates of one cluster. Only the host that runs {@code quorate init} needs its key.
+ *
+ * <p>Processes have ECDSA keys, which sign handshakes quickly. The authority has an RSA key, because the JDK verifies
+ * its signature in every handshake and does so much faster for RSA (journal/fleet-status.md).
+ */
 public final class CertificateAuthority {
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3650);
     private static final Duration PROCESS_VALIDITY = Duration.ofDays(730);
@@ -63,7 +70,7 @@ public final class CertificateAuthority {
     /** Creates the authority that signs future certificates, and adds it to the authorities that are already trusted. */
     public static void create(Credentials credentials) {
         try {
-            KeyPair keyPair = generateKeyPair();
+            KeyPair keyPair = generateKeyPair("RSA", new RSAKeyGenParameterSpec(3072, RSAKeyGenParameterSpec.F4));
             X500Name name = createName(credentials, "Quorate authority " + UUID.randomUUID());
             X509v3CertificateBuilder builder = createBuilder(name, name, keyPair.getPublic(), AUTHORITY_VALIDITY)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -119,7 +126,7 @@ public final class CertificateAuthority {
 
     private void issueCertificate(ProcessConfig process) {
         try {
-            KeyPair keyPair = generateKeyPair();
+            KeyPair keyPair = generateKeyPair("EC", new ECGenParameterSpec("secp256r1"));
             KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
             X509v3CertificateBuilder builder = createBuilder(
                             certificate.getSubject(),
@@ -180,15 +187,16 @@ public final class CertificateAuthority {
                 .build();
     }
 
-    private static KeyPair generateKeyPair() throws GeneralSecurityException {
-        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(new ECGenParameterSpec("secp256r1"));
+    private static KeyPair generateKeyPair(String algorithm, AlgorithmParameterSpec parameters)
+            throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+        generator.initialize(parameters);
         return generator.generateKeyPair();
     }
 
     private static String signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
             throws OperatorCreationException {
-        return encodePem(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+        return encodePem(builder.build(new JcaContentSignerBuilder("SHA256withRSA").build(key)));
     }
 
     private static String encodeKey(KeyPair keyPair) throws IOException {

@@ -25,7 +25,7 @@ final class RolloutDescriber {
         List<GroupMigration> groups = rollout.tasks().stream()
                 .map(new RolloutDescriber(policy)::describeGroup)
                 .toList();
-        MigrationReport report = MigrationReport.fromGroups(groups);
+        MigrationReport report = MigrationReport.fromGroups(groups).withEstimate(rollout.maxConcurrentGroups());
         return rollout.findHaltingGroup()
                 .map(group -> {
                     State activeState = report.state() == State.RUNNING ? State.RUNNING : State.BLOCKED;

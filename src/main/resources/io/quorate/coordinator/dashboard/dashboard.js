@@ -95,7 +95,8 @@ function renderTile(group, migrations) {
     .find((entry) => entry.group === group.name);
   const schemaVersion = group.nodes.find((node) => node.role === 'primary')?.schema_version ?? null;
   const migrationText = migration?.state === 'running' ? formatPercent(migration.progress) : migration?.state;
-  const health = getSeverity(group) === 'healthy' ? 'healthy' : `${group.reachable_count}/${group.nodes.length} up, !`;
+  const { reachable_count: reachableCount, nodes } = group;
+  const health = reachableCount < nodes.length ? `${reachableCount}/${nodes.length} nodes` : getSeverity(group);
   return createElement('a', { class: `tile ${getSeverity(group)}`, href: `#${group.name}` },
     createElement('strong', {}, group.name),
     createElement('span', {}, group.primary === null ? 'no primary' : health),

@@ -5,10 +5,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,21 +63,20 @@ public record MigrationReport(
                     first.etaSeconds(),
                     groups);
         }
-        Double etaSeconds = state == State.RUNNING && progress > 0
-                ? estimateRemainingSeconds(groups, elapsedSeconds, progress)
-                : null;
+
         return new MigrationReport(
-                first.id(),
-                state,
-                describeRollback(groups).orElse(null),
-                null,
-                first.database(),
-                first.statement(),
-                first.startedAt(),
-                elapsedSeconds,
-                progress,
-                etaSeconds,
-                groups);
+                        first.id(),
+                        state,
+                        describeRollback(groups).orElse(null),
+                        null,
+                        first.database(),
+                        first.statement(),
+                        first.startedAt(),
+                        elapsedSeconds,
+                        progress,
+                        null,
+                        groups)
+                .withEstimate(groups.size());
     }
 
     /** Returns {@code rollouts} and one report for each of the other {@code migrations}, oldest first. */
@@ -106,13 +107,33 @@ public record MigrationReport(
         return groups.stream().filter(group -> group.state() == groupState).count();
     }
 
-    /** Extrapolates the overall rate, and is never less than the slowest running group needs. */
-    private static Double estimateRemainingSeconds(
-            List<GroupMigration> groups, double elapsedSeconds, double progress) {
-        return groups.stream()
-                .map(GroupMigration::etaSeconds)
+    /** Returns this report with an ETA that assumes queued groups take the mean duration, {@code concurrency} at a time. */
+    public MigrationReport withEstimate(int concurrency) {
+        OptionalDouble meanSeconds = groups.stream()
+                .filter(group -> group.state() == State.COMPLETED || group.etaSeconds() != null)
+                .mapToDouble(group -> group.elapsedSeconds() + Objects.requireNonNullElse(group.etaSeconds(), 0.0))
+                .average();
+        if (state != State.RUNNING || meanSeconds.isEmpty()) {
+            return this;
+        }
+        DoubleSummaryStatistics remaining = groups.stream()
+                .map(group ->
+                        group.state() == State.QUEUED ? Double.valueOf(meanSeconds.getAsDouble()) : group.etaSeconds())
                 .filter(Objects::nonNull)
-                .reduce(elapsedSeconds * (1 - progress) / progress, Math::max);
+                .collect(Collectors.summarizingDouble(Double::doubleValue));
+        double estimate = Math.max(remaining.getMax(), remaining.getSum() / concurrency);
+        return new MigrationReport(
+                id,
+                state,
+                error,
+                waitReason,
+                database,
+                statement,
+                startedAt,
+                elapsedSeconds,
+                progress,
+                remaining.getCount() == 0 ? null : estimate,
+                groups);
     }
 
     private static Optional<String> describeRollback(List<GroupMigration> groups) {
