@@ -4,6 +4,7 @@ import static io.quorate.testing.SqlAssertions.executeSql;
 import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.ClusterFixture;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.util.List;
@@ -19,6 +20,7 @@ final class CounterLoad {
     private static final String INCREMENT = "UPDATE counters SET value = value + 1 WHERE id = ";
 
     private final Callable<Connection> connector;
+    private volatile boolean started;
     private volatile boolean stopped;
 
     private CounterLoad(Callable<Connection> connector) {
@@ -32,6 +34,9 @@ final class CounterLoad {
                     .mapToObj(id -> executor.submit(() -> load.runClient(id)))
                     .toList();
             try {
+                ClusterFixture.waitUntil(
+                        "the load has started",
+                        () -> load.started || results.getFirst().isDone());
                 faults.run();
             } finally {
                 load.stopped = true;
@@ -58,6 +63,7 @@ final class CounterLoad {
                 assertThat(increment.executeUpdate()).isEqualTo(1);
                 executeSql(connection, INCREMENT + "0; " + INCREMENT + id);
                 roundCount++;
+                started = true;
                 assertThat(queryLong(connection, "SELECT value FROM counters WHERE id = " + id))
                         .isEqualTo(2 * roundCount);
             }

@@ -9,6 +9,7 @@ import io.quorate.testing.ClusterFixture;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.concurrent.Future;
 
 /** Connects to the router of a test cluster and changes the primary of its group g1. */
 record RouterClient(ClusterFixture cluster) {
@@ -21,7 +22,7 @@ record RouterClient(ClusterFixture cluster) {
     }
 
     static String formatUrl(Address address) {
-        return "jdbc:mysql://%s/shop?useServerPrepStmts=true&allowMultiQueries=true&socketTimeout=%d"
+        return "jdbc:mysql://%s/shop?useServerPrepStmts=true&useLocalSessionState=true&allowMultiQueries=true&socketTimeout=%d"
                 .formatted(address, ClusterFixture.TIMEOUT.toMillis());
     }
 
@@ -74,9 +75,12 @@ record RouterClient(ClusterFixture cluster) {
                 .assertExitCode(0);
     }
 
-    /** Waits until a session on the primary runs a statement that starts with {@code prefix}. */
-    void waitForStatement(String prefix) {
+    /** Waits until a session on the primary runs a statement that starts with {@code prefix}, for {@code caller}. */
+    void waitForStatement(String prefix, Future<?> caller) {
         ClusterFixture.waitUntil("the primary runs " + prefix, () -> {
+            if (caller.isDone()) {
+                throw new AssertionError("the caller ended early with result=" + caller.get());
+            }
             try (Connection connection = cluster.connectToPrimary(GROUP)) {
                 return queryLong(
                                 connection,

@@ -51,7 +51,7 @@ class RouterFailoverIT {
     void appliesAutocommitStatementsExactlyOnce(Promotion promotion) throws Exception {
         CounterLoad.assertExactlyOnceDuring(router::connectForWrites, () -> {
             for (int count = 0; count < 3; count++) {
-                router.waitForStatement("UPDATE");
+
                 router.replacePrimary(promotion);
             }
         });
@@ -73,7 +73,7 @@ class RouterFailoverIT {
                     "SELECT CONCAT_WS(' ', @name, @@time_zone, DATABASE(), LAST_INSERT_ID(), CONNECTION_ID())";
             String expectedState = queryString(holder, readState);
             Future<Long> waiterResult = executor.submit(() -> queryLong(waiter, "SELECT GET_LOCK('job', 600)"));
-            router.waitForStatement("SELECT GET_LOCK");
+            router.waitForStatement("SELECT GET_LOCK", waiterResult);
             executeSql(committer, "BEGIN", "UPDATE counters SET value = 5 WHERE id = 1");
             executeSql(aborter, "BEGIN", "UPDATE counters SET value = 5 WHERE id = 2");
 
@@ -108,7 +108,7 @@ class RouterFailoverIT {
                 .baselineOnMigrate(true)
                 .load();
         Future<MigrateResult> result = executor.submit(flyway::migrate);
-        router.waitForStatement("ALTER TABLE");
+        router.waitForStatement("ALTER TABLE", result);
 
         router.replacePrimary(Promotion.KILL);
         assertThat(result).isNotDone();

@@ -111,7 +111,9 @@ final class SystemVariables {
         define(SqlEngine.SERVER_VERSION, readOnly, "version");
         define("Quorate", readOnly, "version_comment");
         define("", readOnly, "license", "init_connect", "gtid_executed", "gtid_purged");
-        define("OFF", readOnly, "gtid_mode", "enforce_gtid_consistency");
+        define("OFF", readOnly, "gtid_mode");
+        // Flyway then creates its history table without CREATE TABLE ... SELECT.
+        define("ON", readOnly, "enforce_gtid_consistency");
         define("UTC", readOnly, "system_time_zone");
         define("utf8mb3", readOnly, "character_set_system");
         define(false, readOnly, "read_only", "super_read_only", "innodb_read_only", "performance_schema", "log_bin");

@@ -1,0 +1,97 @@
+package io.quorate.clients;
+
+import static io.quorate.testing.SqlAssertions.executeSql;
+import static io.quorate.testing.SqlAssertions.queryLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.MysqlServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Copies a database from MySQL to Quorate and back, with MySQL's own mysqldump and mysql. */
+class MysqldumpIT {
+    @RegisterExtension
+    @Order(1)
+    static final MysqlServer MYSQL = new MysqlServer();
+
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1).withRouters(1);
+
+    private static final int ROW_COUNT = 20_000;
+
+    @TempDir
+    private Path directory;
+
+    @BeforeAll
+    static void createSourceDatabase() throws SQLException {
+        try (Connection connection = MYSQL.openConnection()) {
+            executeSql(
+                    connection,
+                    "CREATE DATABASE shop",
+                    "USE shop",
+                    "SET cte_max_recursion_depth = " + ROW_COUNT,
+                    """
+                    CREATE TABLE items (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, name VARCHAR(40) NOT NULL UNIQUE,
+                    price DECIMAL(10,2) DEFAULT 1.50, weight DOUBLE, size ENUM('small','large'), content BLOB, attributes JSON,
+                    created_at DATETIME(3), updated_at TIMESTAMP DEFAULT CURRENT_TIMESTAMP ON UPDATE CURRENT_TIMESTAMP,
+                    KEY by_size (size, created_at)) COMMENT 'it''s; a comment'""",
+                    """
+                    INSERT INTO items (name, price, weight, size, content, attributes, created_at)
+                    WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < %d)
+                    SELECT CONCAT('😀 ''\\\\;\\n', n), n / 7, n / 7e0, ELT(n MOD 3, 'small', 'large'), UNHEX(SHA2(n, 256)),
+                    JSON_OBJECT('é', JSON_ARRAY(n, NULL)), '2024-02-28' + INTERVAL n * 7.001 SECOND FROM numbers
+                    """.formatted(ROW_COUNT),
+                    "CREATE TABLE `order lines` (city CHAR(10), day DATE, duration TIME, PRIMARY KEY (city, day)) CHARSET latin1",
+                    "INSERT INTO `order lines` VALUES ('Zürich', '1999-12-31', '-838:59:59'), ('', '2000-01-01', NULL)",
+                    "CREATE TABLE no_rows (id INT PRIMARY KEY)");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DIRECT, --single-transaction", "ROUTER, --single-transaction", "ROUTER, --lock-tables"})
+    void preservesDefinitionsAndRows(ClientTarget target, String consistencyOption) throws Exception {
+        ClientTarget.resetDatabase(CLUSTER);
+        Path quorateOptions = target.writeOptionFile(CLUSTER, directory);
+        Path mysqlOptions =
+                Files.writeString(directory.resolve("mysql.cnf"), """
+                [client]
+                host=127.0.0.1
+                port=%d
+                user=root
+                password=%s
+                """.formatted(MYSQL.getPort(), MYSQL.getPassword()));
+        try (Connection connection = MYSQL.openConnection()) {
+            executeSql(connection, "DROP DATABASE IF EXISTS restored", "CREATE DATABASE restored");
+
+            loadDump(dumpDatabase(mysqlOptions, "shop", consistencyOption), quorateOptions, "shop");
+            loadDump(dumpDatabase(quorateOptions, "shop", consistencyOption), mysqlOptions, "restored");
+
+            assertThat(queryLong(connection, "SELECT COUNT(*) FROM restored.items"))
+                    .isEqualTo(ROW_COUNT);
+        }
+        assertThat(dumpDatabase(mysqlOptions, "restored", "--compact"))
+                .hasSameBinaryContentAs(dumpDatabase(mysqlOptions, "shop", "--compact"));
+    }
+
+    private Path dumpDatabase(Path optionFile, String database, String option) throws IOException {
+        Path dump = Files.createTempFile(directory, database, ".sql");
+        String diagnostics = ClientProgram.findMysqlProgram("mysqldump")
+                .runSuccessfully(null, "--defaults-file=" + optionFile, option, "--result-file=" + dump, database);
+        assertThat(diagnostics).doesNotContainIgnoringCase("error");
+        return dump;
+    }
+
+    private static void loadDump(Path dump, Path optionFile, String database) {
+        ClientProgram.findMysqlProgram("mysql").runSuccessfully(dump, "--defaults-file=" + optionFile, database);
+    }
+}
