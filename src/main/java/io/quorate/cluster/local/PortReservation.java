@@ -82,8 +82,8 @@ public final class PortReservation implements AutoCloseable {
 
     private static @Nullable FileLock tryLockRange(int basePort, int portCount) throws IOException {
         if (lockChannel == null) {
-            Path file = Path.of(
-                    System.getProperty("java.io.tmpdir"), "quorate-ports-" + System.getProperty("user.name") + ".lock");
+            // Not java.io.tmpdir, which can differ between the processes that compete for ports.
+            Path file = Path.of("/tmp", "quorate-ports-" + System.getProperty("user.name") + ".lock");
             lockChannel = FileChannel.open(
                     file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
         }
