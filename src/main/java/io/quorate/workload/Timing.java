@@ -3,6 +3,7 @@ package io.quorate.workload;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -12,6 +13,7 @@ public final class Timing {
     public static final long NEVER = Long.MAX_VALUE;
 
     private static final long ORIGIN_NANOS = System.nanoTime();
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     private Timing() {}
@@ -19,6 +21,11 @@ public final class Timing {
     /** Returns a non-negative timestamp, so that timestamps can be compared directly. */
     public static long getNanos() {
         return System.nanoTime() - ORIGIN_NANOS;
+    }
+
+    /** Returns the wall-clock time of a timestamp. */
+    public static Instant toInstant(long nanos) {
+        return Instant.now().plusNanos(nanos - getNanos());
     }
 
     /** Converts to milliseconds, rounded to a microsecond. */

@@ -12,16 +12,21 @@ import picocli.CommandLine.Command;
         name = "demo",
         description = "Migrate a table on a temporary group through a crash and a failover, and check each promise.")
 public final class DemoCommand extends WorkloadCommand {
+    /** With fewer cores, the optimizing compilers of five JVMs in the standard profile would take most of the CPU. */
+    private static final int MIN_STANDARD_PROFILE_CORE_COUNT = 12;
+
     @Override
     Report runWorkload() {
-        try (TemporaryGroup group = startTemporaryGroup(MemoryProfile.STANDARD, false, true)) {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        MemoryProfile profile =
+                coreCount < MIN_STANDARD_PROFILE_CORE_COUNT ? MemoryProfile.SMALL : MemoryProfile.STANDARD;
+        try (TemporaryGroup group = startTemporaryGroup(profile, false, true)) {
             LocalCluster cluster = group.getCluster();
             logProgress("dashboard: "
                     + cluster.getCredentials()
                             .describeDashboard(
                                     cluster.getConfig().coordinators().getFirst()));
-            return Demo.runDemo(
-                    group, Demo.createSettings(Runtime.getRuntime().availableProcessors(), seed, this::logProgress));
+            return Demo.runDemo(group, Demo.createSettings(coreCount, seed, this::logProgress));
         }
     }
 }

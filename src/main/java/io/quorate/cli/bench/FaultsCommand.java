@@ -58,6 +58,12 @@ final class FaultsCommand extends WorkloadCommand {
     @Option(names = "--group", paramLabel = "GROUP", description = "The group in --cluster (default: the first).")
     private @Nullable String groupName;
 
+    @Option(
+            names = "--memory-profile",
+            paramLabel = "PROFILE",
+            description = "${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    private MemoryProfile memoryProfile = MemoryProfile.STANDARD;
+
     @Mixin
     private StopOptions stopOptions = new StopOptions();
 
@@ -77,7 +83,7 @@ final class FaultsCommand extends WorkloadCommand {
                     new RunningGroup(getCluster(), selectGroups(groupName).getFirst(), getClient(), false);
             return FaultBench.runWithExternalFaults(group, settings, stopOptions::isFinished);
         }
-        try (TargetGroup group = startTemporaryGroup(MemoryProfile.STANDARD, false, false)) {
+        try (TargetGroup group = startTemporaryGroup(memoryProfile, false, false)) {
             return FaultBench.runWithFaults(group, settings);
         }
     }

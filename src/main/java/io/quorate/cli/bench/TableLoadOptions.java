@@ -37,10 +37,16 @@ final class TableLoadOptions {
     @Option(names = "--reads-per-second", paramLabel = "N", description = "Offered reads (default: ${DEFAULT-VALUE}).")
     private int readsPerSecond = LoadSettings.PEAK_READS_PER_SECOND;
 
-    @Option(names = "--write-connections", paramLabel = "N", description = "Default: one for each 120 writes/s.")
+    @Option(
+            names = "--write-connections",
+            paramLabel = "N",
+            description = "Default: 250 at the default rate, and scaled with it.")
     private int writeConnectionCount;
 
-    @Option(names = "--read-connections", paramLabel = "N", description = "Default: one for each 500 reads/s.")
+    @Option(
+            names = "--read-connections",
+            paramLabel = "N",
+            description = "Default: 100 at the default rate, and scaled with it.")
     private int readConnectionCount;
 
     @Option(

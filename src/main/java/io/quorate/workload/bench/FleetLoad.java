@@ -25,6 +25,11 @@ import java.util.stream.Collectors;
  */
 public final class FleetLoad {
 
+    private static final Duration MIN_LISTED_GAP = Duration.ofMillis(100);
+
+    /** A time in which a group acknowledged no write. */
+    public record WriteGap(long startEpochMillis, double lengthMs) {}
+
     /** One group and the load offered to it. */
     public record GroupLoad(GroupEndpoints endpoints, LoadSettings load) {}
 
@@ -35,6 +40,7 @@ public final class FleetLoad {
             int writesPerSecond,
             int readsPerSecond,
             double longestWriteGapMs,
+            List<WriteGap> writeGaps,
             LatencySummary writes,
             LatencySummary reads,
             List<Check> checks,
@@ -133,6 +139,15 @@ public final class FleetLoad {
         return TimeRange.endNow(startNanos);
     }
 
+    private static List<WriteGap> listWriteGaps(Traffic traffic, TimeRange range) {
+        return traffic.writes()
+                .streamGaps(range)
+                .filter(gap -> gap.getLengthNanos() > MIN_LISTED_GAP.toNanos())
+                .map(gap -> new WriteGap(
+                        Timing.toInstant(gap.startNanos()).toEpochMilli(), Timing.toMillis(gap.getLengthNanos())))
+                .toList();
+    }
+
     private static GroupResult verifyGroup(ActiveGroup group, TimeRange range, Consumer<String> log) {
         String name = group.offered().endpoints().name();
         LoadSettings load = group.offered().load();
@@ -147,6 +162,7 @@ public final class FleetLoad {
                 load.writesPerSecond(),
                 load.readsPerSecond(),
                 group.traffic().writes().findLongestGapMillis(range),
+                listWriteGaps(group.traffic(), range),
                 group.traffic().writes().summarize(range),
                 group.traffic().reads().summarize(range),
                 checks,

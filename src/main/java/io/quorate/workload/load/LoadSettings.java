@@ -23,8 +23,8 @@ public record LoadSettings(
     public static final LoadSettings PEAK =
             new LoadSettings(PEAK_WRITES_PER_SECOND, PEAK_READS_PER_SECOND, 0, 0, WriteMix.STANDARD, 1, false);
 
-    private static final int WRITES_PER_CONNECTION_SECOND = 120;
-    private static final int READS_PER_CONNECTION_SECOND = 500;
+    private static final int PEAK_WRITE_CONNECTION_COUNT = 250;
+    private static final int PEAK_READ_CONNECTION_COUNT = 100;
     private static final int MIN_CONNECTION_COUNT = 5;
     private static final int MAX_CONNECTION_COUNT = 1000;
 
@@ -40,11 +40,13 @@ public record LoadSettings(
     }
 
     int countWriters() {
-        return countConnections(writeConnectionCount, writesPerSecond, WRITES_PER_CONNECTION_SECOND);
+        return countConnections(
+                writeConnectionCount, (double) writesPerSecond / PEAK_WRITES_PER_SECOND, PEAK_WRITE_CONNECTION_COUNT);
     }
 
     int countReaders() {
-        return countConnections(readConnectionCount, readsPerSecond, READS_PER_CONNECTION_SECOND);
+        return countConnections(
+                readConnectionCount, (double) readsPerSecond / PEAK_READS_PER_SECOND, PEAK_READ_CONNECTION_COUNT);
     }
 
     /** Returns the interval of the role and lag probes, which must stay a small part of a light load. */
@@ -52,12 +54,16 @@ public record LoadSettings(
         return Duration.ofMillis(Math.clamp(50_000 / Math.max(1, writesPerSecond + readsPerSecond), 10, 200));
     }
 
-    private static int countConnections(int configuredCount, int rate, int ratePerConnection) {
-        if (rate == 0) {
+    /** A load below the peak has more connections for each request, because its bursts are relatively larger. */
+    private static int countConnections(int configuredCount, double shareOfPeak, int peakCount) {
+        if (shareOfPeak == 0) {
             return 0;
         }
         return configuredCount > 0
                 ? configuredCount
-                : Math.clamp(rate / ratePerConnection, MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT);
+                : Math.clamp(
+                        Math.round(peakCount * Math.max(shareOfPeak, Math.sqrt(shareOfPeak))),
+                        MIN_CONNECTION_COUNT,
+                        MAX_CONNECTION_COUNT);
     }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -68,13 +69,16 @@ public final class RequestSchedule {
 
     /** Returns the longest part of {@code range} in which no request completed. */
     public double findLongestGapMillis(TimeRange range) {
-        long previous = range.startNanos();
-        long longestGap = 0;
-        for (long completed : streamCompletions(range).sorted().toArray()) {
-            longestGap = Math.max(longestGap, completed - previous);
-            previous = completed;
-        }
-        return Timing.toMillis(Math.max(longestGap, range.endNanos() - previous));
+        return Timing.toMillis(
+                streamGaps(range).mapToLong(TimeRange::getLengthNanos).max().orElseThrow());
+    }
+
+    /** Splits {@code range} at each completion. */
+    public Stream<TimeRange> streamGaps(TimeRange range) {
+        long[] bounds = LongStream.concat(streamCompletions(range), LongStream.of(range.startNanos(), range.endNanos()))
+                .sorted()
+                .toArray();
+        return IntStream.range(1, bounds.length).mapToObj(index -> new TimeRange(bounds[index - 1], bounds[index]));
     }
 
     /** Returns whether a request is due and no connection is free to send it. */
