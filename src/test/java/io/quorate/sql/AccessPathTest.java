@@ -7,6 +7,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,11 +62,24 @@ class AccessPathTest extends EngineTestBase {
             String expected = first.execute(prefix + "USE INDEX ()" + suffix);
             assertThat(expected).as(suffix).doesNotStartWith("error");
             nonEmptyCount += expected.isEmpty() ? 0 : 1;
+            assertThat(first.execute(prefix + suffix)).as(suffix).isEqualTo(expected);
             INDEXES.forEach(index -> assertThat(first.execute(prefix + "FORCE INDEX (" + index + ")" + suffix))
                     .as(index + suffix)
                     .isEqualTo(expected));
         }
         assertThat(nonEmptyCount).isGreaterThan(150);
+    }
+
+    @Test
+    void scansSmallerIndexForValuesOfEachExecution() {
+        first.executeAll(
+                "CREATE TABLE skewed (id INT AUTO_INCREMENT PRIMARY KEY, x INT, y INT, KEY (x), KEY (y))",
+                "INSERT INTO skewed (x, y) VALUES (0, 1), (1, 0)" + ", (0, 0)".repeat(2000));
+        for (String predicate : List.of("x = 0 AND y = 1", "x = 1 AND y = 0")) {
+            first.executeAll(
+                    "SET @examined = 0", "SELECT * FROM skewed WHERE (@examined := @examined + 1) AND " + predicate);
+            assertThat(first.execute("SELECT @examined")).as(predicate).isEqualTo("1");
+        }
     }
 
     private static String generateWrite(Random random) {

@@ -6,13 +6,16 @@ import io.quorate.schema.codec.KeyCodec;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.transaction.TableLayout;
+import io.quorate.store.Cursor;
+import io.quorate.store.ReadView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An index, the ranges to read from it and the predicate that rows must satisfy. Immutable. */
+/** An index, the ranges to read from it and the predicate that rows must satisfy. Immutable once planned. */
 public final class AccessPath {
     /** The scan direction that produces the requested order, if any does. */
     enum Direction {
@@ -24,24 +27,23 @@ public final class AccessPath {
     private final TableLayout table;
     private final int indexNumber;
     private final List<RangeTemplate> templates;
-    private final Expression filter;
-    private final boolean @Nullable [] columns;
+    private final RowFilter filter;
     private final Direction direction;
     private final boolean covering;
     private final boolean uniqueLookup;
 
+    /** This path and the others that an execution probes before it chooses one, or empty. Set during planning. */
+    private List<AccessPath> candidates = List.of();
+
+    private int maxProbeEntryCount;
+
     AccessPath(
-            TableLayout table,
-            int indexNumber,
-            List<RangeTemplate> templates,
-            Expression filter,
-            boolean @Nullable [] columns,
-            Direction direction) {
+            TableLayout table, int indexNumber, List<RangeTemplate> templates, RowFilter filter, Direction direction) {
         this.table = table;
         this.indexNumber = indexNumber;
         this.templates = templates;
         this.filter = filter;
-        this.columns = columns;
+        boolean[] columns = filter.outputColumns();
         List<Integer> keyPositions = listKeyPositions(table, indexNumber);
         covering = indexNumber != TableLayout.PRIMARY
                 && columns != null
@@ -117,17 +119,32 @@ public final class AccessPath {
     }
 
     Expression getFilter() {
-        return filter;
+        return filter.condition();
+    }
+
+    void setCandidates(List<AccessPath> otherPaths, int maxEntryCount) {
+        candidates = otherPaths.isEmpty()
+                ? List.of()
+                : Stream.concat(Stream.of(this), otherPaths.stream()).toList();
+        maxProbeEntryCount = maxEntryCount;
+    }
+
+    AccessPath selectCandidate(ReadView view, EvaluationContext context) {
+        return candidates.isEmpty() ? this : IndexProbe.findSmallest(candidates, maxProbeEntryCount, view, context);
+    }
+
+    Cursor openCursor(ReadView view, KeyRange range) {
+        return view.openCursor(table.getIndex(indexNumber).keyspaceId(), range.start(), range.end(), isDescending());
     }
 
     @Nullable
-    Object[] decodeRow(byte[] image) {
-        return table.getRowCodec().decodeColumns(image, 0, image.length, columns);
+    Object @Nullable [] decodeIfMatching(byte[] image, EvaluationContext context) {
+        return filter.decodeIfMatching(table.getRowCodec(), image, context);
     }
 
     @Nullable
     Object[] decodeKey(byte[] key) {
-        return table.getKeyCodec(indexNumber).decodeColumns(key, requireNonNull(columns));
+        return table.getKeyCodec(indexNumber).decodeColumns(key, requireNonNull(filter.outputColumns()));
     }
 
     /** Returns disjoint ranges in the order of the scan. */

@@ -14,6 +14,7 @@ import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -22,8 +23,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses an index by the shape of the predicate. There are no statistics, so a plan never changes with the data. */
+/** Chooses an index by the shape of the predicate, and leaves the choices that depend on the data to {@link IndexProbe}. */
 public final class AccessPlanner {
     private static final double ASSUMED_ROW_COUNT = 1_000_000;
     private static final double ASSUMED_LIMIT = 50;
@@ -33,6 +36,10 @@ public final class AccessPlanner {
     private static final double OPEN_RANGE_SELECTIVITY = 0.2;
     private static final double NOT_NULL_SELECTIVITY = 0.9;
     private static final double COVERING_ENTRY_COST = 0.7;
+    private static final int MAX_PROBE_ENTRIES = 100_000;
+
+    /** A scan that stops at a LIMIT may be short however large its ranges are. */
+    private static final int MAX_LIMITED_PROBE_ENTRIES = 250;
 
     private final TableLayout table;
     private final AccessRequest request;
@@ -63,7 +70,43 @@ public final class AccessPlanner {
         }
         double resultRowCount =
                 candidates.stream().mapToDouble(this::estimateRowCount).min().orElseThrow();
-        return Collections.min(candidates, Comparator.comparingDouble(path -> estimateCost(path, resultRowCount)));
+        AccessPath cheapest =
+                Collections.min(candidates, Comparator.comparingDouble(path -> estimateCost(path, resultRowCount)));
+        cheapest.setCandidates(
+                candidates.stream().filter(path -> mayBeSmaller(path, cheapest)).toList(),
+                request.limited() && cheapest.isOrdered() ? MAX_LIMITED_PROBE_ENTRIES : MAX_PROBE_ENTRIES);
+        return cheapest;
+    }
+
+    /** Returns whether {@code path} can replace {@code chosen} and uses a condition that the latter does not. */
+    private static boolean mayBeSmaller(AccessPath path, AccessPath chosen) {
+        return !chosen.isUniqueLookup()
+                && !path.isFullScan()
+                && (path.isOrdered() || !chosen.isOrdered())
+                && !listConditions(chosen).containsAll(listConditions(path));
+    }
+
+    private static Set<KeyCondition> listConditions(AccessPath path) {
+        return path.getTemplates().stream()
+                .flatMap(template -> Stream.concat(template.equalities().stream(), template.bounds().stream()))
+                .collect(Collectors.toSet());
+    }
+
+    private boolean @Nullable [] listConditionColumns() {
+        Node where = request.where();
+        if (where == null
+                || where.containsNode(node -> node instanceof Node.ScalarSubquery
+                        || node instanceof Node.Exists
+                        || node instanceof Node.InSubquery)) {
+            return null;
+        }
+        boolean[] columns = new boolean[table.getColumnCount()];
+        for (int position = 0; position < columns.length; position++) {
+            String name = table.getColumn(position).name();
+            columns[position] = where.containsNode(node ->
+                    node instanceof Node.ColumnName column && column.name().equalsIgnoreCase(name));
+        }
+        return Arrays.equals(columns, request.columns()) ? null : columns;
     }
 
     private List<Integer> listAllowedIndexes() {
@@ -92,7 +135,13 @@ public final class AccessPlanner {
                 .map(conditions -> RangeTemplate.of(table, indexNumber, conditions))
                 .distinct()
                 .toList();
-        return new AccessPath(table, indexNumber, templates, filter, request.columns(), findDirection(indexNumber));
+        boolean fullScan = templates.stream().anyMatch(RangeTemplate::isUnrestricted);
+        return new AccessPath(
+                table,
+                indexNumber,
+                templates,
+                new RowFilter(filter, request.columns(), fullScan ? listConditionColumns() : null),
+                findDirection(indexNumber));
     }
 
     private AccessPath.Direction findDirection(int indexNumber) {

@@ -45,8 +45,8 @@ public final class IndexScan {
     /** Returns false if the visitor stopped the scan. */
     public static boolean scanRows(
             AccessPath path, ReadView view, @Nullable TableWrites writes, EvaluationContext context, Visitor visitor) {
-        IndexScan scan = new IndexScan(path, view, writes, context, visitor);
-        for (KeyRange range : path.buildRanges(context)) {
+        IndexScan scan = new IndexScan(path.selectCandidate(view, context), view, writes, context, visitor);
+        for (KeyRange range : scan.path.buildRanges(context)) {
             if (!scan.scanRange(range)) {
                 return false;
             }
@@ -72,8 +72,7 @@ public final class IndexScan {
     }
 
     private boolean scanStoredEntries(KeyRange range) {
-        try (Cursor cursor = view.openCursor(
-                table.getIndex(path.getIndexNumber()).keyspaceId(), range.start(), range.end(), path.isDescending())) {
+        try (Cursor cursor = path.openCursor(view, range)) {
             while (cursor.next()) {
                 context.recordWork(1);
                 if (!visitStoredEntry(cursor)) {
@@ -103,7 +102,8 @@ public final class IndexScan {
 
     private boolean visitSecondaryKey(byte[] key) {
         if (path.isCovering()) {
-            return visitValues(path.decodeKey(key), key);
+            @Nullable Object[] values = path.decodeKey(key);
+            return !path.getFilter().isTrue(values, context) || visitor.visitRow(values, key);
         }
         context.recordWork(TableWrites.LOOKUP_WORK);
         byte[] image = readRow(table.extractPrimaryKey(path.getIndexNumber(), key));
@@ -141,10 +141,7 @@ public final class IndexScan {
 
     private boolean visitImage(byte[] image) {
         context.recordWork(image.length / SqlLimits.BYTES_PER_WORK_UNIT);
-        return visitValues(path.decodeRow(image), image);
-    }
-
-    private boolean visitValues(@Nullable Object[] values, byte[] image) {
-        return !path.getFilter().isTrue(values, context) || visitor.visitRow(values, image);
+        @Nullable Object[] values = path.decodeIfMatching(image, context);
+        return values == null || visitor.visitRow(values, image);
     }
 }

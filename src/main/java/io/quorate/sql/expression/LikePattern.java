@@ -5,19 +5,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.quorate.schema.Collation;
 import io.quorate.schema.collation.CollationKeys;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.PrimitiveIterator;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A LIKE pattern, which compares one character at a time under a collation. Not thread-safe. */
+/** A LIKE pattern, which compares one character at a time under a collation. Immutable. */
 public final class LikePattern {
     private static final int ANY_STRING = -1;
     private static final int ANY_CHARACTER = -2;
     private static final int ASCII_LIMIT = 0x80;
 
+    private static final Map<Collation, int[]> ASCII_CLASSES = new ConcurrentHashMap<>();
+
     private final int[] elements;
     private final @Nullable CollationKeys keys;
-    private final byte[][] asciiKeys = new byte[ASCII_LIMIT][];
+    /** For each ASCII character, the lowest one that equals it in the collation. */
+    private final int[] asciiClasses;
 
     /** {@code escape} is a code point, or -1 for none. */
     public LikePattern(String pattern, int escape, Collation collation) {
@@ -33,6 +38,7 @@ public final class LikePattern {
         }
         elements = parsed.build().toArray();
         keys = collation.isCaseInsensitive() ? CollationKeys.of(collation) : null;
+        asciiClasses = ASCII_CLASSES.computeIfAbsent(collation, LikePattern::classifyAscii);
     }
 
     /** Returns the characters before the first wildcard. */
@@ -73,19 +79,28 @@ public final class LikePattern {
     }
 
     private boolean matchesCharacter(int element, int codePoint) {
-        return element == codePoint
-                || element == ANY_CHARACTER
-                || (keys != null && Arrays.equals(getKey(keys, element), getKey(keys, codePoint)));
+        if (element == codePoint || element == ANY_CHARACTER) {
+            return true;
+        }
+        return element < ASCII_LIMIT && codePoint < ASCII_LIMIT
+                ? asciiClasses[element] == asciiClasses[codePoint]
+                : keys != null && areEqual(keys, element, codePoint);
     }
 
-    private byte[] getKey(CollationKeys collationKeys, int codePoint) {
-        if (codePoint < ASCII_LIMIT && asciiKeys[codePoint] != null) {
-            return asciiKeys[codePoint];
-        }
-        byte[] key = collationKeys.getKey(Character.toString(codePoint).getBytes(UTF_8));
-        if (codePoint < ASCII_LIMIT) {
-            asciiKeys[codePoint] = key;
-        }
-        return key;
+    private static int[] classifyAscii(Collation collation) {
+        CollationKeys keys = CollationKeys.of(collation);
+        return IntStream.range(0, ASCII_LIMIT)
+                .map(character -> IntStream.rangeClosed(0, character)
+                        .filter(other -> areEqual(keys, other, character))
+                        .findFirst()
+                        .orElseThrow())
+                .toArray();
+    }
+
+    private static boolean areEqual(CollationKeys keys, int first, int second) {
+        return keys.compare(
+                        Character.toString(first).getBytes(UTF_8),
+                        Character.toString(second).getBytes(UTF_8))
+                == 0;
     }
 }

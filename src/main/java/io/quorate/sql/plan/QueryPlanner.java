@@ -204,7 +204,8 @@ public final class QueryPlanner {
     private QueryPlan assemblePlan(RowSource input, boolean inputOrdered, Plan.@Nullable Access access) {
         RowSource rows = aggregation.isGrouped() ? aggregation.groupRows(input, inputOrdered) : input;
         rows = having == null ? rows : rows.filterRows(having);
-        rows = rows.projectRows(needsSort(inputOrdered) ? projection : outputs);
+        List<Expression> expressions = needsSort(inputOrdered) ? projection : outputs;
+        rows = expressions.size() == outputs.size() && selectsWholeRow() ? rows : rows.projectRows(expressions);
         rows = query.distinct()
                 ? rows.removeDuplicates(outputs.stream().map(Expression::type).toList())
                 : rows;
@@ -216,6 +217,16 @@ public final class QueryPlanner {
                 limit.applyTo(rows),
                 outputs,
                 access);
+    }
+
+    private boolean selectsWholeRow() {
+        return !aggregation.isGrouped()
+                && selectList.listExpressions().stream()
+                        .map(scope::findPosition)
+                        .toList()
+                        .equals(IntStream.range(0, scope.getEntries().size())
+                                .boxed()
+                                .toList());
     }
 
     private static RowSource sortRows(RowSource input, Ordering ordering, Limit limit, int outputCount) {
