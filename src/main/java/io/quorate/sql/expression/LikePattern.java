@@ -82,7 +82,7 @@ public final class LikePattern {
         if (element == codePoint || element == ANY_CHARACTER) {
             return true;
         }
-        return element < ASCII_LIMIT && codePoint < ASCII_LIMIT
+        return (element < ASCII_LIMIT && codePoint < ASCII_LIMIT)
                 ? asciiClasses[element] == asciiClasses[codePoint]
                 : keys != null && areEqual(keys, element, codePoint);
     }

@@ -1,5 +1,6 @@
 package io.quorate.sql.parse;
 
+import io.quorate.sql.syntax.TableSource;
 import com.alibaba.druid.sql.ast.SQLExpr;
 import com.alibaba.druid.sql.ast.SQLLimit;
 import com.alibaba.druid.sql.ast.SQLObject;
@@ -107,11 +108,13 @@ final class DataStatementParser {
     }
 
     private Statement.Delete translateDelete(MySqlDeleteStatement delete) {
-        if (delete.getFrom() != null || delete.getUsing() != null) {
+        TableSource.Named target = queries.translateTable(delete.getTableSource());
+        // Hibernate writes a single-table DELETE as "DELETE alias FROM table alias".
+        TableSource.Named table = delete.getFrom() == null ? target : queries.translateTable(delete.getFrom());
+        if (delete.getUsing() != null || !table.alias().equals(target.alias())) {
             throw SqlException.unsupported("multiple-table DELETE");
         }
-        return new Statement.Delete(
-                queries.translateTable(delete.getTableSource()),
+        return new Statement.Delete(table,
                 translateSelection(delete.getWhere(), delete.getOrderBy(), delete.getLimit()),
                 delete.isIgnore());
     }

@@ -31,15 +31,12 @@ final class DruidInput {
     private static final Set<String> IGNORED_MODIFIERS = ReservedWords.splitWords(
             "SQL_NO_CACHE SQL_BUFFER_RESULT SQL_BIG_RESULT SQL_SMALL_RESULT HIGH_PRIORITY LOW_PRIORITY DELAYED");
 
-    private static final Set<String> NILADIC_FUNCTIONS = ReservedWords.splitWords("""
-            CURRENT_DATE CURRENT_TIME CURRENT_TIMESTAMP CURRENT_USER LOCALTIME LOCALTIMESTAMP UTC_DATE UTC_TIME
-            UTC_TIMESTAMP""");
+    
     private static final Set<String> FUNCTIONS_WITH_KEYWORDS =
             ReservedWords.splitWords("CAST EXTRACT POSITION SUBSTRING SUBSTR TRIM");
     private static final Set<String> RESERVED_FUNCTIONS =
             ReservedWords.splitWords("DATABASE SCHEMA IF LEFT RIGHT REPEAT REPLACE INSERT");
-    private static final Set<String> INTERVAL_UNITS =
-            ReservedWords.splitWords("MICROSECOND SECOND MINUTE HOUR DAY WEEK MONTH QUARTER YEAR");
+    
     private static final Set<String> SELECT_LIST_TERMINATORS =
             ReservedWords.splitWords("FROM WHERE GROUP HAVING ORDER LIMIT UNION INTO FOR )");
     private static final Set<String> QUANTIFIERS = ReservedWords.splitWords("ALL DISTINCT DISTINCTROW");
@@ -49,6 +46,7 @@ final class DruidInput {
 
     private final TokenCursor cursor;
     private final List<Token> tokens;
+private final TokenSequence sequence;
     private final BitSet unusedPlaceholders = new BitSet();
     private final Deque<Integer> intervalDepths = new ArrayDeque<>();
     private final Deque<Integer> caseDepths = new ArrayDeque<>();
@@ -58,6 +56,7 @@ final class DruidInput {
     DruidInput(TokenCursor cursor, List<Token> tokens) {
         this.cursor = cursor;
         this.tokens = tokens;
+this.sequence = new TokenSequence(tokens);
     }
 
     static SqlException createDepthError() {
@@ -113,14 +112,20 @@ final class DruidInput {
 
     private Token resolveToken(String placeholder) {
         int index = Integer.parseInt(placeholder);
-        unusedPlaceholders.clear(index);
+        // Druid joins adjacent strings, which then hold no valid index.
+        if (index >= tokens.size()) {
+            throw createSyntaxError();
+        }
+unusedPlaceholders.clear(index);
         return tokens.get(index);
     }
 
     /** Returns the source text of each item of the next select list, in textual order. */
     List<String> readSelectItemTexts() {
         do {
-            selectIndex++;
+            if (++selectIndex == tokens.size()) {
+                throw createSyntaxError();
+            }
         } while (!tokens.get(selectIndex).hasText("SELECT"));
         int itemStart = selectIndex + 1;
         while (QUANTIFIERS.contains(getText(itemStart)) || IGNORED_MODIFIERS.contains(getText(itemStart))) {
@@ -159,44 +164,48 @@ final class DruidInput {
     }
 
     private String renderSymbol(int index) {
+        if (getText(index).equals("{")) {
+            throw SqlException.unsupported("ODBC escape syntax");
+        }
         if (!SYMBOLS.contains(getText(index))
-                || (getText(index).equals(",") && getText(index + 1).equals(")"))) {
+                || !sequence.hasValidNeighbors(index)) {
             throw cursor.createSyntaxError(tokens.get(index));
         }
         // Druid rejects a unary plus before a string.
-        return getText(index).equals("+") && !endsOperand(index - 1) ? "" : getText(index);
+        return getText(index).equals("+") && !sequence.endsOperand(index - 1) ? "" : getText(index);
     }
 
     private String renderPlaceholder(String prefix, int index, String suffix) {
         unusedPlaceholders.set(index);
         // Druid would concatenate a value's placeholder and a string alias that follows it.
-        boolean isAlias = index > 0
-                && tokens.get(index).value() instanceof Node
-                && tokens.get(index - 1).value() instanceof Node;
+        boolean isAlias = sequence.isValue(index) && sequence.isValue(index - 1);
         return (isAlias ? "AS " : "") + prefix + index + suffix;
     }
 
     private String renderWord(int index) {
         String word = getText(index);
         boolean called = getText(index + 1).equals("(");
-        if (IGNORED_MODIFIERS.contains(word)
+        if (IGNORED_MODIFIERS.contains(word) || (word.equals("QUICK") && sequence.isAnyOf(index - 1, "DELETE"))
                 || (word.equals("ROW") && called)
                 || ((word.equals("INT") || word.equals("INTEGER"))
                         && getText(index - 1).endsWith("SIGNED"))) {
             return "";
         }
-        if (NILADIC_FUNCTIONS.contains(word) || (called && RESERVED_FUNCTIONS.contains(word))) {
+        if (TokenSequence.NILADIC_FUNCTIONS.contains(word) || (called && RESERVED_FUNCTIONS.contains(word))) {
             return renderPlaceholder(FUNCTION_PREFIX, index, called ? "" : "()");
         }
         if (ReservedWords.isReserved(word)) {
             return renderReservedWord(index);
         }
         if (word.equals("SOUNDS")
-                && endsOperand(index - 1)
+                && sequence.endsOperand(index - 1)
                 && getText(index + 1).equals("LIKE")) {
             throw SqlException.unsupported("SOUNDS LIKE");
         }
-        if (word.startsWith("$$")) {
+        if (word.equals("CHARSET") && (sequence.isAnyOf(index - 1, "CHAR") || sequence.isAnyOf(index - 4, "CHAR"))) {
+            return "CHARACTER SET";
+        }
+if (word.startsWith("$$")) {
             throw cursor.createSyntaxError(tokens.get(index));
         }
         return isContextualKeyword(index, called) ? word : renderPlaceholder("`", index, "`");
@@ -208,10 +217,7 @@ final class DruidInput {
             throw SqlException.unsupported(
                     word.equals("WITH") && getText(index + 1).equals("ROLLUP") ? "WITH ROLLUP" : word);
         }
-        boolean followsLimit = word.equals("ORDER")
-                && !getText(index - 1).equals(")")
-                && List.of(getText(index - 2), getText(index - 4)).contains("LIMIT");
-        if (followsLimit || !ReservedWords.SUPPORTED.contains(word)) {
+        if (!ReservedWords.SUPPORTED.contains(word) || !sequence.hasValidNeighbors(index)) {
             throw cursor.createSyntaxError(tokens.get(index));
         }
         if (word.equals("INTERVAL")) {
@@ -228,36 +234,24 @@ final class DruidInput {
             return word.equals("VALUE")
                     || word.equals("ANY")
                     || word.equals("SOME")
-                    || (!List.of("INTO", "INSERT", "REPLACE").contains(getText(index - 1))
+                    || (!sequence.isAnyOf(index - 1, "INTO", "INSERT", "REPLACE")
                             && (FUNCTIONS_WITH_KEYWORDS.contains(word)
                                     || FunctionTranslator.AGGREGATES.contains(word)));
         }
-        if (INTERVAL_UNITS.contains(word)) {
+        if (TokenSequence.INTERVAL_UNITS.contains(word)) {
             return getText(index - 2).equals("EXTRACT")
-                    || (endsOperand(index - 1) && intervalDepths.removeFirstOccurrence(depth));
+                    || (sequence.endsOperand(index - 1) && intervalDepths.removeFirstOccurrence(depth));
         }
-        boolean beforeValue = index + 1 < tokens.size() && tokens.get(index + 1).value() instanceof Node;
+        
         return switch (word) {
-            case "END" -> endsOperand(index - 1) && caseDepths.removeFirstOccurrence(depth);
-            case "ESCAPE", "OFFSET", "DATE", "TIME", "TIMESTAMP" -> beforeValue;
+            case "END" -> sequence.endsOperand(index - 1) && caseDepths.removeFirstOccurrence(depth);
+            case "ESCAPE", "OFFSET", "DATE", "TIME", "TIMESTAMP" -> sequence.isValue(index + 1);
             case "DUPLICATE" -> getText(index + 1).equals("KEY");
             default -> false;
         };
     }
 
-    private boolean endsOperand(int index) {
-        if (index < 0) {
-            return false;
-        }
-        Token token = tokens.get(index);
-        return token.value() instanceof Node
-                || TokenCursor.isIdentifier(token)
-                || NILADIC_FUNCTIONS.contains(token.text())
-                || INTERVAL_UNITS.stream().anyMatch(token.text()::endsWith)
-                || List.of(")", "NULL", "TRUE", "FALSE").contains(token.text());
-    }
-
     private String getText(int index) {
-        return index >= 0 && index < tokens.size() ? tokens.get(index).text() : "";
+        return sequence.getText(index);
     }
 }

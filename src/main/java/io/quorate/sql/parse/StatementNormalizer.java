@@ -48,8 +48,7 @@ public final class StatementNormalizer {
                 "ROUND",
                 "TRUNCATE",
                 "UNIX_TIMESTAMP",
-                "TIMEDIFF",
-                "STR_TO_DATE");
+                "TIMEDIFF");
 
         private final String keywords;
 

@@ -1,5 +1,6 @@
 package io.quorate.sql.write;
 
+import io.quorate.schema.Column;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.schema.ColumnDefault;
@@ -76,13 +77,16 @@ final class Insertion {
         return createResult();
     }
 
-    /** A value can refer to a column that is assigned later, and then reads its constant default. */
+    /** A value can refer to a column that is assigned later, and then reads its constant or implicit default. */
     private @Nullable Object[] createDefaultRow() {
         @Nullable Object[] row = new @Nullable Object[table.getColumnCount()];
         for (int position : plan.positions()) {
-            row[position] = table.getColumn(position).defaultValue() instanceof ColumnDefault.Constant(Object value)
-                    ? value
-                    : null;
+            Column column = table.getColumn(position);
+if (column.defaultValue() instanceof ColumnDefault.Constant(Object value)) {
+    row[position] = value;
+} else if (!column.nullable() && !column.type().kind().isTemporal()) {
+    row[position] = Coercion.getImplicitDefault(column.type());
+}
         }
         for (int position : plan.omittedPositions()) {
             row[position] = getDefaultValue(position);
