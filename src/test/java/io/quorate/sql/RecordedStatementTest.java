@@ -1,7 +1,5 @@
 package io.quorate.sql;
 
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,9 +9,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -69,18 +69,26 @@ class RecordedStatementTest {
         for (Path script : listScripts()) {
             readScript(script).forEach(exchange -> statements.add(exchange.statement()));
         }
-        List<List<String>> samples = statements.stream().filter(text -> text.matches("(SELECT|INSERT|REPLACE|UPDATE|DELETE) .*") && !text.contains("SLEEP"))
-                .map(text -> List.of(text.split("(?=[ (),])|(?<=[(),])"))).toList();
+        List<List<String>> samples = statements.stream()
+                .filter(text -> text.matches("(SELECT|INSERT|REPLACE|UPDATE|DELETE) .*") && !text.contains("SLEEP"))
+                .map(text -> List.of(text.split("(?=[ (),])|(?<=[(),])")))
+                .toList();
         List<String> tokens = samples.stream().flatMap(List::stream).toList();
         Random random = new Random(1);
         try (TestEngine engine = new TestEngine(directory)) {
             TestSession session = engine.openSession();
-            readScript(SCRIPT_DIRECTORY.resolve("queries.sql")).forEach(exchange -> session.execute(exchange.statement()));
+            readScript(SCRIPT_DIRECTORY.resolve("queries.sql"))
+                    .forEach(exchange -> session.execute(exchange.statement()));
             for (int i = 0; i < 20_000; i++) {
                 List<String> mutated = new ArrayList<>(samples.get(random.nextInt(samples.size())));
-                mutated.set(random.nextInt(1, mutated.size()), random.nextBoolean() ? "" : tokens.get(random.nextInt(tokens.size())));
+                mutated.set(
+                        random.nextInt(1, mutated.size()),
+                        random.nextBoolean() ? "" : tokens.get(random.nextInt(tokens.size())));
                 String statement = String.join("", mutated);
-                assertThat(session.execute(statement)).as(statement).isNotEqualTo("error 1815").doesNotContain("not a value of");
+                assertThat(session.execute(statement))
+                        .as(statement)
+                        .isNotEqualTo("error 1815")
+                        .doesNotContain("not a value of");
             }
         }
     }

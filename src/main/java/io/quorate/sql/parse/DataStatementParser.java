@@ -1,6 +1,5 @@
 package io.quorate.sql.parse;
 
-import io.quorate.sql.syntax.TableSource;
 import com.alibaba.druid.sql.ast.SQLExpr;
 import com.alibaba.druid.sql.ast.SQLLimit;
 import com.alibaba.druid.sql.ast.SQLObject;
@@ -16,6 +15,7 @@ import com.alibaba.druid.sql.dialect.mysql.ast.statement.MySqlUpdateStatement;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.syntax.TableSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +114,8 @@ final class DataStatementParser {
         if (delete.getUsing() != null || !table.alias().equals(target.alias())) {
             throw SqlException.unsupported("multiple-table DELETE");
         }
-        return new Statement.Delete(table,
+        return new Statement.Delete(
+                table,
                 translateSelection(delete.getWhere(), delete.getOrderBy(), delete.getLimit()),
                 delete.isIgnore());
     }

@@ -31,12 +31,11 @@ final class DruidInput {
     private static final Set<String> IGNORED_MODIFIERS = ReservedWords.splitWords(
             "SQL_NO_CACHE SQL_BUFFER_RESULT SQL_BIG_RESULT SQL_SMALL_RESULT HIGH_PRIORITY LOW_PRIORITY DELAYED");
 
-    
     private static final Set<String> FUNCTIONS_WITH_KEYWORDS =
             ReservedWords.splitWords("CAST EXTRACT POSITION SUBSTRING SUBSTR TRIM");
     private static final Set<String> RESERVED_FUNCTIONS =
             ReservedWords.splitWords("DATABASE SCHEMA IF LEFT RIGHT REPEAT REPLACE INSERT");
-    
+
     private static final Set<String> SELECT_LIST_TERMINATORS =
             ReservedWords.splitWords("FROM WHERE GROUP HAVING ORDER LIMIT UNION INTO FOR )");
     private static final Set<String> QUANTIFIERS = ReservedWords.splitWords("ALL DISTINCT DISTINCTROW");
@@ -46,7 +45,7 @@ final class DruidInput {
 
     private final TokenCursor cursor;
     private final List<Token> tokens;
-private final TokenSequence sequence;
+    private final TokenSequence sequence;
     private final BitSet unusedPlaceholders = new BitSet();
     private final Deque<Integer> intervalDepths = new ArrayDeque<>();
     private final Deque<Integer> caseDepths = new ArrayDeque<>();
@@ -56,7 +55,7 @@ private final TokenSequence sequence;
     DruidInput(TokenCursor cursor, List<Token> tokens) {
         this.cursor = cursor;
         this.tokens = tokens;
-this.sequence = new TokenSequence(tokens);
+        this.sequence = new TokenSequence(tokens);
     }
 
     static SqlException createDepthError() {
@@ -116,7 +115,7 @@ this.sequence = new TokenSequence(tokens);
         if (index >= tokens.size()) {
             throw createSyntaxError();
         }
-unusedPlaceholders.clear(index);
+        unusedPlaceholders.clear(index);
         return tokens.get(index);
     }
 
@@ -167,8 +166,7 @@ unusedPlaceholders.clear(index);
         if (getText(index).equals("{")) {
             throw SqlException.unsupported("ODBC escape syntax");
         }
-        if (!SYMBOLS.contains(getText(index))
-                || !sequence.hasValidNeighbors(index)) {
+        if (!SYMBOLS.contains(getText(index)) || !sequence.hasValidNeighbors(index)) {
             throw cursor.createSyntaxError(tokens.get(index));
         }
         // Druid rejects a unary plus before a string.
@@ -185,7 +183,8 @@ unusedPlaceholders.clear(index);
     private String renderWord(int index) {
         String word = getText(index);
         boolean called = getText(index + 1).equals("(");
-        if (IGNORED_MODIFIERS.contains(word) || (word.equals("QUICK") && sequence.isAnyOf(index - 1, "DELETE"))
+        if (IGNORED_MODIFIERS.contains(word)
+                || (word.equals("QUICK") && sequence.isAnyOf(index - 1, "DELETE"))
                 || (word.equals("ROW") && called)
                 || ((word.equals("INT") || word.equals("INTEGER"))
                         && getText(index - 1).endsWith("SIGNED"))) {
@@ -205,7 +204,7 @@ unusedPlaceholders.clear(index);
         if (word.equals("CHARSET") && (sequence.isAnyOf(index - 1, "CHAR") || sequence.isAnyOf(index - 4, "CHAR"))) {
             return "CHARACTER SET";
         }
-if (word.startsWith("$$")) {
+        if (word.startsWith("$$")) {
             throw cursor.createSyntaxError(tokens.get(index));
         }
         return isContextualKeyword(index, called) ? word : renderPlaceholder("`", index, "`");
@@ -242,7 +241,7 @@ if (word.startsWith("$$")) {
             return getText(index - 2).equals("EXTRACT")
                     || (sequence.endsOperand(index - 1) && intervalDepths.removeFirstOccurrence(depth));
         }
-        
+
         return switch (word) {
             case "END" -> sequence.endsOperand(index - 1) && caseDepths.removeFirstOccurrence(depth);
             case "ESCAPE", "OFFSET", "DATE", "TIME", "TIMESTAMP" -> sequence.isValue(index + 1);

@@ -53,7 +53,8 @@ final class FunctionTranslator {
 
     Node translateFunction(SQLExpr expression) {
         return switch (expression) {
-            case SQLMethodInvokeExpr call when call.getMethodName() != null -> translateCall(input.resolveKeyword(call.getMethodName()), call);
+            case SQLMethodInvokeExpr call
+            when call.getMethodName() != null -> translateCall(input.resolveKeyword(call.getMethodName()), call);
             case SQLCastExpr cast -> translateCast(cast.getExpr(), cast.getDataType());
             case SQLExtractExpr extract ->
                 Node.Call.of(
@@ -103,7 +104,7 @@ final class FunctionTranslator {
                     throw SqlException.unsupported(name + " with USING");
                 }
                 checkSyntax(name.startsWith("SUBSTR") || (call.getFrom() == null && call.getFor() == null));
-yield new Node.Call(
+                yield new Node.Call(
                         name,
                         expressions.translateAll(
                                 Stream.concat(arguments.stream(), Stream.of(call.getFrom(), call.getFor()))

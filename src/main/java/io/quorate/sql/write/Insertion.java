@@ -1,8 +1,8 @@
 package io.quorate.sql.write;
 
-import io.quorate.schema.Column;
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
@@ -82,11 +82,11 @@ final class Insertion {
         @Nullable Object[] row = new @Nullable Object[table.getColumnCount()];
         for (int position : plan.positions()) {
             Column column = table.getColumn(position);
-if (column.defaultValue() instanceof ColumnDefault.Constant(Object value)) {
-    row[position] = value;
-} else if (!column.nullable() && !column.type().kind().isTemporal()) {
-    row[position] = Coercion.getImplicitDefault(column.type());
-}
+            if (column.defaultValue() instanceof ColumnDefault.Constant(Object value)) {
+                row[position] = value;
+            } else if (!column.nullable() && !column.type().kind().isTemporal()) {
+                row[position] = Coercion.getImplicitDefault(column.type());
+            }
         }
         for (int position : plan.omittedPositions()) {
             row[position] = getDefaultValue(position);
