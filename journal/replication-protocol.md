@@ -46,3 +46,10 @@ jump therefore causes no promotion, and the detection of a frozen *peer* is not 
 A recovered or restored group gets a new identity, which is enough to keep old members out of it, but not to stop
 them from serving. Its epochs therefore start at the next multiple of 1,000,000. An old member that sees such an epoch
 under another identity makes itself stale, and clients prefer the higher epoch, with no list of predecessors to store.
+
+## Where a failover's time goes
+
+`quorate bench failover --rows 200000` at peak load, one replica already dead, on 18 cores of a shared machine. From
+the first refused connection to a serving primary, the node logs show 45, 18 and 24 ms: 3 to 8 ms to nominate, 5 to
+18 ms to fence, and 9 to 19 ms to commit and apply the first entry. The clients' gaps in the first two runs were 344
+and 249 ms, so the protocol was not the bottleneck, and I left it untuned.

@@ -63,7 +63,8 @@ public record BackupManifest(
                     .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
                     .readValue(text);
         } catch (JacksonException e) {
-            throw OperationException.ofFailure("cannot read " + file, e);
+            throw new OperationException(
+                    OperationException.Kind.FAILED, "the backup is damaged: " + file + " is not a valid manifest", e);
         }
     }
 

@@ -125,6 +125,8 @@ public final class ReplicationEngine implements ReplicationProtocol {
         if (envelope.groupId() == node.getGroupId()) {
             onGroupMessage(sender, envelope);
         } else if (recovery.onForeignMessage(sender, envelope)) {
+            // The cause tells the operator what to do, so it is published even if the role state is unchanged.
+            publishedState = null;
             transitionTo(ReplicaRole.startProbing(node, recovery.describeRetirement()));
         }
     }
