@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -55,11 +54,12 @@ final class Database extends ReferenceCounted {
         RocksOptions options = new RocksOptions(storeOptions, cache);
         try {
             List<KeyspaceName> names = listKeyspaceNames(directory, options);
-            List<ColumnFamilyDescriptor> descriptors = Stream.concat(
-                            Stream.of(RocksDB.DEFAULT_COLUMN_FAMILY),
-                            names.stream().map(Database::encodeName))
-                    .map(name -> new ColumnFamilyDescriptor(name, options.getKeyspaceOptions()))
-                    .toList();
+            List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+            descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.getKeyspaceOptions(0)));
+            for (KeyspaceName name : names) {
+                descriptors.add(
+                        new ColumnFamilyDescriptor(encodeName(name), options.getKeyspaceOptions(descriptors.size())));
+            }
             List<ColumnFamilyHandle> handles = new ArrayList<>();
             RocksDB rocksDb = RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, handles);
             Database database = new Database(directory, options, rocksDb);
@@ -124,7 +124,8 @@ final class Database extends ReferenceCounted {
         try {
             List<byte[]> encodedNames =
                     missing.stream().map(Database::encodeName).toList();
-            registerKeyspaces(missing, rocksDb.createColumnFamilies(options.getKeyspaceOptions(), encodedNames));
+            registerKeyspaces(
+                    missing, rocksDb.createColumnFamilies(options.getKeyspaceOptions(keyspaces.size()), encodedNames));
         } catch (RocksDBException e) {
             throw new StoreException("cannot create keyspaces " + missing, e);
         }

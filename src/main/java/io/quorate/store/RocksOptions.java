@@ -6,9 +6,9 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.IndexType;
+import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
@@ -18,11 +18,15 @@ import org.rocksdb.WriteOptions;
 final class RocksOptions implements AutoCloseable {
     private static final long MIB = 1L << 20;
 
+    /** A memtable filter is allocated in full even for an idle keyspace, so their number is bounded. */
+    private static final int MAX_MEMTABLE_FILTER_COUNT = 128;
+
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final WriteBufferManager writeBufferManager;
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions keyspaceOptions;
+    private final ColumnFamilyOptions filteredKeyspaceOptions;
     private final Options sstOptions;
 
     RocksOptions(StoreOptions options, Cache cache) {
@@ -30,6 +34,10 @@ final class RocksOptions implements AutoCloseable {
         databaseOptions = createDatabaseOptions(options).setWriteBufferManager(writeBufferManager);
         keyspaceOptions = createKeyspaceOptions(options)
                 .setTableFormatConfig(createTableConfig(cache).setFilterPolicy(bloomFilter));
+        // About 8 bits for each row of 200 bytes.
+        filteredKeyspaceOptions = new ColumnFamilyOptions(keyspaceOptions)
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtablePrefixBloomSizeRatio(0.004);
         // Ingested files go to the last level, which has no filters.
         sstOptions = new Options(databaseOptions, keyspaceOptions).setTableFormatConfig(createTableConfig(cache));
     }
@@ -37,7 +45,7 @@ final class RocksOptions implements AutoCloseable {
     /** Returns a cache for both blocks and memtables, so that blocks can use what the memtables leave free. */
     static Cache createCache(StoreOptions options) {
         RocksDB.loadLibrary();
-        return new LRUCache(options.blockCacheBytes() + options.writeBufferBytes(), -1, false, 0.5);
+        return new HyperClockCache(options.blockCacheBytes() + options.writeBufferBytes(), 0, -1, false);
     }
 
     private static DBOptions createDatabaseOptions(StoreOptions options) {
@@ -65,7 +73,7 @@ final class RocksOptions implements AutoCloseable {
         long memtableBytes = options.writeBufferBytes() / 4;
         return new ColumnFamilyOptions()
                 .setWriteBufferSize(memtableBytes)
-                .setArenaBlockSize(memtableBytes / 64)
+                .setArenaBlockSize(memtableBytes / 256)
                 .setMaxWriteBufferNumber(8)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setOptimizeFiltersForHits(true)
@@ -73,20 +81,20 @@ final class RocksOptions implements AutoCloseable {
                 .setLevel0StopWritesTrigger(60);
     }
 
+    /** Indexes and filters stay in memory outside the cache; they take about 0.5% of the size of the files. */
     private static BlockBasedTableConfig createTableConfig(Cache cache) {
         return new BlockBasedTableConfig()
                 .setBlockCache(cache)
-                // Partitions in the cache keep the memory for indexes and filters independent of the data size.
-                .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true);
+                .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
     }
 
     DBOptions getDatabaseOptions() {
         return databaseOptions;
     }
 
-    ColumnFamilyOptions getKeyspaceOptions() {
-        return keyspaceOptions;
+    /** Returns the options of a keyspace that is opened when {@code openKeyspaceCount} others are. */
+    ColumnFamilyOptions getKeyspaceOptions(int openKeyspaceCount) {
+        return openKeyspaceCount < MAX_MEMTABLE_FILTER_COUNT ? filteredKeyspaceOptions : keyspaceOptions;
     }
 
     Options getSstOptions() {
@@ -100,6 +108,7 @@ final class RocksOptions implements AutoCloseable {
     @Override
     public void close() {
         sstOptions.close();
+        filteredKeyspaceOptions.close();
         keyspaceOptions.close();
         databaseOptions.close();
         writeBufferManager.close();
