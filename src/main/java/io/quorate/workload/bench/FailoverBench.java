@@ -15,8 +15,10 @@ import io.quorate.workload.load.TableWorkload;
 import io.quorate.workload.load.Traffic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Replaces the primary repeatedly under load, and measures the longest gap in acknowledged writes each time. */
@@ -64,6 +66,7 @@ public final class FailoverBench {
     private final Traffic traffic;
     private final ObservedFaults faults;
     private final RandomGenerator random;
+    private final Consumer<String> log;
 
     private FailoverBench(
             TargetGroup group, BenchSettings settings, Variant variant, GroupMonitor monitor, Traffic traffic) {
@@ -72,6 +75,7 @@ public final class FailoverBench {
         this.monitor = monitor;
         this.traffic = traffic;
         this.faults = new ObservedFaults(group, settings.log());
+        this.log = settings.log();
         this.random = new SplittableRandom(settings.seed());
     }
 
@@ -83,8 +87,6 @@ public final class FailoverBench {
                 FailoverBench bench = new FailoverBench(group, settings, variant, workload.getMonitor(), traffic);
                 while (gaps.size() < runCount) {
                     gaps.add(bench.measureGap());
-                    settings.log()
-                            .accept("run %d of %d: write gap %.1f ms".formatted(gaps.size(), runCount, gaps.getLast()));
                 }
             }
             Correctness correctness = Correctness.verifyWorkload(workload, false, settings.log());
@@ -145,7 +147,12 @@ public final class FailoverBench {
                         .streamCompletions(new TimeRange(promotionNanos, Timing.getNanos()))
                         .findAny()
                         .isPresent());
-        double gapMillis = traffic.writes().findLongestGapMillis(new TimeRange(faultNanos, Timing.getNanos()));
+        TimeRange gap = traffic.writes()
+                .streamGaps(TimeRange.endNow(faultNanos))
+                .max(Comparator.comparingLong(TimeRange::getLengthNanos))
+                .orElseThrow();
+        double gapMillis = Timing.toMillis(gap.getLengthNanos());
+        log.accept("write gap of %.1f ms, from %s".formatted(gapMillis, Timing.toInstant(gap.startNanos())));
         recovery.run();
         return gapMillis;
     }

@@ -7,7 +7,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,7 @@ public final class PrimaryLocator implements AutoCloseable {
     private static final int SEARCH_SPEEDUP = 5;
 
     private final Tasks tasks = new Tasks();
+    private final Queue<Thread> pollingThreads = new ConcurrentLinkedQueue<>();
     private final Duration pollInterval;
     private final Consumer<SqlEndpoint> primaryListener;
     private final LinkedHashSet<SqlEndpoint> writableNodes = new LinkedHashSet<>();
@@ -50,6 +54,11 @@ public final class PrimaryLocator implements AutoCloseable {
         return current != null ? current : waitForPromotion();
     }
 
+    /** Polls every node now instead of at the end of its interval. Call it when the primary has failed a request. */
+    public void requestPoll() {
+        pollingThreads.forEach(LockSupport::unpark);
+    }
+
     @Override
     public void close() {
         tasks.close();
@@ -73,11 +82,12 @@ public final class PrimaryLocator implements AutoCloseable {
     }
 
     private void pollRole(SqlEndpoint node) {
+        pollingThreads.add(Thread.currentThread());
         try (SqlSession session = new SqlSession(RESPONSE_TIMEOUT)) {
             while (tasks.isRunning()) {
                 try {
                     setWritable(node, session.execute(node, () -> session.queryLong("SELECT @@read_only")) == 0);
-                    Timing.sleep(primary == null ? pollInterval.dividedBy(SEARCH_SPEEDUP) : pollInterval);
+                    LockSupport.parkNanos(pollInterval.toNanos() / (primary == null ? SEARCH_SPEEDUP : 1));
                 } catch (SQLException e) {
                     lastFailure = node + ": " + e.getMessage();
                     setWritable(node, false);
@@ -94,7 +104,9 @@ public final class PrimaryLocator implements AutoCloseable {
         }
         SqlEndpoint latest = writableNodes.isEmpty() ? null : writableNodes.getLast();
         primary = latest;
-        if (latest != null) {
+        if (latest == null) {
+            requestPoll();
+        } else {
             notifyAll();
             primaryListener.accept(latest);
         }

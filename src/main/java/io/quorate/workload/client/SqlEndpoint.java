@@ -8,6 +8,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.Semaphore;
 import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.Driver;
 
@@ -15,6 +16,9 @@ import org.mariadb.jdbc.Driver;
 public final class SqlEndpoint {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
+    private static final int MAX_CONCURRENT_HANDSHAKE_COUNT = 4;
+
+    private final Semaphore handshakePermits = new Semaphore(MAX_CONCURRENT_HANDSHAKE_COUNT);
     private final String name;
     private final Address address;
     private final SqlAccount account;
@@ -41,8 +45,19 @@ public final class SqlEndpoint {
         return new SqlEndpoint(name, address, account, false);
     }
 
+    /** Opens a few connections at a time, as connection pools do, so that the first ones are usable early. */
     public Connection openConnection() throws SQLException {
-        return Driver.connect(configuration);
+        try {
+            handshakePermits.acquire();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new SQLException("interrupted while waiting to connect to " + name, e);
+        }
+        try {
+            return Driver.connect(configuration);
+        } finally {
+            handshakePermits.release();
+        }
     }
 
     /** Runs {@code statements} in order on a new connection. */

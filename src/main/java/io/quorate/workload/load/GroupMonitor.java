@@ -128,6 +128,10 @@ public final class GroupMonitor implements AutoCloseable {
         return router == null ? locator.waitForPrimary() : router.writeEndpoint();
     }
 
+    void reportFailedWrite() {
+        locator.requestPoll();
+    }
+
     @Nullable
     SqlEndpoint getRouterReadEndpoint() {
         return router == null ? null : router.readEndpoint();

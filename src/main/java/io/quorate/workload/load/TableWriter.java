@@ -114,6 +114,7 @@ final class TableWriter {
                         .forEach(this::recordAcknowledged);
                 return true;
             } catch (SQLException e) {
+                monitor.reportFailedWrite();
                 if (!WriteOutcome.isRetryable(e)) {
                     recordFailure(writes, e);
                     return false;
