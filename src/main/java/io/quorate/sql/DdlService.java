@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs DDL through the replicated log. No method blocks, and futures fail with {@code SqlException}. */
+/** Runs DDL through the replicated log. No method waits for a commit, and futures fail with {@code SqlException}. */
 public interface DdlService {
     /** Holds writes to the affected tables and commits {@code changes} as one entry. */
     CompletableFuture<@Nullable Void> changeCatalog(

@@ -23,6 +23,15 @@ public sealed interface CatalogChange {
 
     record RenameTable(long tableId, String database, String name) implements CatalogChange {}
 
+    default int countNewKeyspaces(Catalog catalog) {
+        TableDefinition table = switch (this) {
+            case CreateTable create -> create.table();
+            case TruncateTable(long tableId) -> catalog.findTable(tableId);
+            default -> null;
+        };
+        return table == null ? 0 : table.indexes().size();
+    }
+
     /** Returns the ids of the tables in {@code catalog} that this change modifies or drops. */
     default List<Long> listAffectedTableIds(Catalog catalog) {
         return switch (this) {

@@ -107,9 +107,13 @@ final class Database extends ReferenceCounted {
         return List.copyOf(keyspaces.values());
     }
 
+    boolean hasKeyspaces(List<? extends KeyspaceName> names) {
+        return keyspaces.keySet().containsAll(names);
+    }
+
     /** Returns the keyspaces in the order of {@code names}. Blocks only if it must create some of them. */
     List<Keyspace> openKeyspaces(List<? extends KeyspaceName> names) {
-        if (!keyspaces.keySet().containsAll(names)) {
+        if (!hasKeyspaces(names)) {
             createMissingKeyspaces(names);
         }
         return names.stream().map(name -> requireNonNull(keyspaces.get(name))).toList();

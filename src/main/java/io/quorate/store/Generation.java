@@ -4,12 +4,14 @@ import io.quorate.schema.ByteReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.rocksdb.Cache;
 
 /** One open database with the state that is derived from it. Installing a snapshot replaces all of it. */
 record Generation(Database database, Tables tables, SessionResults sessions) {
     private static final String FORMAT_KEY = "format-version";
     private static final byte FORMAT_VERSION = 1;
+    private static final int KEYSPACES_PER_EXTRA_SPARE = 16;
 
     static Generation open(Path directory, StoreOptions options, Cache cache) {
         Database database = Database.open(directory, options, cache);
@@ -40,6 +42,24 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
                 Set.copyOf(KeyspaceSet.listNames(tables.getCatalog().listTables()));
         return database.listKeyspaces().stream()
                 .filter(keyspace -> !referenced.contains(keyspace.getName()) && !isSpare(keyspace))
+                .toList();
+    }
+
+    /**
+     * Ensures that the keyspaces for the next {@code count} ids exist. RocksDB rewrites the options of all column families
+     * whenever it creates some, so a store with many of them creates more than it needs.
+     */
+    void createSpareKeyspaces(int count) {
+        if (!database.hasKeyspaces(listNextNames(count))) {
+            database.openKeyspaces(
+                    listNextNames(count + database.listKeyspaces().size() / KEYSPACES_PER_EXTRA_SPARE));
+        }
+    }
+
+    private List<KeyspaceName.Index> listNextNames(int count) {
+        long lastId = tables.getLastId();
+        return LongStream.rangeClosed(lastId + 1, lastId + count)
+                .mapToObj(KeyspaceName.Index::new)
                 .toList();
     }
 

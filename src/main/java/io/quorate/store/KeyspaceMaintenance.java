@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,16 +24,8 @@ final class KeyspaceMaintenance implements AutoCloseable {
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
-    /** Keyspace ids are sequential, so the keyspaces of the next tables and indexes can be created in advance. */
     void scheduleSpareCreation(Generation generation) {
-        scheduleTask(generation.database(), () -> {
-            long lastId = generation.tables().getLastId();
-            generation
-                    .database()
-                    .openKeyspaces(LongStream.rangeClosed(lastId + 1, lastId + SPARE_KEYSPACE_COUNT)
-                            .mapToObj(KeyspaceName.Index::new)
-                            .toList());
-        });
+        scheduleTask(generation.database(), () -> generation.createSpareKeyspaces(SPARE_KEYSPACE_COUNT));
     }
 
     /** A drop is durable at once, so it follows a flush of the batch that made {@code keyspaces} unused. */

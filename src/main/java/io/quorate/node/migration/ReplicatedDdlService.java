@@ -50,6 +50,9 @@ final class ReplicatedDdlService implements DdlService {
     public CompletableFuture<@Nullable Void> changeCatalog(
             long epoch, List<CatalogChange> changes, @Nullable SessionResult sessionResult) {
         Catalog catalog = store.getCatalog();
+        store.createSpareKeyspaces(changes.stream()
+                .mapToInt(change -> change.countNewKeyspaces(catalog))
+                .sum());
         List<Long> tableIds = changes.stream()
                 .flatMap(change -> change.listAffectedTableIds(catalog).stream())
                 .distinct()
