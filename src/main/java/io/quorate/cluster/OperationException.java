@@ -1,6 +1,7 @@
 package io.quorate.cluster;
 
 import java.util.Objects;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** An expected failure of an operator's request. The message is complete and is shown without a stack trace. */
@@ -68,10 +69,19 @@ public final class OperationException extends RuntimeException {
         return new OperationException(Kind.FAILED, message + ": " + describeCause(cause), cause);
     }
 
-    /** Returns the simple class name of {@code cause} and its message, if it has one. */
+    /** Returns the simple class name and message of {@code cause} and of the exceptions that caused it. */
     public static String describeCause(Throwable cause) {
-        String name = cause.getClass().getSimpleName();
-        return cause.getMessage() == null ? name : name + ": " + cause.getMessage();
+        StringJoiner description = new StringJoiner(", caused by ");
+        for (Throwable current = cause; current != null; current = current.getCause()) {
+            String name = current.getClass().getSimpleName();
+            String message = current.getMessage();
+            if (message == null) {
+                description.add(name);
+            } else if (!description.toString().contains(message)) {
+                description.add(name + ": " + message);
+            }
+        }
+        return description.toString();
     }
 
     public Kind getKind() {

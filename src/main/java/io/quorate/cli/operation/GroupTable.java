@@ -54,7 +54,8 @@ public final class GroupTable {
 
     private static String describeState(NodeReport node) {
         StringJoiner state = new StringJoiner(",").add(node.state());
-        if (node.trust() != null && node.trust() != NodeStatus.Trust.VERIFIED) {
+        boolean empty = node.state().equals(Names.formatConstant(NodeStatus.State.EMPTY));
+        if (!empty && node.trust() != null && node.trust() != NodeStatus.Trust.VERIFIED) {
             state.add(Names.formatConstant(node.trust()));
         }
         if (!node.voter()) {

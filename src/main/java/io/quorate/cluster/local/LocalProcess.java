@@ -7,6 +7,7 @@ import io.quorate.cluster.Deadline;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.ProcessConfig;
+import io.quorate.platform.Directories;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -97,7 +98,7 @@ public final class LocalProcess {
         });
     }
 
-    /** Sends SIGTERM, then SIGKILL if the process does not exit in time. */
+    /** Sends SIGTERM, then SIGKILL if the process does not exit in time, and deletes the pid file. */
     public void stop() {
         findHandle().ifPresent(handle -> {
             handle.destroy();
@@ -105,6 +106,7 @@ public final class LocalProcess {
                 kill();
             }
         });
+        Directories.deleteRecursively(getPidFile());
     }
 
     /** Sends SIGSTOP. */

@@ -24,13 +24,26 @@ public final class ClientOptionFile {
                 : group.nodes().getFirst().sqlAddress();
         String user = Credentials.ADMIN_USER + (hasRouter && cluster.groups().size() > 1 ? "@" + group.name() : "");
         AtomicFiles.writePrivateFile(
-                getPath(cluster), """
+                getPath(cluster),
+                """
                 [client]
                 user=%s
                 password=%s
                 host=%s
                 port=%s
-                """.formatted(user, credentials.adminPassword(), address.host(), address.port()));
+                """.formatted(user, credentials.adminPassword(), address.host(), address.port())
+                        + (address.isLoopback() ? "" : formatTlsOptions(credentials)));
+    }
+
+    /** Makes both the MySQL and the MariaDB client verify the server's certificate. */
+    private static String formatTlsOptions(Credentials credentials) {
+        return """
+                ssl-ca="%s"
+
+                [client-mariadb]
+                ssl-verify-server-cert
+                """.formatted(
+                credentials.getAuthorityFile().toString().replace("\\", "\\\\").replace("\"", "\\\""));
     }
 
     static void writeIfMissing(ClusterConfig cluster, Credentials credentials) {
