@@ -63,6 +63,11 @@ public enum Collation {
         return this == characterSet.getDefaultCollation();
     }
 
+    /** Returns whether the weights are those of the Unicode Collation Algorithm. */
+    public boolean usesUnicodeAlgorithm() {
+        return this == UTF8MB4_0900_AI_CI || this == UTF8MB4_UNICODE_CI || this == UTF8MB3_UNICODE_CI;
+    }
+
     public boolean isCaseInsensitive() {
         return name().endsWith("_CI");
     }

@@ -27,6 +27,11 @@ public record Column(
         return defaultValue instanceof ColumnDefault.AutoIncrement;
     }
 
+    /** Returns whether an INSERT may omit the column. */
+    public boolean hasDefault() {
+        return defaultValue instanceof ColumnDefault.None ? nullable : !(defaultValue instanceof ColumnDefault.Dropped);
+    }
+
     /** Returns whether the column can be added to a table that has rows. */
     public boolean hasValidInitialValue() {
         return nullable || initialValue != null;

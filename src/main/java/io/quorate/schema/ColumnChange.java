@@ -2,6 +2,7 @@ package io.quorate.schema;
 
 import io.quorate.schema.codec.ValueCodec;
 import io.quorate.schema.collation.CollationKeys;
+import io.quorate.schema.value.ColumnConversion;
 import java.util.Collections;
 
 /** Classifies the change of one column. Every answer is conservative: it holds for all values of the source type. */
@@ -29,7 +30,7 @@ public record ColumnChange(Column source, Column target) {
         return switch (from.kind().getFamily()) {
             case INTEGER, DECIMAL, DATE, TIME, DATETIME, DOUBLE -> keepsEveryCharacter || to.kind() == TypeKind.CHAR;
             case JSON -> to.kind().isText();
-            case TEXT, BINARY -> keepsEveryCharacter;
+            case TEXT, BINARY -> keepsEveryCharacter && (to.kind().isBinary() || fitsEveryLength());
             case ENUM ->
                 keepsEveryCharacter
                         || to.kind() == TypeKind.CHAR
@@ -67,10 +68,12 @@ public record ColumnChange(Column source, Column target) {
             case FLOAT -> to.kind().isFloatingPoint();
             case DOUBLE, JSON, DATE, TIME, DATETIME, TIMESTAMP ->
                 to.kind() == from.kind() && to.scale() >= from.scale();
-            // CHAR removes trailing spaces, and so does any text type where they exceed its length.
+            // CHAR removes trailing spaces, and any text type removes white space that exceeds its length.
             case TEXT ->
-                to.kind().isText()
-                        && (from.kind() == TypeKind.CHAR || (to.kind() != TypeKind.CHAR && fitsEveryLength()));
+                ColumnConversion.changesOnlyLength(from, to)
+                        || (to.kind().isText()
+                                && fitsEveryLength()
+                                && (from.kind() == TypeKind.CHAR || to.kind() != TypeKind.CHAR));
             case BINARY -> to.kind().isBinary() && (to.kind() != TypeKind.BINARY || to.equals(from));
             case ENUM -> Collections.indexOfSubList(to.enumValues(), from.enumValues()) == 0;
         };

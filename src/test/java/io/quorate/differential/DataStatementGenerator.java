@@ -73,9 +73,14 @@ final class DataStatementGenerator {
                 " WHERE %s ORDER BY %s LIMIT %d".formatted(generateFilter(), listKeyColumns(), random.nextInt(1, 4));
         return switch (random.nextInt(8)) {
             case 0 -> "DELETE FROM t" + selection;
-            case 1, 2 -> "UPDATE t SET " + generateAssignment() + selection;
+            case 1, 2 -> "UPDATE t SET " + generateAssignment(table.columns()) + selection;
             case 3 -> generateInsert("REPLACE");
-            case 4 -> generateInsert("INSERT") + " ON DUPLICATE KEY UPDATE " + generateAssignment();
+            // Here MySQL counts an update from NULL to NULL as a change if its row buffer holds stale bytes.
+            case 4 ->
+                generateInsert("INSERT") + " ON DUPLICATE KEY UPDATE "
+                        + generateAssignment(table.columns().stream()
+                                .filter(column -> !column.nullable())
+                                .toList());
             case 5 -> generateInsert("INSERT IGNORE");
             default -> generateInsert("INSERT");
         };
@@ -104,8 +109,8 @@ final class DataStatementGenerator {
                 : literals.generateValidLiteral(column);
     }
 
-    private String generateAssignment() {
-        Column column = schemas.chooseElement(table.columns());
+    private String generateAssignment(List<Column> candidates) {
+        Column column = schemas.chooseElement(candidates);
         TypeKind kind = column.type().kind();
         return column.name() + " = "
                 + switch (column.isAutoIncrement() ? -1 : random.nextInt(8)) {

@@ -59,6 +59,10 @@ final class DifferentialRun {
     }
 
     Result compareServers() throws SQLException {
+        // The reference uses its simplest algorithms: it copies the table in every ALTER, and reads no index ranges.
+        // InnoDB's ranges miss rows of a CHAR column where a bound has a character below the space.
+        assertThat(Outcome.executeStatement(mysql, "SET old_alter_table = ON, range_optimizer_max_mem_size = 1"))
+                .isInstanceOf(Outcome.Update.class);
         DdlGenerator ddl = new DdlGenerator(random);
         Stream.of(
                         "CREATE DATABASE seed" + seed,
@@ -121,7 +125,9 @@ final class DifferentialRun {
         }
         comparedCount++;
         Outcome expected = Outcome.executeStatement(mysql, sql);
-        if (!expected.matches(actual) && !(sql.startsWith("ALTER") && isRowError(expected) && isRowError(actual))) {
+        if (!expected.matches(actual)
+                && !isAcceptedConversion(expected, actual)
+                && !(sql.startsWith("ALTER") && areEquivalentAlterOutcomes(expected, actual))) {
             differences.add("seed %d: %s%n  mysql:   %s%n  quorate: %s%n  last change: %s%n  table: %s"
                     .formatted(
                             seed,
@@ -132,6 +138,19 @@ final class DifferentialRun {
                             tableStatement.replace("\n ", "")));
         }
         return actual;
+    }
+
+    /** MySQL refuses to convert a computed string to a smaller character set; Quorate checks each value instead. */
+    private static boolean isAcceptedConversion(Outcome expected, Outcome actual) {
+        return expected instanceof Outcome.Failure failure
+                && failure.message().matches("Illegal mix of collations.*COERCIBLE.*")
+                && actual instanceof Outcome.Rows;
+    }
+
+    /** MySQL's count of affected rows also depends on its algorithm: it is 0 unless the table was copied. */
+    private static boolean areEquivalentAlterOutcomes(Outcome expected, Outcome actual) {
+        return (isRowError(expected) && isRowError(actual))
+                || (expected instanceof Outcome.Update && actual instanceof Outcome.Update);
     }
 
     private static boolean isRowError(Outcome outcome) {

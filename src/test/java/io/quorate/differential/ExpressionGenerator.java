@@ -36,7 +36,7 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
                     ({n} + {n}); ({n} - {n}); ({n} * {n}); ({n} / {n}); ({n} DIV {n}); ({n} % {n}); (- {n}); ABS({n})
                     SIGN({n}); FLOOR({n}); CEIL({n}); ROUND({n}); ROUND({n}, {i}); TRUNCATE({n}, {i}); SQRT({n})
                     ({n} & {i}); ({n} | {i}); ({n} >> {i}); GREATEST({n}, {n}); LEAST({n}, {n}); COALESCE({n}, {n})
-                    IF({p}, {n}, {n}); NULLIF({n}, {n}); CASE WHEN {p} THEN {n} END; CAST({a} AS SIGNED)
+                    IF({p}, {n}, {n}); NULLIF({n}, {n}); CASE WHEN {p} THEN {n} END; CASE WHEN {p} THEN {n} ELSE {n} END; CAST({a} AS SIGNED)
                     CAST({n} AS UNSIGNED); CAST({a} AS DECIMAL(12,3)); CAST({a} AS DOUBLE); LENGTH({s}); CHAR_LENGTH({s})
                     ASCII({s}); CRC32({s}); STRCMP({s}, {s}); LOCATE({s}, {s}); MONTH({d}); DAY({d}); HOUR({t}); MINUTE({d})
                     DAYOFWEEK({d}); DAYOFYEAR({d}); WEEK({d}); TO_DAYS({d}); DATEDIFF({d}, {d}); TIME_TO_SEC({t})
@@ -45,7 +45,7 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
                     CONCAT({s}, {a}); CONCAT_WS('-', {a}, {s}); UPPER({s}); LOWER({s}); LEFT({s}, {i}); RIGHT({s}, {i})
                     SUBSTRING({s}, {i}); SUBSTRING({s}, {i}, {i}); TRIM({s}); LTRIM({s}); RTRIM({s}); REVERSE({s})
                     REPLACE({s}, 'a', {s}); REPEAT({s}, {i}); LPAD({s}, {i}, 'xy'); SUBSTRING_INDEX({s}, 'a', {i}); HEX({s})
-                    SHA2({s}, 256); IFNULL({s}, {a}); IF({p}, {s}, {s}); CAST({a} AS CHAR); CAST({a} AS BINARY)
+                    SHA2({s}, 256); IFNULL({s}, {a}); IF({p}, {s}, {s}); CAST({a} AS CHAR); CAST({s} AS BINARY)
                     CASE {n} WHEN {n} THEN {s} ELSE {s} END; DATE_FORMAT({d}, '%Y-%m-%d %H:%i:%s.%f %a %j')"""),
             DATE_TIME, splitTemplates("""
                     DATE({d}); LAST_DAY({d}); DATE_ADD({d}, INTERVAL {i} {u}); ({d} - INTERVAL {i} {u}); CAST({d} AS DATE)
@@ -92,7 +92,13 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
                 + switch (column.type().kind() == TypeKind.JSON ? 0 : random.nextInt(7)) {
                     case 0 -> random.nextBoolean() ? " IS NULL" : " IS NOT NULL";
                     case 1 -> " BETWEEN " + literals.get() + " AND " + literals.get();
-                    case 2 -> Stream.generate(literals).limit(4).collect(joining(", ", " IN (", ")"));
+                    // In MySQL, IN with a TIME literal in its list misses rows that = finds, so these lists have
+                    // strings.
+                    case 2 ->
+                        Stream.generate(literals)
+                                .limit(4)
+                                .collect(joining(", ", " IN (", ")"))
+                                .replace("TIME '", "'");
                     default -> " " + generateExpression('c', 0) + " " + literals.get();
                 };
     }

@@ -17,11 +17,11 @@ class StatementDifferentialIT {
     /** Error 1235 is an accepted answer, so its frequency is bounded for the comparison to mean something. */
     private static final double MAX_UNSUPPORTED_FRACTION = 0.05;
 
-    private static final int CONCURRENT_SEED_COUNT = 4;
+    private static final int CONCURRENT_SEED_COUNT = 2;
 
     @RegisterExtension
     @Order(1)
-    static final MysqlServer MYSQL = new MysqlServer();
+    static final MysqlServer MYSQL = MysqlServer.ofReferenceVersion();
 
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1);

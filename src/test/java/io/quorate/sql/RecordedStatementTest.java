@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs the scripts in {@code src/test/resources/sql}, in which each statement is followed by the reply of MySQL 9.6.
+ * Runs the scripts in {@code src/test/resources/sql}, in which each statement is followed by the reply of MySQL 8.4.
  *
  * <p>To record the replies of new statements, set the system property {@code quorate.record.url} to the JDBC URL of a
  * MySQL server; its database {@code test} is replaced. An expected error 1235 is never overwritten.

@@ -59,6 +59,17 @@ public abstract sealed class CollationKeys permits BytewiseKeys, WeightedKeys {
         return output.length() == output.array().length ? output.array() : output.toByteArray();
     }
 
+    /** Returns whether the strings are equal, with trailing spaces significant even under PAD SPACE. */
+    public final boolean isEqualWithoutPadding(byte[] left, byte[] right) {
+        return compare(appendPeriod(left), appendPeriod(right)) == 0;
+    }
+
+    private static byte[] appendPeriod(byte[] string) {
+        byte[] extended = Arrays.copyOf(string, string.length + 1);
+        extended[string.length] = '.';
+        return extended;
+    }
+
     public final int compare(byte[] left, byte[] right) {
         return Arrays.equals(left, right) ? 0 : Arrays.compareUnsigned(getKey(left), getKey(right));
     }

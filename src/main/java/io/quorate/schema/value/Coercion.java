@@ -138,9 +138,7 @@ public final class Coercion {
             return Duration.ZERO;
         }
         errors.reportIncorrectValue("time", value);
-        if (text.chars().anyMatch(Character::isDigit)) {
-            throw SqlException.unsupported("storing the valid part of an invalid TIME value");
-        }
+        Temporals.refusePartialTime(value);
         return Duration.ZERO;
     }
 

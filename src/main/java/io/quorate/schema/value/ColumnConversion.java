@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * where MySQL's result depends on the source type.
  */
 public final class ColumnConversion {
-    private static final int MAX_DOUBLE_LENGTH = 24;
 
     private ColumnConversion() {}
 
@@ -30,6 +29,9 @@ public final class ColumnConversion {
         if (value == null) {
             if (target.nullable()) {
                 return null;
+            }
+            if (target.type().kind() == TypeKind.TIMESTAMP) {
+                throw SqlException.unsupported("replacing NULL with the current time in column " + target.name());
             }
             throw new SqlException(
                     ErrorCode.INVALID_USE_OF_NULL, "Invalid use of NULL value for column '" + target.name() + "'");
@@ -61,14 +63,18 @@ public final class ColumnConversion {
         }
     }
 
-    /** Throws the errors for which ALTER TABLE has other codes, or stricter rules, than INSERT. */
-    private static void checkFits(Object value, ColumnType source, Column column) {
-        ColumnType target = column.type();
-        boolean changesOnlyLength = source.kind().isString()
+    /** Returns whether two string types differ at most in length, so that a value is either kept or refused. */
+    public static boolean changesOnlyLength(ColumnType source, ColumnType target) {
+        return source.kind().isString()
                 && !source.kind().isLargeObject()
                 && source.kind() == target.kind()
                 && source.collation() == target.collation();
-        if (changesOnlyLength
+    }
+
+    /** Throws the errors for which ALTER TABLE has other codes, or stricter rules, than INSERT. */
+    private static void checkFits(Object value, ColumnType source, Column column) {
+        ColumnType target = column.type();
+        if (changesOnlyLength(source, target)
                 && (value instanceof Text text
                                 ? text.countCharacters()
                                 : ValueFormat.toBytes(value, 0, ZoneOffset.UTC).length)
@@ -102,10 +108,9 @@ public final class ColumnConversion {
         if (value instanceof BigDecimal number && target.kind().isInteger()) {
             return number.setScale(0, RoundingMode.HALF_UP);
         }
-        if (value instanceof Double number
-                && target.kind().isString()
-                && target.kind().isLargeObject()) {
-            return Text.of(ValueFormat.formatFloatingPoint(number, MAX_DOUBLE_LENGTH));
+        if (value instanceof Double && target.kind().isString()) {
+            Text text = ValueFormat.toText(value, 0, zone, true);
+            return target.kind().isLargeObject() || text.bytes().length <= target.length() ? text : value;
         }
         if (target.kind().isNumeric()
                 || (source.kind().isNumeric() && target.kind().isString())) {

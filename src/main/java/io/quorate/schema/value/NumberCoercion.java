@@ -45,10 +45,12 @@ final class NumberCoercion {
             return coerceStringToInteger(value, text, type, errors);
         }
         NumericText parsed = NumericText.parse(text);
-        if (parsed.status() != NumericText.Status.COMPLETE
-                || (type.kind() == TypeKind.DECIMAL
-                        && parsed.value().precision() - parsed.value().scale() > MAX_PARSED_INTEGER_DIGITS)) {
-            errors.reportIncorrectValue(type.kind().getSqlName(), value);
+        boolean isComplete = parsed.status() == NumericText.Status.COMPLETE;
+        if (type.kind() == TypeKind.DECIMAL
+                && (!isComplete || parsed.value().precision() - parsed.value().scale() > MAX_PARSED_INTEGER_DIGITS)) {
+            errors.reportIncorrectValue("decimal", value);
+        } else if (!isComplete) {
+            errors.reportTruncation();
         }
         boolean isNegativeZero = parsed.value().signum() == 0
                 && text.stripLeading().startsWith("-")

@@ -19,8 +19,6 @@ final class StringCoercion {
     private static final int MAX_ENUM_INDEX_LENGTH = 5;
     private static final int MAX_REPORTED_BYTES = 6;
 
-    private static final int MAX_FLOAT_LENGTH = 12;
-    private static final int MAX_DOUBLE_LENGTH_IN_LARGE_OBJECT = 22;
     private static final int NO_ENUM_INDEX = -1;
 
     private StringCoercion() {}
@@ -46,9 +44,9 @@ final class StringCoercion {
         if (!(value instanceof Double || value instanceof Float)) {
             return ValueFormat.toBytes(value, ValueFormat.UNKNOWN_SCALE, zone);
         }
-        int maxDoubleLength = type.kind().isLargeObject() ? MAX_DOUBLE_LENGTH_IN_LARGE_OBJECT : Integer.MAX_VALUE;
+        int maxDoubleLength = type.kind().isLargeObject() ? ValueFormat.MAX_COMPUTED_DOUBLE_LENGTH : Integer.MAX_VALUE;
         byte[] bytes = ValueFormat.formatFloatingPoint(
-                        (Number) value, value instanceof Float ? MAX_FLOAT_LENGTH : maxDoubleLength)
+                        (Number) value, value instanceof Float ? ValueFormat.MAX_FLOAT_LENGTH : maxDoubleLength)
                 .getBytes(UTF_8);
         if (!type.kind().isLargeObject() && bytes.length > type.length()) {
             throw SqlException.unsupported("rounding a floating-point number to fit " + type.toSql());
@@ -108,9 +106,11 @@ final class StringCoercion {
     }
 
     static EnumValue coerceEnum(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
-        int index = value instanceof Number number
-                ? (int) number.doubleValue()
-                : findEnumIndex(toText(value, type, zone).stripTrailingSpaces(), type);
+        int index = switch (value) {
+            case Number number -> (int) number.doubleValue();
+            case EnumValue member when member.index() == 0 -> 0;
+            default -> findEnumIndex(toText(value, type, zone).stripTrailingSpaces(), type);
+        };
         // The string '0' selects the empty value, but the number 0 does not.
         if (index >= (value instanceof Number ? 1 : 0)
                 && index <= type.enumValues().size()) {
@@ -129,9 +129,7 @@ final class StringCoercion {
         }
         CollationKeys collation = CollationKeys.of(type.collation());
         for (int i = 0; position < 0 && i < type.enumValues().size(); i++) {
-            // The suffix prevents padding, which MySQL does not apply to labels.
-            if (collation.compare((type.enumValues().get(i) + ".").getBytes(UTF_8), (label + ".").getBytes(UTF_8))
-                    == 0) {
+            if (collation.isEqualWithoutPadding(type.enumValues().get(i).getBytes(UTF_8), text.bytes())) {
                 position = i;
             }
         }

@@ -3,6 +3,7 @@ package io.quorate.schema.value;
 import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.Temporal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,6 +39,7 @@ public final class Temporals {
 
     private static final BigDecimal MIN_DATE_TIME_NUMBER = BigDecimal.valueOf(10_000_000_000L);
     private static final BigDecimal MAX_DATE_TIME_NUMBER = BigDecimal.valueOf(99_999_999_999_999L);
+    private static final BigDecimal MIN_OVERFLOWING_TIME_NUMBER = BigDecimal.valueOf(839_00_00);
     private static final int NANO_DIGITS = 9;
 
     private Temporals() {}
@@ -64,6 +67,16 @@ public final class Temporals {
         return value instanceof Temporal
                 ? getTimeOfDay(toDateTime(value, zone))
                 : parseTime(ValueFormat.format(value, 0, zone));
+    }
+
+    /** Throws error 1235 if MySQL might read a prefix of {@code invalidValue} as a time. */
+    public static void refusePartialTime(Object invalidValue) {
+        String text = ValueFormat.format(invalidValue, 0, ZoneOffset.UTC).strip();
+        Matcher fields = DELIMITED_TIME.matcher(text);
+        if (fields.find() && !fields.matches()) {
+            throw SqlException.unsupported(
+                    "reading a prefix of " + ValueFormat.describeValue(invalidValue, 0) + " as a time");
+        }
     }
 
     /** Returns a temporal value as the number YYYYMMDD, hhmmss or YYYYMMDDhhmmss with {@code scale} fractional digits. */
@@ -173,10 +186,11 @@ public final class Temporals {
     }
 
     private static @Nullable Duration convertNumberToTime(BigDecimal number) {
-        if (number.abs().compareTo(MIN_DATE_TIME_NUMBER) >= 0) {
-            return getTimeOfDay(convertNumberToDateTime(number));
+        LocalDateTime dateTime = number.compareTo(MIN_DATE_TIME_NUMBER) >= 0 ? convertNumberToDateTime(number) : null;
+        if (dateTime != null) {
+            return getTimeOfDay(dateTime);
         }
-        long digits = number.abs().longValue();
+        long digits = number.abs().min(MIN_OVERFLOWING_TIME_NUMBER).longValue();
         return buildTime(
                 number.signum() < 0, digits / 10_000, digits / 100 % 100, digits % 100, getFractionNanos(number.abs()));
     }

@@ -23,6 +23,10 @@ public final class ValueFormat {
     private static final int MAX_PLAIN_EXPONENT = 15;
     private static final int MAX_DESCRIPTION_LENGTH = 128;
 
+    static final int MAX_FLOAT_LENGTH = 12;
+    static final int MAX_COMPUTED_DOUBLE_LENGTH = 22;
+    private static final int MAX_COLUMN_DOUBLE_LENGTH = 24;
+
     private ValueFormat() {}
 
     /** Returns the bytes of a string value, or the formatted form of any other. The result must not be modified. */
@@ -32,6 +36,17 @@ public final class ValueFormat {
             case Binary binary -> binary.bytes();
             case EnumValue enumValue -> enumValue.label().bytes();
             default -> format(value, scale, zone).getBytes(ISO_8859_1);
+        };
+    }
+
+    /** Converts {@code value} to a string operand. MySQL formats a floating-point number more briefly here than in a result. */
+    public static Text toText(Object value, int scale, ZoneId zone, boolean isColumnValue) {
+        return switch (value) {
+            case Float number -> Text.of(formatFloatingPoint(number, MAX_FLOAT_LENGTH));
+            case Double number ->
+                Text.of(formatFloatingPoint(
+                        number, isColumnValue ? MAX_COLUMN_DOUBLE_LENGTH : MAX_COMPUTED_DOUBLE_LENGTH));
+            default -> new Text(toBytes(value, scale, zone));
         };
     }
 

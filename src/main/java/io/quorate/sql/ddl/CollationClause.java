@@ -58,6 +58,12 @@ public record CollationClause(
     }
 
     CollationClause mergeWith(CollationClause later) {
+        if (characterSet != null && later.characterSet != null && characterSet != later.characterSet) {
+            throw new SqlException(
+                    ErrorCode.CONFLICTING_DECLARATIONS,
+                    "Conflicting declarations: 'CHARACTER SET %s' and 'CHARACTER SET %s'"
+                            .formatted(characterSet.getSqlName(), later.characterSet.getSqlName()));
+        }
         return new CollationClause(
                 later.characterSet != null ? later.characterSet : characterSet,
                 later.collation != null ? later.collation : collation,

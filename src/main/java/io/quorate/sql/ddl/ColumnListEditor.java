@@ -65,6 +65,9 @@ final class ColumnListEditor {
             case TableClause.RenameColumn rename -> column.withName(rename.newName());
             case TableClause.AlterDefault alter -> {
                 DefaultClause clause = alter.defaultValue();
+                if (clause != null && column.isAutoIncrement()) {
+                    throw SqlException.unsupported("SET DEFAULT on an AUTO_INCREMENT column");
+                }
                 if (clause != null) {
                     yield column.withDefault(clause.resolveDefault(column, zone));
                 }

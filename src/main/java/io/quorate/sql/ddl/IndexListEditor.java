@@ -49,8 +49,10 @@ final class IndexListEditor {
     /** Adds the statement's indexes, and returns all indexes in MySQL's order. */
     List<IndexDefinition> addIndexes() {
         for (TableClause.AddIndex clause : clauses.listAll(TableClause.AddIndex.class)) {
-            List<Column> keyColumns =
-                    clause.columnNames().stream().map(this::getKeyColumn).toList();
+            List<Column> keyColumns = clause.columnNames().stream()
+                    .map(this::getKeyColumn)
+                    .map(TableValidator::checkIndexable)
+                    .toList();
             String name = requireNonNullElse(
                     clause.name(), generateName(keyColumns.getFirst().name()));
             indexes.add(new IndexDefinition(

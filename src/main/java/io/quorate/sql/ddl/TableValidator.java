@@ -80,27 +80,30 @@ final class TableValidator {
     private static void validateKeyColumns(List<Column> columns) {
         checkLimit(columns.size(), MAX_KEY_PART_COUNT, ErrorCode.TOO_MANY_KEY_PARTS, "Too many key parts specified");
         checkDistinctNames(columns);
-        for (Column column : columns) {
-            TypeKind kind = column.type().kind();
-            if (kind == TypeKind.JSON) {
-                throw new SqlException(
-                        ErrorCode.JSON_USED_AS_KEY, "JSON column '" + column.name() + "' cannot be indexed");
-            }
-            if (kind.isLargeObject()) {
-                throw new SqlException(
-                        ErrorCode.BLOB_KEY_WITHOUT_LENGTH,
-                        "BLOB/TEXT column '" + column.name() + "' used in key specification without a key length");
-            }
-            if (getValueSize(column.type()) == 0) {
-                throw new SqlException(
-                        ErrorCode.COLUMN_NOT_INDEXABLE,
-                        "The used storage engine can't index column '" + column.name() + "'");
-            }
-        }
+        columns.forEach(TableValidator::checkIndexable);
         long keySize = columns.stream()
                 .mapToLong(column -> getValueSize(column.type()))
                 .sum();
         checkLimit(keySize, MAX_KEY_BYTES, ErrorCode.KEY_TOO_LONG, "Specified key was too long in bytes");
+    }
+
+    /** Returns {@code column} if its type can be part of an index. */
+    static Column checkIndexable(Column column) {
+        TypeKind kind = column.type().kind();
+        if (kind == TypeKind.JSON) {
+            throw new SqlException(ErrorCode.JSON_USED_AS_KEY, "JSON column '" + column.name() + "' cannot be indexed");
+        }
+        if (kind.isLargeObject()) {
+            throw new SqlException(
+                    ErrorCode.BLOB_KEY_WITHOUT_LENGTH,
+                    "BLOB/TEXT column '" + column.name() + "' used in key specification without a key length");
+        }
+        if (getValueSize(column.type()) == 0) {
+            throw new SqlException(
+                    ErrorCode.COLUMN_NOT_INDEXABLE,
+                    "The used storage engine can't index column '" + column.name() + "'");
+        }
+        return column;
     }
 
     private static void validateAutoIncrement(TableDefinition table) {

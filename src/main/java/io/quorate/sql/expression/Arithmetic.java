@@ -50,8 +50,8 @@ public final class Arithmetic {
         registry.define(
                 "/",
                 2,
-                call -> Conversions.toOutput(bindOperator(
-                        call, Math::divideExact, Arithmetic::divideDecimals, (left, right) -> left / right)));
+                call -> bindOperator(
+                        call, Math::divideExact, Arithmetic::divideDecimals, (left, right) -> left / right));
         registry.define(
                 "DIV",
                 2,
@@ -66,7 +66,7 @@ public final class Arithmetic {
         int divisorScale = Math.max(divisor.scale(), 0);
         int groupCount = Math.max(
                 Math.ceilDiv(dividendScale, DIGIT_GROUP_SIZE) + Math.ceilDiv(divisorScale, DIGIT_GROUP_SIZE),
-                Math.ceilDiv(dividendScale + divisorScale + DIVISION_SCALE_INCREMENT + 1, DIGIT_GROUP_SIZE));
+                Math.ceilDiv(dividendScale + divisorScale + DIVISION_SCALE_INCREMENT, DIGIT_GROUP_SIZE));
         return dividend.divide(divisor, groupCount * DIGIT_GROUP_SIZE, RoundingMode.DOWN);
     }
 
@@ -125,27 +125,40 @@ public final class Arithmetic {
         }
         int leftDigits = Types.getIntegerDigits(left);
         int rightDigits = Types.getIntegerDigits(right);
-        return switch (operator) {
+        ColumnType type = switch (operator) {
             case "*" -> Types.createDecimalType(leftDigits + rightDigits, left.scale() + right.scale());
             case "/" -> Types.createDecimalType(leftDigits + right.scale(), left.scale() + DIVISION_SCALE_INCREMENT);
             default ->
                 Types.createDecimalType(Math.max(leftDigits, rightDigits) + 1, Math.max(left.scale(), right.scale()));
         };
+        return type.withUnsigned(left.unsigned() && right.unsigned());
+    }
+
+    /** Converts the operand of a function of one number, which, unlike a binary operator, reads a date as a double. */
+    static Expression convertSingleOperand(FunctionCall call) {
+        Expression operand = call.getArgument(0);
+        if (operand.getKind().isTemporal() && operand.type().scale() > 0) {
+            throw SqlException.unsupported(call.getName() + " of a time with fractional seconds without CAST");
+        }
+        return operand.getKind().isTemporal() ? Conversions.toDouble(operand) : Conversions.toNumber(operand);
     }
 
     private static Expression bindNegation(FunctionCall call) {
-        Expression operand = Conversions.toNumber(call.getArgument(0));
+        Expression operand = convertSingleOperand(call);
         if (operand.getKind().isFloatingPoint()) {
             return operand.mapValue(ColumnType.DOUBLE, (value, _) -> -((Number) value).doubleValue());
         }
-        boolean exceedsBigint = call.findLiteral(0) instanceof BigInteger literal
-                && literal.negate().bitLength() >= Long.SIZE;
+        // MySQL negates a constant as a decimal if its highest bit is set. An unsigned parameter always has it set.
+        boolean exceedsBigint = call.findConstant(0) instanceof Number constant
+                ? constant.longValue() < 0
+                        && !(constant instanceof BigInteger && constant.longValue() == Long.MIN_VALUE)
+                : operand.constant() && operand.type().unsigned();
         ColumnType type = operand.getKind().isInteger() && !exceedsBigint
                 ? ColumnType.BIGINT
                 : Conversions.toDecimal(operand).type().withUnsigned(false);
         return operand.mapValue(
                 type,
-                (value, _) -> value instanceof Long integer && integer != Long.MIN_VALUE
+                (value, _) -> value instanceof Long integer && integer != Long.MIN_VALUE && !exceedsBigint
                         ? (Object) (-integer)
                         : fitExactResult(Numbers.toDecimal((Number) value).negate(), type, "-"));
     }
@@ -153,7 +166,8 @@ public final class Arithmetic {
     /** Returns {@code result} in the representation of an integer or decimal type, or throws error 1690. */
     static Object fitExactResult(BigDecimal result, ColumnType type, String operation) {
         if (type.kind() == TypeKind.DECIMAL) {
-            if (result.precision() - result.scale() > ColumnType.MAX_DECIMAL_PRECISION) {
+            if (result.precision() - result.scale() > ColumnType.MAX_DECIMAL_PRECISION
+                    || (type.unsigned() && result.signum() < 0)) {
                 throw createRangeError("DECIMAL", operation);
             }
             return result.setScale(Math.clamp(result.scale(), 0, MAX_INTERMEDIATE_DIGITS), RoundingMode.DOWN);

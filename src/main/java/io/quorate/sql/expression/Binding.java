@@ -41,6 +41,12 @@ public final class Binding {
         return List.copyOf(guards);
     }
 
+    /** Returns the value that a constant has in the execution for which the plan is bound. */
+    @Nullable
+    Object evaluateConstant(Expression constant) {
+        return constant.evaluate(context);
+    }
+
     Expression bindInput(Coercibility stringCoercibility, Function<EvaluationContext, @Nullable Object> source) {
         Object value = source.apply(context);
         ColumnType type = Types.inferParameterType(

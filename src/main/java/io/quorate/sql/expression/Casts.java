@@ -100,7 +100,7 @@ final class Casts {
     }
 
     private static Expression bindStringCast(Expression operand, int length, Collation collation) {
-        Expression string = Conversions.toStringOf(operand, collation);
+        Expression string = Conversions.toUncheckedString(operand, collation);
         ColumnType type = length < 0 ? string.type() : Types.createStringType(length, collation);
         boolean fromBytes = operand.getKind().isBinary();
         return string.mapValue(

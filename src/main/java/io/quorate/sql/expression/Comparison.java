@@ -31,10 +31,23 @@ public record Comparison(Domain domain, Collation collation) {
         List<Expression> operands =
                 allOperands.stream().filter(operand -> !operand.isNullLiteral()).toList();
         operands.forEach(operand -> Conversions.refuseJson(operand, "comparing JSON values"));
-        if (operands.stream().allMatch(operand -> Types.isStringLike(operand.type()))) {
-            return new Comparison(Domain.STRING, Types.mergeCollations(operands, Collation.BINARY, operation));
+        if (operands.stream().allMatch(operand -> Types.isStringLike(operand.type()))
+                || comparesTimeAsString(operands)) {
+            return new Comparison(Domain.STRING, CollationRules.mergeCollations(operands, Collation.BINARY, operation));
         }
         return new Comparison(findDomain(operands), Collation.BINARY);
+    }
+
+    /** MySQL converts a string to TIME only if it is a constant that is compared with a column. */
+    private static boolean comparesTimeAsString(List<Expression> operands) {
+        List<Expression> others = operands.stream()
+                .filter(operand -> operand.getKind() != TypeKind.TIME)
+                .toList();
+        boolean convertsConstants = others.stream().allMatch(Expression::constant)
+                && operands.stream().anyMatch(operand -> operand.evaluator() instanceof Evaluator.ColumnValue);
+        return !others.isEmpty()
+                && others.stream().allMatch(operand -> Types.isStringLike(operand.type()))
+                && !convertsConstants;
     }
 
     private static Domain findDomain(List<Expression> operands) {

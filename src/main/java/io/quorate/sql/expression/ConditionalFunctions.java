@@ -2,7 +2,9 @@ package io.quorate.sql.expression;
 
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -81,12 +83,17 @@ final class ConditionalFunctions {
                         listConditions(call, firstConditionIndex + 1),
                         Stream.of(call.arguments().getLast()))
                 .toList();
-        ColumnType type = Types.findCommonType(results, call.connectionCollation(), call.getName());
+        ColumnType type = Types.findCommonType(results, call.getConnectionCollation(), call.getName());
         List<Expression> converted = convertAll(results, type);
-        return call.createResult(
-                        type,
-                        (row, context) ->
-                                converted.get(selector.applyAsInt(row, context)).evaluate(row, context))
+        Function<List<Expression>, Evaluator> selectFrom = alternatives -> (row, context) ->
+                alternatives.get(selector.applyAsInt(row, context)).evaluate(row, context);
+        Evaluator evaluator = type.kind() == TypeKind.DECIMAL
+                ? new Evaluator.VariableScale(
+                        selectFrom.apply(converted),
+                        selectFrom.apply(convertAll(
+                                results.stream().map(Conversions::toOutput).toList(), type)))
+                : markMixedAlternatives(results, type, selectFrom.apply(converted));
+        return call.createResult(type, evaluator)
                 .withCoercibility(Expression.deriveFrom(
                                 results, type, converted.getFirst().evaluator())
                         .coercibility())
@@ -94,32 +101,46 @@ final class ConditionalFunctions {
     }
 
     private static Expression bindCoalesce(FunctionCall call) {
-        ColumnType type = Types.findCommonType(call.arguments(), call.connectionCollation(), call.getName());
+        ColumnType type = Types.findCommonType(call.arguments(), call.getConnectionCollation(), call.getName());
         List<Expression> alternatives = convertAll(call.arguments(), type);
-        return call.createResult(type, (row, context) -> {
-                    for (Expression alternative : alternatives) {
-                        Object value = alternative.evaluate(row, context);
-                        if (value != null) {
-                            return value;
-                        }
-                    }
-                    return null;
-                })
+        Evaluator firstValue = (row, context) -> {
+            for (Expression alternative : alternatives) {
+                Object value = alternative.evaluate(row, context);
+                if (value != null) {
+                    return value;
+                }
+            }
+            return null;
+        };
+        return call.createResult(type, markMixedAlternatives(call.arguments(), type, firstValue))
                 .withNullable(call.arguments().stream().allMatch(Expression::nullable));
+    }
+
+    private static Evaluator markMixedAlternatives(
+            List<Expression> alternatives, ColumnType type, Evaluator evaluator) {
+        boolean keepsNumericValues = alternatives.stream()
+                .allMatch(alternative -> (alternative.getKind().isString()
+                                || alternative.getKind().isInteger())
+                        && !(alternative.evaluator() instanceof Evaluator.ConvertedString));
+        return type.kind().isString() && !keepsNumericValues ? new Evaluator.ConvertedString(evaluator) : evaluator;
     }
 
     private static Expression bindNullIf(FunctionCall call) {
         Expression operand = call.getArgument(0);
         EqualityTest test = EqualityTest.of(operand, call.getArgument(1), call.getName());
-        return call.createResult(operand.type(), (row, context) -> {
+        Expression result = call.createResult(operand.type(), (row, context) -> {
                     Object value = operand.evaluate(row, context);
                     return test.matches(value, row, context) ? null : value;
                 })
                 .withNullable(true);
+        return operand.getKind().isTemporal()
+                ? Conversions.toStringOf(result, call.getConnectionCollation())
+                        .mapEvaluator(Evaluator.ConvertedString::new)
+                : result;
     }
 
     private static Expression bindExtremum(FunctionCall call, int direction) {
-        ColumnType type = Types.findCommonType(call.arguments(), call.connectionCollation(), call.getName());
+        ColumnType type = Types.findCommonType(call.arguments(), call.getConnectionCollation(), call.getName());
         if (!type.kind().isTemporal()
                 && call.arguments().stream()
                         .anyMatch(argument -> argument.getKind().isTemporal())) {
@@ -136,7 +157,7 @@ final class ConditionalFunctions {
                     return null;
                 }
                 Object key = sortKey.evaluate(new Object[] {value}, context);
-                if (best == null || Integer.signum(SortKeys.compareKeys(key, bestKey)) == direction) {
+                if (best == null || (SortKeys.compareKeys(key, bestKey) < 0) == (direction < 0)) {
                     best = value;
                     bestKey = key;
                 }

@@ -70,10 +70,13 @@ public final class Conversions {
                     });
         }
         refuseJson(operand, "JSON values as numbers");
+        if (operand.evaluator() instanceof Evaluator.ConvertedString) {
+            throw SqlException.unsupported("using as a number a value that was implicitly converted to a string");
+        }
         return operand.mapValue(
                         ColumnType.DOUBLE,
                         (value, context) -> value instanceof EnumValue member
-                                ? member.index()
+                                ? (double) member.index()
                                 : Math.clamp(
                                         parseNumber(value, "DOUBLE", context).doubleValue(),
                                         -Double.MAX_VALUE,
@@ -109,18 +112,58 @@ public final class Conversions {
             return operand.mapValue(ColumnType.BIGINT, Conversions::parseInteger)
                     .cacheIfConstant();
         }
-        Expression number = toNumber(operand);
+        boolean hasFractionalSeconds =
+                operand.getKind().isTemporal() && operand.type().scale() > 0;
+        TypeKind roundedKind = operand.getKind() == TypeKind.TIME ? TypeKind.TIME : TypeKind.DATETIME;
+        Expression number =
+                toNumber(hasFractionalSeconds ? Casts.bindCast(operand, ColumnType.of(roundedKind)) : operand);
         return number.getKind().isInteger()
                 ? number
                 : number.mapValue(
                         ColumnType.BIGINT,
                         (value, _) -> value instanceof BigDecimal decimal
                                 ? clampInteger(decimal.setScale(0, RoundingMode.HALF_UP))
-                                : (Object) (long) Math.rint(((Number) value).doubleValue()));
+                                : (Object) roundToLong(((Number) value).doubleValue()));
+    }
+
+    private static long roundToLong(double value) {
+        if (Math.abs(value) >= 0x1p63) {
+            // MySQL either saturates or fails, depending on the kind of expression.
+            throw SqlException.unsupported("converting " + ValueFormat.formatDouble(value) + " to an integer");
+        }
+        return (long) Math.rint(value);
     }
 
     /** Converts to {@code Text}, or to {@code Binary} in the binary collation. */
     public static Expression toStringOf(Expression operand, Collation collation) {
+        Expression string = toUncheckedString(operand, collation);
+        CharacterSet target = collation.getCharacterSet();
+        boolean fromBytes = operand.getKind().isBinary();
+        if (target == CharacterSet.BINARY
+                || !Types.isStringLike(operand.type())
+                || (!fromBytes && target.containsAll(operand.type().collation().getCharacterSet()))) {
+            return string;
+        }
+        if (operand.evaluator() instanceof Evaluator.Literal(Object value) && value != null) {
+            convertWithoutLoss(getBytes(value), fromBytes, target);
+        }
+        return string.mapValue(string.type(), (value, _) -> convertWithoutLoss(getBytes(value), fromBytes, target));
+    }
+
+    /** MySQL also refuses a lossy conversion, with an error code that depends on the operation. */
+    private static Text convertWithoutLoss(byte[] bytes, boolean fromBytes, CharacterSet target) {
+        Text text = fromBytes ? target.decodeText(bytes) : new Text(bytes);
+        if (text.isAscii()
+                || (Text.of(text.toString()).equals(text)
+                        && text.toString().codePoints().allMatch(target::containsCodePoint))) {
+            return text;
+        }
+        throw SqlException.unsupported(
+                "implicit conversion of a string that is not valid in character set " + target.getSqlName());
+    }
+
+    /** Like {@link #toStringOf}, but without checking that the characters exist in the character set of {@code collation}. */
+    static Expression toUncheckedString(Expression operand, Collation collation) {
         ColumnType type = Types.createStringType(Types.getTextLength(operand.type()), collation);
         if (operand.getKind().getFamily() == type.kind().getFamily()) {
             return Expression.deriveFrom(List.of(operand), type, operand.evaluator())
@@ -129,7 +172,8 @@ public final class Conversions {
         int scale = operand.type().scale();
         CharacterSet characterSet = operand.type().collation().getCharacterSet();
         return toOutput(operand).mapValue(type, (value, context) -> {
-            Text text = new Text(ValueFormat.toBytes(value, scale, context.getTimeZone()));
+            Text text = ValueFormat.toText(
+                    value, scale, context.getTimeZone(), operand.evaluator() instanceof Evaluator.ColumnValue);
             return collation == Collation.BINARY ? new Binary(characterSet.encodeText(text)) : text;
         });
     }
@@ -158,6 +202,9 @@ public final class Conversions {
     static Expression toTime(Expression operand) {
         return toTemporal(operand, TypeKind.TIME, (value, context) -> {
             Duration time = Temporals.toTime(value, context.getTimeZone());
+            if (time == null) {
+                Temporals.refusePartialTime(value);
+            }
             return time == null ? null : clampTime(Temporals.roundTime(time, ColumnType.MAX_TEMPORAL_SCALE), context);
         });
     }
@@ -193,14 +240,26 @@ public final class Conversions {
         return switch (type.kind().getFamily()) {
             case DECIMAL -> toDecimal(operand).mapValue(type, (value, _) -> value);
             case DOUBLE -> toDouble(operand);
+            case FLOAT -> operand.mapValue(type, (value, _) -> narrowToFloat((Number) value));
             case TEXT, BINARY -> toStringOf(operand, type.collation());
             case DATETIME -> toDateTime(operand);
             default -> operand;
         };
     }
 
+    private static float narrowToFloat(Number value) {
+        // MySQL shows such a value as a FLOAT but computes with all its digits.
+        if (value.floatValue() != value.doubleValue()) {
+            throw SqlException.unsupported("mixing FLOAT with the integer " + value + " without CAST");
+        }
+        return value.floatValue();
+    }
+
     /** Rounds a decimal to the scale of its type, as MySQL does only when it shows the value. */
     public static Expression toOutput(Expression operand) {
+        if (operand.evaluator() instanceof Evaluator.VariableScale variableScale) {
+            return operand.withEvaluator(new Evaluator.VariableScale(variableScale.output(), variableScale.output()));
+        }
         int scale = operand.type().scale();
         return operand.getKind() == TypeKind.DECIMAL
                 ? operand.mapValue(
@@ -229,7 +288,9 @@ public final class Conversions {
     }
 
     private static boolean isNumericString(Expression operand) {
-        return operand.getKind().isString() && operand.coercibility() != Coercibility.HEXADECIMAL;
+        return operand.getKind().isString()
+                && operand.coercibility() != Coercibility.HEXADECIMAL
+                && !(operand.evaluator() instanceof Evaluator.ConvertedString);
     }
 
     private static BigDecimal parseNumber(Object value, String typeName, EvaluationContext context) {

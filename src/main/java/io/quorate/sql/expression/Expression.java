@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ public record Expression(
                 nullable,
                 false,
                 Types.isStringLike(type) ? Coercibility.IMPLICIT : Coercibility.NUMERIC,
-                (row, _) -> row[position]);
+                new Evaluator.ColumnValue(position));
     }
 
     /** Returns a nullable expression that is a pure function of {@code operands}. */
@@ -68,6 +69,10 @@ public record Expression(
 
     public Expression withEvaluator(Evaluator newEvaluator) {
         return new Expression(type, nullable, constant, coercibility, newEvaluator);
+    }
+
+    Expression mapEvaluator(UnaryOperator<Evaluator> function) {
+        return withEvaluator(function.apply(evaluator));
     }
 
     Expression withNullable(boolean newNullable) {

@@ -88,7 +88,7 @@ public final class ExpressionBinder {
         Object value = literal.value() instanceof Text text
                 ? Conversions.createString(text.bytes(), type.collation())
                 : literal.value();
-        return Binding.createConstant(type, value == null, Coercibility.COERCIBLE, (_, _) -> value);
+        return Binding.createConstant(type, value == null, Coercibility.COERCIBLE, new Evaluator.Literal(value));
     }
 
     private Expression bindCall(Node.Call call) {
@@ -99,9 +99,7 @@ public final class ExpressionBinder {
                 bindAssignment(
                         call.arguments().getFirst(),
                         Conversions.toVariableValue(bindNode(call.arguments().getLast())));
-            default ->
-                FunctionRegistry.bindCall(
-                        new FunctionCall(call, bindAll(call.arguments()), binding.getConnectionCollation()));
+            default -> FunctionRegistry.bindCall(new FunctionCall(call, bindAll(call.arguments()), binding));
         };
     }
 

@@ -12,11 +12,16 @@ import io.quorate.sql.SqlLimits;
 import io.quorate.sql.syntax.Node;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A call with bound arguments, and the common ways to make an expression of it. */
-record FunctionCall(Node.Call syntax, List<Expression> arguments, Collation connectionCollation) {
+record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding binding) {
+    /** The functions that convert their other string arguments to the collation of one, and the index of that one. */
+    private static final Map<String, Integer> SUBJECT_INDEXES =
+            Map.of("REPLACE", 0, "LPAD", 0, "RPAD", 0, "TRIM", 0, "SUBSTRING_INDEX", 0, "INSTR", 0, "LOCATE", 1);
+
     /** Computes a SQL value, or a {@code Boolean}, {@code Integer}, {@code String} or {@code byte[]} that stands for one. */
     @FunctionalInterface
     interface Body {
@@ -45,9 +50,28 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Collation conn
         };
     }
 
+    Collation getConnectionCollation() {
+        return binding.getConnectionCollation();
+    }
+
+    /** Returns the value of an argument that is computed from literals alone, and otherwise null. */
+    @Nullable
+    Object findConstant(int index) {
+        return getArgument(index).constant()
+                        && hasOnlyLiterals(syntax.arguments().get(index))
+                ? binding.evaluateConstant(getArgument(index))
+                : null;
+    }
+
+    private static boolean hasOnlyLiterals(Node node) {
+        return node instanceof Node.Literal
+                || (!node.getChildren().isEmpty()
+                        && node.getChildren().stream().allMatch(FunctionCall::hasOnlyLiterals));
+    }
+
     /** Returns the fractional second digits of an argument after its conversion to a time. */
     int getTemporalScale(int index) {
-        if (findLiteral(index) instanceof Text literal) {
+        if (findConstant(index) instanceof Text literal) {
             String text = literal.toString();
             return text.contains(".")
                     ? Math.min(text.length() - 1 - text.lastIndexOf('.'), ColumnType.MAX_TEMPORAL_SCALE)
@@ -57,7 +81,12 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Collation conn
     }
 
     Collation mergeCollations(List<Expression> operands) {
-        return Types.mergeCollations(operands, connectionCollation, getName());
+        return CollationRules.mergeCollations(selectCollationSources(operands), getConnectionCollation(), getName());
+    }
+
+    private List<Expression> selectCollationSources(List<Expression> operands) {
+        Integer subjectIndex = SUBJECT_INDEXES.get(getName());
+        return subjectIndex == null ? operands : List.of(getArgument(subjectIndex));
     }
 
     /** Returns an expression that can be NULL only if an argument can. */
@@ -74,7 +103,10 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Collation conn
                         .mapToLong(argument -> Types.getTextLength(argument.type()))
                         .max()
                         .orElse(0));
-        return bindFunction(Types.createStringType(length, findCollation(signature)), body, signature);
+        Expression result = bindFunction(Types.createStringType(length, findCollation(signature)), body, signature);
+        return result.withCoercibility(
+                Expression.deriveFrom(selectCollationSources(arguments), result.type(), result.evaluator())
+                        .coercibility());
     }
 
     /** Binds a function that is NULL if any argument is. The last type of {@code signature} repeats. */

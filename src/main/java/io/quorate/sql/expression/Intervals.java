@@ -134,7 +134,8 @@ final class Intervals {
                     BYTES);
         }
         if (!operandType.kind().isTemporal()) {
-            return call.bindStringFunction(arguments -> addToString(arguments, fields, sign), BYTES, amountType, BYTES);
+            return call.bindStringFunction(arguments -> addToString(arguments, fields, sign), BYTES, amountType, BYTES)
+                    .mapEvaluator(Evaluator.ConvertedString::new);
         }
         Expression sum = call.bindFunction(
                 ColumnType.of(TypeKind.DATETIME, 0, scale),

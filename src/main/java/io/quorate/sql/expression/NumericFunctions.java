@@ -135,8 +135,8 @@ final class NumericFunctions {
     }
 
     private static ColumnType findIntegralType(ColumnType type) {
-        int digits = Types.getIntegerDigits(type);
-        return digits < MAX_BIGINT_DIGITS ? ColumnType.BIGINT : Types.createDecimalType(digits + 1, 0);
+        int digits = Types.getIntegerDigits(type) + Integer.signum(type.scale());
+        return digits <= MAX_BIGINT_DIGITS ? ColumnType.BIGINT : Types.createDecimalType(digits, 0);
     }
 
     private static Expression bindUnary(
@@ -144,7 +144,7 @@ final class NumericFunctions {
             UnaryOperator<ColumnType> decimalResultType,
             UnaryOperator<BigDecimal> onExact,
             DoubleUnaryOperator onDouble) {
-        Expression operand = Conversions.toNumber(call.getArgument(0));
+        Expression operand = Arithmetic.convertSingleOperand(call);
         if (operand.getKind().isFloatingPoint()) {
             return operand.mapValue(
                     ColumnType.DOUBLE, (value, _) -> onDouble.applyAsDouble(((Number) value).doubleValue()));
@@ -159,7 +159,7 @@ final class NumericFunctions {
     }
 
     private static Expression bindRounding(FunctionCall call, RoundingMode mode, DoubleUnaryOperator roundToInteger) {
-        ColumnType operandType = Conversions.toNumber(call.getArgument(0)).type();
+        ColumnType operandType = Arithmetic.convertSingleOperand(call).type();
         ToIntFunction<Arguments> digits = arguments -> arguments.getCount() == 1
                 ? 0
                 : Math.clamp(arguments.getLong(1), -MAX_DOUBLE_EXPONENT, MAX_DOUBLE_EXPONENT);

@@ -1,5 +1,6 @@
 package io.quorate.sql.expression;
 
+import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -106,10 +108,16 @@ final class Predicates {
     /** Compares the operand with each candidate in the domain of that pair, and with constants by binary search. */
     private static Expression bindIn(FunctionCall call) {
         Expression operand = call.getArgument(0);
+        boolean comparesStrings = Types.isStringLike(operand.type())
+                && call.arguments().stream().skip(1).anyMatch(candidate -> Types.isStringLike(candidate.type()));
+        Collation listCollation = comparesStrings ? call.mergeCollations(call.arguments()) : Collation.BINARY;
+        UnaryOperator<Comparison> withListCollation =
+                pair -> pair.domain() == Comparison.Domain.STRING ? new Comparison(pair.domain(), listCollation) : pair;
         Map<Comparison, List<Expression>> candidates = call.arguments().stream()
                 .skip(1)
                 .collect(Collectors.groupingBy(
-                        candidate -> Comparison.of(List.of(operand, candidate), call.getName()),
+                        candidate ->
+                                withListCollation.apply(Comparison.of(List.of(operand, candidate), call.getName())),
                         LinkedHashMap::new,
                         Collectors.toList()));
         List<Expression> tests = new ArrayList<>();

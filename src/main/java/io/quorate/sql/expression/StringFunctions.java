@@ -4,16 +4,19 @@ import static io.quorate.sql.expression.ArgumentType.INTEGER;
 import static io.quorate.sql.expression.ArgumentType.STRING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.collation.CollationKeys;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Text;
 import io.quorate.sql.SqlLimits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
@@ -30,14 +33,8 @@ final class StringFunctions {
                 FunctionRegistry.UNLIMITED,
                 call -> call.bindStringFunction(StringFunctions::concatenateArguments, STRING));
         registry.define("CONCAT_WS", 2, FunctionRegistry.UNLIMITED, StringFunctions::bindConcatenationWithSeparator);
-        registry.define(
-                "UPPER,UCASE",
-                1,
-                call -> call.bindStringFunction(arguments -> mapCase(arguments, Character::toUpperCase), STRING));
-        registry.define(
-                "LOWER,LCASE",
-                1,
-                call -> call.bindStringFunction(arguments -> mapCase(arguments, Character::toLowerCase), STRING));
+        registry.define("UPPER,UCASE", 1, call -> bindCaseMapping(call, Character::toUpperCase));
+        registry.define("LOWER,LCASE", 1, call -> bindCaseMapping(call, Character::toLowerCase));
         registry.define(
                 "REVERSE",
                 1,
@@ -111,16 +108,8 @@ final class StringFunctions {
                 1,
                 call -> call.bindFunction(
                         ColumnType.BIGINT, arguments -> countCharacters(arguments.getString(0)), STRING));
-        registry.define(
-                "LOCATE",
-                2,
-                3,
-                call -> bindSearch(
-                        call,
-                        (arguments, order) -> locateSubstring(
-                                arguments, 1, arguments.getCount() == 2 ? 1 : arguments.getInt(2), order)));
-        registry.define(
-                "INSTR", 2, call -> bindSearch(call, (arguments, order) -> locateSubstring(arguments, 0, 1, order)));
+        registry.define("LOCATE", 2, 3, call -> bindLocate(call, 1));
+        registry.define("INSTR", 2, call -> bindLocate(call, 0));
         registry.define(
                 "STRCMP",
                 2,
@@ -220,6 +209,18 @@ final class StringFunctions {
                 .withNullable(true);
     }
 
+    private static Expression bindCaseMapping(FunctionCall call, IntUnaryOperator mapping) {
+        // MySQL's latin1 has only the case pairs of ISO 8859-1.
+        int maxCodePoint = call.getArgument(0).type().collation().getCharacterSet() == CharacterSet.LATIN1
+                ? 0xFF
+                : Character.MAX_CODE_POINT;
+        IntUnaryOperator limitedMapping =
+                codePoint -> Math.max(codePoint, mapping.applyAsInt(codePoint)) <= maxCodePoint
+                        ? mapping.applyAsInt(codePoint)
+                        : codePoint;
+        return call.bindStringFunction(arguments -> mapCase(arguments, limitedMapping), STRING);
+    }
+
     private static Object mapCase(Arguments arguments, IntUnaryOperator mapping) {
         if (arguments.values()[0] instanceof Binary bytes) {
             return bytes;
@@ -290,15 +291,43 @@ final class StringFunctions {
                 ColumnType.BIGINT, arguments -> search.applyAsInt(arguments, order), STRING, STRING, INTEGER);
     }
 
-    private static int locateSubstring(
-            Arguments arguments, int textIndex, int firstPosition, Comparator<String> order) {
-        int[] text = arguments.getString(textIndex).codePoints().toArray();
-        String target = arguments.getString(1 - textIndex);
-        int targetLength = countCharacters(target);
-        for (int start = firstPosition - 1; start >= 0 && start <= text.length - targetLength; start++) {
+    private static Expression bindLocate(FunctionCall call, int textIndex) {
+        Collation collation = call.mergeCollations(call.arguments());
+        return call.bindFunction(
+                ColumnType.BIGINT,
+                arguments -> locateSubstring(arguments, textIndex, collation),
+                STRING,
+                STRING,
+                INTEGER);
+    }
+
+    /** As in MySQL, a match has as many bytes as the target, whatever else the collation finds equal to it. */
+    private static int locateSubstring(Arguments arguments, int textIndex, Collation collation) {
+        CharacterSet characterSet = collation.getCharacterSet();
+        CollationKeys keys = CollationKeys.of(collation);
+        byte[] text = characterSet.encodeText(new Text(arguments.getBytes(textIndex)));
+        byte[] target = arguments.getBytes(1 - textIndex);
+        int targetLength = characterSet.encodeText(new Text(target)).length;
+        int firstPosition = arguments.getCount() == 2 ? 1 : arguments.getInt(2);
+        IntPredicate isBoundary = offset ->
+                offset == text.length || characterSet.getMaxBytesPerCharacter() == 1 || (text[offset] & 0xC0) != 0x80;
+        int position = 0;
+        for (int start = 0; firstPosition > 0 && start <= text.length - targetLength; start++) {
             arguments.context().recordWork(targetLength / SqlLimits.BYTES_PER_WORK_UNIT);
-            if (order.compare(new String(text, start, targetLength), target) == 0) {
-                return start + 1;
+            int end = start + targetLength;
+            // The UCA collations ignore an incomplete last character.
+            while (collation.usesUnicodeAlgorithm() && end > start && !isBoundary.test(end)) {
+                end--;
+            }
+            if (isBoundary.test(start)
+                    && ++position >= firstPosition
+                    && isBoundary.test(end)
+                    && keys.isEqualWithoutPadding(
+                            characterSet
+                                    .decodeText(Arrays.copyOfRange(text, start, end))
+                                    .bytes(),
+                            target)) {
+                return position;
             }
         }
         return 0;

@@ -2,8 +2,6 @@ package io.quorate.sql.expression;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
-import io.quorate.schema.ErrorCode;
-import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
@@ -17,13 +15,16 @@ import java.time.temporal.ChronoField;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** MySQL's rules for the types and collations of computed values. */
 public final class Types {
     static final int MAX_VARCHAR_LENGTH = 16_383;
     private static final int MAX_SCALAR_TEXT_LENGTH = 67;
+
+    /** The kinds whose common type with FLOAT is always DOUBLE. */
+    private static final Set<TypeKind> NEEDS_DOUBLE = Set.of(TypeKind.INT, TypeKind.DECIMAL, TypeKind.DOUBLE);
 
     private Types() {}
 
@@ -131,12 +132,19 @@ public final class Types {
         }
         return createStringType(
                 types.stream().mapToLong(Types::getTextLength).max().orElseThrow(),
-                mergeCollations(alternatives, connectionCollation, operation));
+                CollationRules.mergeCollations(alternatives, connectionCollation, operation));
     }
 
     private static ColumnType findCommonNumericType(List<ColumnType> types, int scale) {
-        if (types.stream().anyMatch(type -> type.kind().isFloatingPoint())) {
-            return ColumnType.DOUBLE;
+        if (types.stream()
+                .anyMatch(type ->
+                        type.kind().isFloatingPoint())) { // MySQL's rule for BIGINT and FLOAT depends on their order.
+            boolean hasEarlierBigint = types.stream()
+                    .takeWhile(type -> type.kind() != TypeKind.FLOAT)
+                    .anyMatch(type -> type.kind() == TypeKind.BIGINT);
+            return hasEarlierBigint || types.stream().anyMatch(type -> NEEDS_DOUBLE.contains(type.kind()))
+                    ? ColumnType.DOUBLE
+                    : ColumnType.of(TypeKind.FLOAT);
         }
         if (types.stream().allMatch(type -> type.kind().isInteger())) {
             if (types.stream().map(ColumnType::unsigned).distinct().count() == 1) {
@@ -149,50 +157,5 @@ public final class Types {
         }
         return createDecimalType(
                 types.stream().mapToInt(Types::getIntegerDigits).max().orElseThrow(), scale);
-    }
-
-    /** Returns the collation in which {@code operation} combines {@code operands}. */
-    public static Collation mergeCollations(
-            List<Expression> operands, Collation connectionCollation, String operation) {
-        return operands.stream()
-                .filter(operand -> isStringLike(operand.type()) && !operand.isNullLiteral())
-                .map(operand -> operand.coercibility() == Coercibility.HEXADECIMAL
-                        ? operand.withCoercibility(Coercibility.COERCIBLE)
-                        : operand)
-                .sorted(Comparator.comparing(Expression::coercibility))
-                .reduce((first, second) -> selectStrongerOperand(first, second, operation))
-                .map(operand -> operand.type().collation())
-                .orElse(connectionCollation);
-    }
-
-    private static Expression selectStrongerOperand(Expression first, Expression second, String operation) {
-        Collation firstCollation = first.type().collation();
-        Collation secondCollation = second.type().collation();
-        if (first.coercibility() != second.coercibility() || firstCollation == secondCollation) {
-            return first;
-        }
-        boolean firstPreferred = isPreferred(firstCollation, secondCollation);
-        if (first.coercibility() != Coercibility.EXPLICIT
-                && firstPreferred != isPreferred(secondCollation, firstCollation)) {
-            return firstPreferred ? first : second;
-        }
-        throw new SqlException(
-                ErrorCode.ILLEGAL_COLLATION_MIX,
-                "Illegal mix of collations (%s,%s) and (%s,%s) for operation '%s'"
-                        .formatted(
-                                firstCollation.getSqlName(),
-                                first.coercibility(),
-                                secondCollation.getSqlName(),
-                                second.coercibility(),
-                                operation.toLowerCase(Locale.ROOT)));
-    }
-
-    private static boolean isPreferred(Collation candidate, Collation other) {
-        if (candidate == Collation.BINARY || other == Collation.BINARY) {
-            return candidate == Collation.BINARY;
-        }
-        return candidate.getCharacterSet() == other.getCharacterSet()
-                ? !candidate.isCaseInsensitive()
-                : candidate.getCharacterSet().containsAll(other.getCharacterSet());
     }
 }

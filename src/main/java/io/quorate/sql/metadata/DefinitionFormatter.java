@@ -98,7 +98,8 @@ public final class DefinitionFormatter {
     private static String formatLiteral(Object value, ColumnType type, ZoneId zone) {
         return value instanceof Binary binary && !new Text(binary.bytes()).isAscii()
                 ? binary.toString()
-                : SqlQuoting.quoteString(ValueFormat.format(value, type.scale(), zone));
+                : SqlQuoting.quoteString(
+                        ValueFormat.toText(value, type.scale(), zone, true).toString());
     }
 
     private static String formatIndex(TableDefinition table, IndexDefinition index) {

@@ -8,14 +8,17 @@ import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.Role;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,7 +123,7 @@ record TableRows(TableDefinition table) {
             row.set("CHARACTER_MAXIMUM_LENGTH", length)
                     .set("CHARACTER_OCTET_LENGTH", length * characterSet.getMaxBytesPerCharacter());
         } else if (kind.isNumeric()) {
-            row.set("NUMERIC_PRECISION", type.getPrecision());
+            row.set("NUMERIC_PRECISION", (kind == TypeKind.MEDIUMINT ? type.withUnsigned(false) : type).getPrecision());
         } else if (kind.isTemporal() && kind != TypeKind.DATE) {
             row.set("DATETIME_PRECISION", type.scale());
         }
@@ -135,12 +138,21 @@ record TableRows(TableDefinition table) {
 
     private static @Nullable String describeDefault(Column column, ZoneId zone) {
         return switch (column.defaultValue()) {
-            case ColumnDefault.Constant(Binary binary) -> binary.bytes().length == 0 ? "" : binary.toString();
+            case ColumnDefault.Constant(Binary binary) ->
+                binary.bytes().length == 0 ? "" : truncateAtZeroByte(binary).toString();
+            case ColumnDefault.Constant(Text text) -> new Text(CharacterSet.UTF8MB3.encodeText(text)).toString();
             case ColumnDefault.Constant(Object value) ->
-                ValueFormat.format(value, column.type().scale(), zone);
+                ValueFormat.toText(value, column.type().scale(), zone, true).toString();
             case ColumnDefault.CurrentTimestamp() -> DefinitionFormatter.formatCurrentTimestamp(column.type());
             default -> null;
         };
+    }
+
+    /** MySQL shows a binary default only up to its first zero byte here; SHOW CREATE TABLE has all of it. */
+    private static Binary truncateAtZeroByte(Binary value) {
+        byte[] bytes = value.bytes();
+        return new Binary(Arrays.copyOf(bytes, (int)
+                IntStream.range(0, bytes.length).takeWhile(i -> bytes[i] != 0).count()));
     }
 
     private String describeKeyMembership(Column column) {

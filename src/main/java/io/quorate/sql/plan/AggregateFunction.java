@@ -6,6 +6,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Numbers;
 import io.quorate.sql.expression.Arithmetic;
+import io.quorate.sql.expression.CollationRules;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ExpressionBinder;
@@ -52,7 +53,10 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
             case "BIT_XOR" -> bindBitOperation(argument, 0, (left, right) -> left ^ right);
             default ->
                 GroupConcatenation.bindCall(
-                        call, arguments, binder, Types.mergeCollations(arguments, connectionCollation, call.name()));
+                        call,
+                        arguments,
+                        binder,
+                        CollationRules.mergeCollations(arguments, connectionCollation, call.name()));
         };
         return call.distinct() ? function.skipDuplicates(arguments) : function;
     }

@@ -1,10 +1,12 @@
 package io.quorate.sql.plan;
 
+import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,9 +18,20 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
                 items.stream()
                         .flatMap(item -> item.expression() instanceof Node.AllColumns all
                                 ? listColumns(all, scope).stream()
-                                : Stream.of(item))
+                                : Stream.of(normalizeLabel(item, scope)))
                         .toList(),
                 scope);
+    }
+
+    /** MySQL labels a column of information_schema in upper case, however the query spells it. */
+    private static Statement.SelectItem normalizeLabel(Statement.SelectItem item, Scope scope) {
+        int position = item.aliased() ? -1 : scope.findPosition(item.expression());
+        boolean isSystemColumn = position >= 0
+                && DatabaseDefinition.INFORMATION_SCHEMA.equalsIgnoreCase(
+                        scope.getEntries().get(position).database());
+        return isSystemColumn
+                ? new Statement.SelectItem(item.expression(), item.name().toUpperCase(Locale.ROOT), false)
+                : item;
     }
 
     private static List<Statement.SelectItem> listColumns(Node.AllColumns all, Scope scope) {

@@ -89,9 +89,18 @@ final class Insertion {
             }
         }
         for (int position : plan.omittedPositions()) {
-            row[position] = getDefaultValue(position);
+            row[position] = table.getColumn(position).hasDefault() ? getDefaultValue(position) : null;
         }
         return row;
+    }
+
+    /** MySQL reports an omitted column without a default only after it has converted the row's values. */
+    private void fillColumnsWithoutDefault(@Nullable Object[] row) {
+        for (int position : plan.omittedPositions()) {
+            if (!table.getColumn(position).hasDefault()) {
+                row[position] = getDefaultValue(position);
+            }
+        }
     }
 
     private @Nullable Object getDefaultValue(int position) {
@@ -109,6 +118,7 @@ final class Insertion {
     }
 
     private void insertRow(@Nullable Object[] row, int rowIndex) {
+        fillColumnsWithoutDefault(row);
         generatedId = 0;
         if (counterPosition >= 0
                 && (row[counterPosition] == null

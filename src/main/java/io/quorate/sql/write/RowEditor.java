@@ -60,7 +60,7 @@ final class RowEditor {
                     context.reportInvalidData(new SqlException(
                             ErrorCode.NO_DEFAULT_VALUE, "Field '" + column.name() + "' doesn't have a default value"));
                 }
-                yield Coercion.getImplicitDefault(column.type());
+                yield column.nullable() ? null : Coercion.getImplicitDefault(column.type());
             }
         };
     }

@@ -1,0 +1,77 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/** MySQL's rules for the collation of an operation on several strings. */
+public final class CollationRules {
+    /** Operations that return a string without comparing any, for which MySQL has a result without a collation. */
+    private static final Set<String> NON_COMPARING_OPERATIONS =
+            Set.of("CONCAT", "CONCAT_WS", "GROUP_CONCAT", "IF", "IFNULL", "COALESCE", "CASE", "SIMPLE CASE");
+
+    private CollationRules() {}
+
+    /** Returns the collation in which {@code operation} combines {@code operands}. */
+    public static Collation mergeCollations(
+            List<Expression> operands, Collation connectionCollation, String operation) {
+        return operands.stream()
+                .filter(operand -> Types.isStringLike(operand.type()) && !operand.isNullLiteral())
+                .map(operand -> operand.coercibility() == Coercibility.HEXADECIMAL
+                        ? operand.withCoercibility(Coercibility.COERCIBLE)
+                        : operand)
+                .sorted(Comparator.comparing(Expression::coercibility))
+                .reduce((first, second) -> selectStrongerOperand(first, second)
+                        .orElseThrow(() -> createConflictError(first, second, operands.size(), operation)))
+                .map(operand -> operand.type().collation())
+                .orElse(connectionCollation);
+    }
+
+    private static Optional<Expression> selectStrongerOperand(Expression first, Expression second) {
+        Collation firstCollation = first.type().collation();
+        Collation secondCollation = second.type().collation();
+        if (first.coercibility() != second.coercibility() || firstCollation == secondCollation) {
+            return Optional.of(first);
+        }
+        boolean firstPreferred = isPreferred(firstCollation, secondCollation);
+        boolean hasPreference = first.coercibility() != Coercibility.EXPLICIT
+                && firstPreferred != isPreferred(secondCollation, firstCollation);
+        return hasPreference ? Optional.of(firstPreferred ? first : second) : Optional.empty();
+    }
+
+    private static boolean isPreferred(Collation candidate, Collation other) {
+        if (candidate == Collation.BINARY || other == Collation.BINARY) {
+            return candidate == Collation.BINARY;
+        }
+        return candidate.getCharacterSet() == other.getCharacterSet()
+                ? !candidate.isCaseInsensitive()
+                : candidate.getCharacterSet().containsAll(other.getCharacterSet());
+    }
+
+    private static SqlException createConflictError(
+            Expression first, Expression second, int operandCount, String operation) {
+        String collations = "(%s,%s) and (%s,%s)"
+                .formatted(
+                        first.type().collation().getSqlName(),
+                        first.coercibility(),
+                        second.type().collation().getSqlName(),
+                        second.coercibility());
+        if (NON_COMPARING_OPERATIONS.contains(operation) && first.coercibility() != Coercibility.EXPLICIT) {
+            return SqlException.unsupported(operation + " of the collations " + collations + " without COLLATE");
+        }
+        ErrorCode code = switch (operandCount) {
+            case 2 -> ErrorCode.ILLEGAL_COLLATION_MIX;
+            case 3 -> ErrorCode.ILLEGAL_MIX_OF_THREE_COLLATIONS;
+            default -> ErrorCode.ILLEGAL_MIX_OF_MANY_COLLATIONS;
+        };
+        return new SqlException(
+                code,
+                "Illegal mix of collations %s for operation '%s'"
+                        .formatted(collations, operation.toLowerCase(Locale.ROOT)));
+    }
+}
