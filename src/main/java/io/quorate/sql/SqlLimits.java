@@ -2,13 +2,18 @@ package io.quorate.sql;
 
 /** The resource limits of the SQL engine. docs/sql.md lists them with their errors. */
 public final class SqlLimits {
+    /** The limits on what one statement allocates at once are lower in proportion on a heap below 1 GiB. */
+    private static final double HEAP_FACTOR = Math.min(1, Runtime.getRuntime().maxMemory() / (double) (1 << 30));
+
+    public static final int MAX_TOKEN_COUNT = (int) (500_000 * HEAP_FACTOR);
+    public static final int MAX_LITERAL_COUNT = (int) (2_000_000 * HEAP_FACTOR);
     public static final int MAX_PARAMETER_COUNT = 65_535;
     public static final int MAX_PACKET_BYTES = 64 << 20;
     public static final int MAX_ROW_BYTES = 16 << 20;
     public static final int MAX_STRING_BYTES = MAX_ROW_BYTES;
 
     /** The log entry of one transaction. */
-    public static final int MAX_COMMIT_BYTES = 64 << 20;
+    public static final int MAX_COMMIT_BYTES = (int) ((64 << 20) * HEAP_FACTOR);
 
     /** The locks, row images and undo records of one transaction. */
     public static final long MAX_TRANSACTION_MEMORY_BYTES = 256L << 20;

@@ -118,6 +118,10 @@ class SessionTest extends EngineTestBase {
         assertThat(first.execute("SELECT REPEAT('x', 1e9)")).isEqualTo("NULL");
         assertThatThrownBy(() -> first.prepare("SELECT ?" + ", ?".repeat(SqlLimits.MAX_PARAMETER_COUNT)))
                 .hasMessageContaining("placeholders");
+        assertThat(first.execute("INSERT INTO t (n) VALUES (0)" + ",(0)".repeat(SqlLimits.MAX_LITERAL_COUNT + 1)))
+                .isEqualTo("error 1041");
+        assertThat(first.execute("SELECT 1" + ",1".repeat(SqlLimits.MAX_TOKEN_COUNT)))
+                .isEqualTo("error 1041");
         first.executeAll("SET max_execution_time = 50");
         assertThat(first.execute("SELECT SLEEP(30) FROM t")).isEqualTo("error 3024");
     }

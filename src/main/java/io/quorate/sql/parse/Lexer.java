@@ -48,6 +48,14 @@ final class Lexer {
         return new SqlException(ErrorCode.PARSE_ERROR, "You have an error in your SQL syntax near '" + context + "'");
     }
 
+    static void checkCount(int count, int maxCount, String unit) {
+        if (count > maxCount) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES,
+                    "Statement has more than " + maxCount + " " + unit + "; split it into smaller statements");
+        }
+    }
+
     TokenType getType() {
         return type;
     }

@@ -2,6 +2,7 @@ package io.quorate.sql.parse;
 
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.value.Numbers;
+import io.quorate.sql.SqlLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -141,6 +142,7 @@ public final class StatementNormalizer {
             flushPendingText(lexer.getEnd());
             output.writeByte('?');
             parameters.add(lexer.getValue());
+            Lexer.checkCount(parameters.size(), SqlLimits.MAX_LITERAL_COUNT, "literals");
             return Action.NONE;
         }
         pendingEnd = lexer.getEnd();
@@ -176,10 +178,13 @@ public final class StatementNormalizer {
         List<@Nullable Object[]> rows = new ArrayList<>();
         List<@Nullable Object> values = new ArrayList<>();
         int rowsEnd = pendingEnd;
+        int valueCount = 0;
         while (readSymbol(rowLexer, ',')) {
             if (!readLiteralRow(rowLexer, values)) {
                 return;
             }
+            valueCount += values.size();
+            Lexer.checkCount(valueCount, SqlLimits.MAX_LITERAL_COUNT, "literals");
             rows.add(values.toArray());
             values.clear();
             rowsEnd = rowLexer.getEnd();
@@ -210,7 +215,7 @@ public final class StatementNormalizer {
             } else {
                 return false;
             }
-        } while (readSymbol(lexer, ','));
+        } while (readSymbol(lexer, ',') && values.size() < SqlLimits.MAX_LITERAL_COUNT);
         return lexer.isSymbol(')');
     }
 

@@ -3,10 +3,10 @@ package io.quorate.sql.parse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.value.Text;
+import io.quorate.sql.SqlLimits;
 import io.quorate.sql.syntax.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +15,6 @@ import java.util.Locale;
 
 /** The tokens of a statement and a position in them. Reading past the last token gives an END token. */
 public final class TokenCursor {
-    private static final int MAX_TOKEN_COUNT = 1_000_000;
 
     private final byte[] text;
     private final List<Token> tokens = new ArrayList<>();
@@ -28,11 +27,7 @@ public final class TokenCursor {
         endToken = new Token(TokenType.END, text.length, text.length, "", null);
         Lexer lexer = new Lexer(text, 0, text.length, statement.mode());
         while (lexer.readToken() != TokenType.END) {
-            if (tokens.size() == MAX_TOKEN_COUNT) {
-                throw new SqlException(
-                        ErrorCode.OUT_OF_RESOURCES,
-                        "Statement has more than " + MAX_TOKEN_COUNT + " tokens; split it into smaller statements");
-            }
+            Lexer.checkCount(tokens.size() + 1, SqlLimits.MAX_TOKEN_COUNT, "tokens");
             tokens.add(createToken(lexer));
         }
     }

@@ -71,10 +71,7 @@ public final class QueryPlanner {
             return planNestedQuery(query, planning, null);
         }
         TableLayout table = planning.resolveUserTable(source);
-        return new QueryPlanner(
-                        query,
-                        new Scope(planning, Scope.listEntries(table.getDefinition(), source.alias()), null),
-                        table)
+        return new QueryPlanner(query, Scope.ofTable(planning, table, source.alias()), table)
                 .planTableQuery(table, source);
     }
 

@@ -9,6 +9,7 @@ import io.quorate.sql.ResultColumn;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ExpressionBinder;
 import io.quorate.sql.syntax.Node;
+import io.quorate.sql.transaction.TableLayout;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -40,6 +41,10 @@ public final class Scope {
         this.entries = entries;
         this.parent = parent;
         this.usedColumns = new boolean[entries.size()];
+    }
+
+    public static Scope ofTable(PlanningContext planning, TableLayout table, String alias) {
+        return new Scope(planning, listEntries(table.getDefinition(), alias), null);
     }
 
     public static List<Entry> listEntries(@Nullable String database, String alias, List<ResultColumn> columns) {

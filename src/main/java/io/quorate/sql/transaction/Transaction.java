@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The snapshot, locks and uncommitted writes of one transaction. One thread at a time uses it.
  *
- * <p>A commit releases its locks as soon as its entry has a place in the log, and leaves its values as pending images.
+ * <p>A commit releases its locks as soon as its entry is submitted to the log, and leaves its values as pending images.
  * A transaction that then acquires one of those locks depends on that commit. Its own entry follows in the log and
  * cannot commit first, but any other reply must wait for {@link #drainDependencies}.
  */
 public final class Transaction {
     private static final int LOCK_BYTES = 160;
     private static final int WRITE_BYTES = 80;
-    private static final String SIZE_ERROR = "Transaction is too large; change or lock fewer rows in each transaction";
+    static final String SIZE_ERROR = "Transaction is too large; change or lock fewer rows in each transaction";
 
     private record UndoRecord(TableWrites table, KeyLock lock, byte @Nullable [] previousValue) {}
 
@@ -219,12 +219,7 @@ public final class Transaction {
         for (TableWrites table : tables) {
             table.appendChanges(entry);
         }
-        if (entry.getSizeBytes() > SqlLimits.MAX_COMMIT_BYTES) {
-            throw new SqlException(
-                    ErrorCode.TRANSACTION_TOO_LARGE,
-                    SIZE_ERROR + " (its row images have " + entry.getSizeBytes() + " bytes, and the limit is "
-                            + SqlLimits.MAX_COMMIT_BYTES + ")");
-        }
+
         byte[] payload = entry.build(sessionResult);
         tables.forEach(TableWrites::beginCommit);
         return payload;

@@ -2,6 +2,9 @@ package io.quorate.sql.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.SqlLimits;
 import io.quorate.store.WriteEntryBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,6 +76,11 @@ final class UncommittedRows {
             byte[] after = version.image();
             if (version.isCurrent() && !Arrays.equals(before, after)) {
                 entry.addRowChange(before.length == 0 ? null : before, after.length == 0 ? null : after);
+            }
+            if (entry.getSizeBytes() > SqlLimits.MAX_COMMIT_BYTES) {
+                throw new SqlException(
+                        ErrorCode.TRANSACTION_TOO_LARGE,
+                        Transaction.SIZE_ERROR + " (its row images exceed " + SqlLimits.MAX_COMMIT_BYTES + " bytes)");
             }
         }
     }

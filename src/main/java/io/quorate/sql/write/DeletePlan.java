@@ -17,10 +17,7 @@ public final class DeletePlan implements WritePlan {
 
     public DeletePlan(Statement.Delete statement, PlanningContext planning) {
         table = planning.resolveUserTable(statement.table());
-        Scope scope = new Scope(
-                planning,
-                Scope.listEntries(table.getDefinition(), statement.table().alias()),
-                null);
+        Scope scope = Scope.ofTable(planning, table, statement.table().alias());
         selector = new RowSelector(table, statement.table(), statement.selection(), scope);
     }
 

@@ -19,10 +19,7 @@ public final class UpdatePlan implements WritePlan {
 
     public UpdatePlan(Statement.Update statement, PlanningContext planning) {
         table = planning.resolveUserTable(statement.table());
-        Scope scope = new Scope(
-                planning,
-                Scope.listEntries(table.getDefinition(), statement.table().alias()),
-                null);
+        Scope scope = Scope.ofTable(planning, table, statement.table().alias());
         selector = new RowSelector(table, statement.table(), statement.selection(), scope);
         assignments = ColumnAssignment.bindAll(
                 statement.assignments(), scope, ColumnAssignment.createBinder(scope, table, false));
