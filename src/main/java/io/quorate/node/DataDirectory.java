@@ -39,7 +39,9 @@ public record DataDirectory(Path root) {
         return root.resolve("snapshot-outgoing");
     }
 
-    Path getEventFile() {
+    Path getWarmUpDirectory() { return root.resolve("warm-up"); }
+
+Path getEventFile() {
         return root.resolve("events.json");
     }
 

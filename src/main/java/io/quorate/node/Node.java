@@ -1,5 +1,8 @@
 package io.quorate.node;
 
+import io.quorate.cluster.MemoryProfile;
+import io.quorate.schema.SqlException;
+import io.quorate.node.warmup.WritePathWarmUp;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.cluster.NettyTransport;
 import io.quorate.cluster.NodeConfig;
@@ -133,7 +136,16 @@ public final class Node implements AutoCloseable {
         migrations.start();
         startSqlListener(engine, accounts);
         startAdminServer(routes);
-    }
+if (options.memoryProfile() == MemoryProfile.STANDARD) { startWarmUp(); }
+}
+
+private void startWarmUp() {
+Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+try { WritePathWarmUp.runWarmUp(options.getDataDirectory().getWarmUpDirectory());
+} catch (InterruptedException _) { Thread.currentThread().interrupt();
+} catch (SqlException | StoreException e) { LOGGER.warn("cannot warm up the write path: {}", e.getMessage()); } });
+resources.register(() -> { thread.interrupt(); thread.join(); });
+}
 
     private MigrationService createMigrationService(LongFunction<TableHold> writeGate) {
         DataDirectory directory = options.getDataDirectory();

@@ -1,0 +1,82 @@
+package io.quorate.node.warmup;
+
+import io.quorate.store.ApplyResult;
+import io.quorate.store.CatalogChange;
+import io.quorate.store.CatalogEntry;
+import io.quorate.sql.CommitService;
+import java.util.concurrent.CompletableFuture;
+import io.quorate.sql.DdlService;
+import io.quorate.schema.ErrorCode;
+import io.quorate.sql.runtime.ExecutionControl;
+import java.util.concurrent.Executor;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.quorate.sql.RowSet;
+import io.quorate.store.SessionResult;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.StatementContext;
+import io.quorate.store.Store;
+import io.quorate.schema.TableDefinition;
+/** Commits entries directly to a scratch store, with no log and no peers. Thread-safe. */
+final class ScratchLog implements CommitService, DdlService {
+    private static final long EPOCH = 1;
+
+
+    private final Store store;
+    private final Executor applyExecutor;
+
+    /** {@code applyExecutor} has one thread. */
+    ScratchLog(Store store, Executor applyExecutor) {
+        this.store = store;
+        this.applyExecutor = applyExecutor;
+    }
+
+    @Override
+    public long getWritableEpoch() {
+        return EPOCH;
+    }
+
+    @Override
+    public long getCurrentEpoch() {
+        return EPOCH;
+    }
+
+    @Override
+    public SqlException createWriteRefusal() {
+        return new SqlException(ErrorCode.WRITE_REFUSED, "The warm-up has ended");
+    }
+
+    @Override
+    public void checkReadable() {}
+
+    @Override
+    public void submit(long epoch, byte[] payload, Callback callback) {
+        applyExecutor.execute(() -> {
+            ApplyResult result = store.getApplier().apply(store.getAppliedIndex() + 1, payload);
+            store.getApplier().writeBatch();
+            callback.complete(result instanceof ApplyResult.Rejected(SqlException error) ? error : null);
+        });
+    }
+
+    @Override
+    public void confirmRead(long epoch, Callback callback) {
+        applyExecutor.execute(() -> callback.complete(null));
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> changeCatalog(long epoch, List<CatalogChange> changes, @Nullable SessionResult sessionResult) {
+        CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
+        submit(epoch, new CatalogEntry(changes, List.of(), sessionResult).encode(), error -> ExecutionControl.completeFuture(result, error));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> alterTable(long epoch, TableDefinition table, String statement, StatementContext context) {
+        return CompletableFuture.failedFuture(SqlException.unsupported("migrations of a scratch table"));
+    }
+
+    @Override
+    public RowSet listMigrations() {
+        return new RowSet(List.of(), List.of());
+    }
+}

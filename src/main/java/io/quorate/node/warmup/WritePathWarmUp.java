@@ -1,0 +1,144 @@
+package io.quorate.node.warmup;
+
+import java.util.concurrent.BlockingQueue;
+import io.quorate.platform.Directories;
+import java.time.Duration;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
+import java.time.LocalDateTime;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.quorate.sql.PreparedStatement;
+import io.quorate.sql.ResultColumn;
+import io.quorate.sql.ResultSink;
+import io.quorate.sql.SessionOptions;
+import io.quorate.sql.SqlEngine;
+import io.quorate.schema.SqlException;
+import java.nio.charset.StandardCharsets;
+import io.quorate.store.Store;
+import io.quorate.store.StoreOptions;
+import io.quorate.schema.value.Text;
+import java.util.concurrent.ThreadLocalRandom;
+import io.quorate.sql.UpdateResult;
+import io.quorate.sql.Role;
+import java.math.BigDecimal;
+import io.quorate.sql.Session;
+
+/**
+ * Runs typical writes through a SQL engine on a scratch store. A replica executes no writes, so without this a new
+ * primary would interpret that code while it owes its clients the backlog of the failover (journal/commit-path.md).
+ *
+ * <p>The calling thread is the sessions' event loop and the scratch store's apply thread.
+ */
+public final class WritePathWarmUp {
+    /** Enough executions for the optimizing compiler to compile every method on the path. */
+    private static final int ROUND_COUNT = 8_000;
+
+    private static final String CREATE_TABLE = """
+            CREATE TABLE scratch.items (
+              id BIGINT NOT NULL AUTO_INCREMENT PRIMARY KEY, owner_id INT NOT NULL, kind TINYINT NOT NULL,
+              price DECIMAL(12,2) NOT NULL, version INT NOT NULL, changed_at DATETIME(3) NOT NULL,
+              code VARCHAR(32) NOT NULL UNIQUE, content VARCHAR(255), KEY (owner_id, changed_at))""";
+
+    private record Client(Session session, PreparedStatement statement, LongFunction<Object[]> parameters) {}
+
+    private final SqlEngine engine;
+    private final BlockingQueue<Runnable> tasks;
+    private final ResultSink sink = new CountingSink();
+    private int runningCount;
+    private long lastConnectionId;
+
+    private WritePathWarmUp(SqlEngine engine, BlockingQueue<Runnable> tasks) {
+        this.engine = engine;
+        this.tasks = tasks;
+    }
+
+    /** Keeps the scratch store in {@code directory}, which it deletes before and afterwards. */
+    public static void runWarmUp(Path directory) throws InterruptedException {
+        BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+        Directories.deleteRecursively(directory);
+        try (Store store = Store.open(directory, StoreOptions.SMALL)) {
+            ScratchLog log = new ScratchLog(store, tasks::add);
+            try (SqlEngine engine = new SqlEngine(store, log, log)) {
+                new WritePathWarmUp(engine, tasks).runStatements();
+            }
+        } finally {
+            Directories.deleteRecursively(directory);
+        }
+    }
+
+    private void runStatements() throws InterruptedException {
+        for (String sql : List.of("CREATE DATABASE scratch", CREATE_TABLE)) {
+            runRound(List.of(openClient(sql, _ -> new Object[0])), 0);
+        }
+        List<Client> clients = List.of(
+                openClient("INSERT INTO scratch.items VALUES (NULL, ?, ?, ?, 0, ?, ?, ?)",
+                        round -> new Object[] {round * round, round % 5, createPrice(round), createTime(round), Text.of("Code-" + round), createContent(round)}),
+                openClient("UPDATE scratch.items SET price = ?, content = ?, version = version + 1 WHERE id = ?",
+                        round -> new Object[] {createPrice(round), createContent(round), pickId(round)}),
+                openClient("UPDATE scratch.items SET owner_id = ?, changed_at = ?, code = ?, version = version + 1 WHERE id = ?",
+                        round -> new Object[] {round, createTime(-round), Text.of("New-" + round), pickId(round)}),
+                openClient("SELECT * FROM scratch.items WHERE id = ?", round -> new Object[] {pickId(round)}),
+                openClient("DELETE FROM scratch.items WHERE id = ?", round -> new Object[] {round / 2}));
+        for (long round = 1; round <= ROUND_COUNT; round++) {
+            runRound(clients, round);
+        }
+    }
+
+    /** Picks among few rows, so that some statements find the pending image of another. */
+    private static long pickId(long round) {
+        return round - ThreadLocalRandom.current().nextInt(8);
+    }
+
+    private static BigDecimal createPrice(long round) {
+        return BigDecimal.valueOf(round * 997, 2);
+    }
+
+    private static LocalDateTime createTime(long round) {
+        return LocalDateTime.of(2025, 1, 1, 0, 0).plus(Duration.ofMillis(round * 7_654_321));
+    }
+
+    private static Text createContent(long round) {
+        return Text.of(Long.toHexString(round).repeat((int) (round % 50)));
+    }
+
+    private Client openClient(String sql, LongFunction<Object[]> parameters) {
+        Session session = engine.openSession(new SessionOptions(++lastConnectionId, "warm-up", "localhost", Role.ADMIN, true, tasks::add, () -> {}));
+        byte[] text = sql.getBytes(StandardCharsets.UTF_8);
+        return new Client(session, session.prepare(text, 0, text.length), parameters);
+    }
+
+    private void runRound(List<Client> clients, long round) throws InterruptedException {
+        runningCount = clients.size();
+        clients.forEach(client -> client.session().execute(client.statement(), client.parameters().apply(round), sink));
+        while (runningCount > 0) {
+            tasks.take().run();
+        }
+    }
+
+    private final class CountingSink implements ResultSink {
+        @Override
+        public void beginResultSet(List<ResultColumn> columns) {}
+
+        @Override
+        public void writeRow(@Nullable Object[] values) {}
+
+        @Override
+        public void endResultSet() {
+            runningCount--;
+        }
+
+        @Override
+        public void completeUpdate(UpdateResult result) {
+            runningCount--;
+        }
+
+        @Override
+        public void failStatement(SqlException error) {
+            tasks.add(() -> {
+                throw error;
+            });
+        }
+    }
+}
