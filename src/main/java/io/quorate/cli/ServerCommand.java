@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
 public abstract class ServerCommand<P extends ProcessConfig> extends ClusterCommand {
     @Option(
             names = "--print-jvm-options",
-            description = "Print the JVM options of this process, one on each line, and exit.")
+            description =
+                    "Print the JVM options and environment variables of this process, one on each line, and exit.")
     private boolean printJvmOptions;
 
     protected abstract P selectProcess(ClusterConfig cluster);
@@ -27,6 +28,9 @@ public abstract class ServerCommand<P extends ProcessConfig> extends ClusterComm
         P process = selectProcess(getCluster());
         if (printJvmOptions) {
             JvmOptions.listOptions(process, getCluster().memoryProfile()).forEach(getOut()::println);
+            JvmOptions.listEnvironment(process, getCluster().memoryProfile())
+                    .entrySet()
+                    .forEach(getOut()::println);
             return;
         }
         Logger log = LoggerFactory.getLogger(ServerCommand.class);

@@ -66,9 +66,27 @@ final class SegmentReader implements Closeable {
         for (long position = offset; position < fileBytes; ) {
             StoredFrame stored = readFrame(position, salt);
             highestOffset = stored == null ? highestOffset : stored.syncedOffset();
-            position = stored == null ? position + FrameCodec.ALIGNMENT : stored.endOffset();
+            position = stored == null ? findCandidateFrame(position + FrameCodec.ALIGNMENT, salt) : stored.endOffset();
         }
         return highestOffset;
+    }
+
+    /** Returns the first offset from {@code offset} on whose salt field matches, or the file size. */
+    private long findCandidateFrame(long offset, long salt) throws IOException {
+        long position = offset + FrameCodec.SALT_OFFSET;
+        while (position + Long.BYTES <= fileBytes) {
+            int start = loadWindow(position);
+            // This runs once, before it is compiled, and an array is much faster to interpret than a buffer.
+            long[] words = new long[(window.limit() - start) / Long.BYTES];
+            window.slice(start, window.limit() - start).asLongBuffer().get(words);
+            for (long word : words) {
+                if (word == salt) {
+                    return position - FrameCodec.SALT_OFFSET;
+                }
+                position += Long.BYTES;
+            }
+        }
+        return fileBytes;
     }
 
     ByteBuffer readBytes(long offset, int length) throws IOException {

@@ -39,9 +39,11 @@ public record DataDirectory(Path root) {
         return root.resolve("snapshot-outgoing");
     }
 
-    Path getWarmUpDirectory() { return root.resolve("warm-up"); }
+    Path getWarmUpDirectory() {
+        return root.resolve("warm-up");
+    }
 
-Path getEventFile() {
+    Path getEventFile() {
         return root.resolve("events.json");
     }
 

@@ -1,9 +1,7 @@
 package io.quorate.node;
 
-import io.quorate.cluster.MemoryProfile;
-import io.quorate.schema.SqlException;
-import io.quorate.node.warmup.WritePathWarmUp;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NettyTransport;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
@@ -29,8 +27,10 @@ import io.quorate.node.replica.ReplicationDriver;
 import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.node.snapshot.SnapshotServer;
 import io.quorate.node.sql.SqlListener;
+import io.quorate.node.warmup.WritePathWarmUp;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.OperationResult;
+import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.SqlEngine;
@@ -136,16 +136,26 @@ public final class Node implements AutoCloseable {
         migrations.start();
         startSqlListener(engine, accounts);
         startAdminServer(routes);
-if (options.memoryProfile() == MemoryProfile.STANDARD) { startWarmUp(); }
-}
+        if (options.memoryProfile() == MemoryProfile.STANDARD) {
+            startWarmUp();
+        }
+    }
 
-private void startWarmUp() {
-Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
-try { WritePathWarmUp.runWarmUp(options.getDataDirectory().getWarmUpDirectory());
-} catch (InterruptedException _) { Thread.currentThread().interrupt();
-} catch (SqlException | StoreException e) { LOGGER.warn("cannot warm up the write path: {}", e.getMessage()); } });
-resources.register(() -> { thread.interrupt(); thread.join(); });
-}
+    private void startWarmUp() {
+        Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+            try {
+                WritePathWarmUp.runWarmUp(options.getDataDirectory().getWarmUpDirectory());
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            } catch (SqlException | StoreException e) {
+                LOGGER.warn("cannot warm up the write path: {}", e.getMessage());
+            }
+        });
+        resources.register(() -> {
+            thread.interrupt();
+            thread.join();
+        });
+    }
 
     private MigrationService createMigrationService(LongFunction<TableHold> writeGate) {
         DataDirectory directory = options.getDataDirectory();

@@ -8,11 +8,14 @@ import io.quorate.cluster.RouterConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /** The JVM options of the server processes. {@link LocalCluster} and {@code bin/quorate} both apply them. */
 public final class JvmOptions {
     /** Holds space-separated options that follow, and so override, the built-in ones. */
     private static final String OVERRIDE_VARIABLE = "QUORATE_JAVA_OPTIONS";
+
+    private static final String MALLOC_VARIABLE = "GLIBC_TUNABLES";
 
     private static final List<String> COMMON = List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -22,11 +25,33 @@ public final class JvmOptions {
             "-XX:+PerfDisableSharedMem",
             "-Dio.netty.leakDetection.level=disabled");
 
-    private static final List<String> STANDARD_NODE =
-            List.of("-XX:+UseG1GC", "-Xms512m", "-Xmx1g", "-XX:MaxGCPauseMillis=5");
+    /**
+     * The kernel closes a killed process's sockets only after it has freed its memory, so huge pages shorten a failover
+     * by more than 100 ms. journal/commit-path.md has the measurements behind the options of nodes.
+     */
+    private static final List<String> STANDARD_NODE = List.of(
+            "-XX:+UseG1GC",
+            "-Xms384m",
+            "-Xmx1g",
+            "-Xmn192m",
+            "-XX:MaxTenuringThreshold=2",
+            "-XX:ParallelGCThreads=4",
+            "-XX:+UseTransparentHugePages");
 
-    private static final List<String> SMALL_NODE =
-            List.of("-XX:+UseSerialGC", "-Xms16m", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
+    /** Each arena grows in one step, because smaller steps are too short for huge pages. */
+    private static final String STANDARD_NODE_MALLOC =
+            "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.arena_max=8";
+
+    private static final List<String> SMALL_NODE = List.of(
+            "-XX:+UseSerialGC",
+            "-Xms16m",
+            "-Xmx256m",
+            "-Xmn4m",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:ActiveProcessorCount=2",
+            "-XX:TrimNativeHeapInterval=5000");
+
+    private static final String SMALL_NODE_MALLOC = "glibc.malloc.arena_max=2";
 
     private static final List<String> ROUTER = List.of("-XX:+UseG1GC", "-Xmx512m", "-XX:MaxGCPauseMillis=5");
 
@@ -34,6 +59,14 @@ public final class JvmOptions {
             List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx512m", "-XX:TieredStopAtLevel=1");
 
     private JvmOptions() {}
+
+    /** Returns the environment variables that configure the C library of the process. */
+    public static Map<String, String> listEnvironment(ProcessConfig process, MemoryProfile profile) {
+        if (!(process instanceof NodeConfig) || System.getenv(MALLOC_VARIABLE) != null) {
+            return Map.of();
+        }
+        return Map.of(MALLOC_VARIABLE, profile == MemoryProfile.SMALL ? SMALL_NODE_MALLOC : STANDARD_NODE_MALLOC);
+    }
 
     public static List<String> listOptions(ProcessConfig process, MemoryProfile profile) {
         List<String> options = new ArrayList<>(COMMON);

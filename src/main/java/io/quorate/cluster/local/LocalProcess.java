@@ -58,14 +58,14 @@ public final class LocalProcess {
         }
         try {
             Files.createDirectories(directory);
-            Process process = new ProcessBuilder(buildCommand())
+            ProcessBuilder builder = new ProcessBuilder(buildCommand())
                     .directory(directory.toFile())
                     .redirectInput(new File("/dev/null"))
                     .redirectErrorStream(true)
                     .redirectOutput(
-                            ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
-                    .start();
-            Files.writeString(getPidFile(), process.pid() + "\n");
+                            ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+            builder.environment().putAll(JvmOptions.listEnvironment(config, cluster.memoryProfile()));
+            Files.writeString(getPidFile(), builder.start().pid() + "\n");
         } catch (IOException e) {
             throw OperationException.ofFailure("cannot start " + config.id(), e);
         }

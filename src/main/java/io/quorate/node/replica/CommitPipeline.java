@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class CommitPipeline implements CommitService {
     private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /**
+     * A batch costs every node an fsync and several wake-ups. Holding the next one for this long per request makes
+     * batches grow to the maximum hold above 15,000 requests/s, and delays nothing well below that rate.
+     */
+    private static final long PACING_NANOS_PER_REQUEST = TimeUnit.MICROSECONDS.toNanos(64);
+
     /** A write, or a read confirmation if {@code payload} is null. */
     private record Request(long epoch, byte @Nullable [] payload, Callback callback) {}
 
@@ -45,6 +51,7 @@ final class CommitPipeline implements CommitService {
     private final Queue<WaitingRead> unconfirmedReads = new ArrayDeque<>();
     private final Queue<WaitingRead> confirmedReads = new ArrayDeque<>();
     private long lastAppendedIndex;
+    private long nextBatchNanos;
     private @Nullable Future<?> holdTimer;
 
     CommitPipeline(ReplicationProtocol protocol, ReplicationExecutor executor, ReplicaState state, ApplyFeeder feeder) {
@@ -128,10 +135,12 @@ final class CommitPipeline implements CommitService {
     private void drainRequests() {
         long nowNanos = System.nanoTime();
         long previousIndex = lastAppendedIndex;
-        for (int remaining = requests.size(); remaining > 0; remaining--) {
+        int requestCount = requests.size();
+        for (int remaining = requestCount; remaining > 0; remaining--) {
             submitRequest(requests.remove(), nowNanos);
         }
         if (lastAppendedIndex != previousIndex) {
+            nextBatchNanos = nowNanos + requestCount * PACING_NANOS_PER_REQUEST;
             holdTimer = executor.scheduleInput(this::drainRequests, MAX_HOLD_NANOS);
             return;
         }
@@ -159,7 +168,9 @@ final class CommitPipeline implements CommitService {
 
     /** Starts the next batch if the last one is committed, and completes the reads that {@code appliedIndex} covers. */
     void completePoll(long appliedIndex) {
-        if (holdTimer != null && feeder.getCommitIndex() >= lastAppendedIndex) {
+        if (holdTimer != null
+                && feeder.getCommitIndex() >= lastAppendedIndex
+                && System.nanoTime() - nextBatchNanos >= 0) {
             holdTimer.cancel(false);
             executor.runInput(this::drainRequests);
         }

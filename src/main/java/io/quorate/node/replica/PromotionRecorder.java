@@ -38,7 +38,7 @@ final class PromotionRecorder {
                     commitIndex,
                     GroupEvent.Type.PROMOTION,
                     node.id(),
-                    cause,
+                    commitIndex == 1 ? "group created" : cause,
                     durationMillis));
         }
         boolean hasPrimary = state.primary() != null && state.role() != Role.STARTING;

@@ -1,26 +1,27 @@
 package io.quorate.node.warmup;
 
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.CommitService;
+import io.quorate.sql.DdlService;
+import io.quorate.sql.RowSet;
+import io.quorate.sql.StatementContext;
+import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.CatalogChange;
 import io.quorate.store.CatalogEntry;
-import io.quorate.sql.CommitService;
-import java.util.concurrent.CompletableFuture;
-import io.quorate.sql.DdlService;
-import io.quorate.schema.ErrorCode;
-import io.quorate.sql.runtime.ExecutionControl;
-import java.util.concurrent.Executor;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.quorate.sql.RowSet;
 import io.quorate.store.SessionResult;
-import io.quorate.schema.SqlException;
-import io.quorate.sql.StatementContext;
 import io.quorate.store.Store;
-import io.quorate.schema.TableDefinition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Commits entries directly to a scratch store, with no log and no peers. Thread-safe. */
 final class ScratchLog implements CommitService, DdlService {
     private static final long EPOCH = 1;
-
 
     private final Store store;
     private final Executor applyExecutor;
@@ -64,14 +65,19 @@ final class ScratchLog implements CommitService, DdlService {
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> changeCatalog(long epoch, List<CatalogChange> changes, @Nullable SessionResult sessionResult) {
+    public CompletableFuture<@Nullable Void> changeCatalog(
+            long epoch, List<CatalogChange> changes, @Nullable SessionResult sessionResult) {
         CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
-        submit(epoch, new CatalogEntry(changes, List.of(), sessionResult).encode(), error -> ExecutionControl.completeFuture(result, error));
+        submit(
+                epoch,
+                new CatalogEntry(changes, List.of(), sessionResult).encode(),
+                error -> ExecutionControl.completeFuture(result, error));
         return result;
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> alterTable(long epoch, TableDefinition table, String statement, StatementContext context) {
+    public CompletableFuture<@Nullable Void> alterTable(
+            long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
         return CompletableFuture.failedFuture(SqlException.unsupported("migrations of a scratch table"));
     }
 

@@ -1,29 +1,29 @@
 package io.quorate.node.warmup;
 
-import java.util.concurrent.BlockingQueue;
 import io.quorate.platform.Directories;
-import java.time.Duration;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.time.LocalDateTime;
-import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Text;
 import io.quorate.sql.PreparedStatement;
 import io.quorate.sql.ResultColumn;
 import io.quorate.sql.ResultSink;
+import io.quorate.sql.Role;
+import io.quorate.sql.Session;
 import io.quorate.sql.SessionOptions;
 import io.quorate.sql.SqlEngine;
-import io.quorate.schema.SqlException;
-import java.nio.charset.StandardCharsets;
+import io.quorate.sql.UpdateResult;
 import io.quorate.store.Store;
 import io.quorate.store.StoreOptions;
-import io.quorate.schema.value.Text;
-import java.util.concurrent.ThreadLocalRandom;
-import io.quorate.sql.UpdateResult;
-import io.quorate.sql.Role;
 import java.math.BigDecimal;
-import io.quorate.sql.Session;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs typical writes through a SQL engine on a scratch store. A replica executes no writes, so without this a new
@@ -73,11 +73,19 @@ public final class WritePathWarmUp {
             runRound(List.of(openClient(sql, _ -> new Object[0])), 0);
         }
         List<Client> clients = List.of(
-                openClient("INSERT INTO scratch.items VALUES (NULL, ?, ?, ?, 0, ?, ?, ?)",
-                        round -> new Object[] {round * round, round % 5, createPrice(round), createTime(round), Text.of("Code-" + round), createContent(round)}),
-                openClient("UPDATE scratch.items SET price = ?, content = ?, version = version + 1 WHERE id = ?",
+                openClient("INSERT INTO scratch.items VALUES (NULL, ?, ?, ?, 0, ?, ?, ?)", round -> new Object[] {
+                    round * round,
+                    round % 5,
+                    createPrice(round),
+                    createTime(round),
+                    Text.of("Code-" + round),
+                    createContent(round)
+                }),
+                openClient(
+                        "UPDATE scratch.items SET price = ?, content = ?, version = version + 1 WHERE id = ?",
                         round -> new Object[] {createPrice(round), createContent(round), pickId(round)}),
-                openClient("UPDATE scratch.items SET owner_id = ?, changed_at = ?, code = ?, version = version + 1 WHERE id = ?",
+                openClient(
+                        "UPDATE scratch.items SET owner_id = ?, changed_at = ?, code = ?, version = version + 1 WHERE id = ?",
                         round -> new Object[] {round, createTime(-round), Text.of("New-" + round), pickId(round)}),
                 openClient("SELECT * FROM scratch.items WHERE id = ?", round -> new Object[] {pickId(round)}),
                 openClient("DELETE FROM scratch.items WHERE id = ?", round -> new Object[] {round / 2}));
@@ -104,14 +112,16 @@ public final class WritePathWarmUp {
     }
 
     private Client openClient(String sql, LongFunction<Object[]> parameters) {
-        Session session = engine.openSession(new SessionOptions(++lastConnectionId, "warm-up", "localhost", Role.ADMIN, true, tasks::add, () -> {}));
+        Session session = engine.openSession(
+                new SessionOptions(++lastConnectionId, "warm-up", "localhost", Role.ADMIN, true, tasks::add, () -> {}));
         byte[] text = sql.getBytes(StandardCharsets.UTF_8);
         return new Client(session, session.prepare(text, 0, text.length), parameters);
     }
 
     private void runRound(List<Client> clients, long round) throws InterruptedException {
         runningCount = clients.size();
-        clients.forEach(client -> client.session().execute(client.statement(), client.parameters().apply(round), sink));
+        clients.forEach(client ->
+                client.session().execute(client.statement(), client.parameters().apply(round), sink));
         while (runningCount > 0) {
             tasks.take().run();
         }

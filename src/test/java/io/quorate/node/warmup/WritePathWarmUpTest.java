@@ -1,9 +1,11 @@
 package io.quorate.node.warmup;
 
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class WritePathWarmUpTest {
     @Test
     void runsEveryStatementWithoutErrorAndDeletesItsStore(@TempDir Path directory) throws InterruptedException {
