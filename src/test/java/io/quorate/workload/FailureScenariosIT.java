@@ -13,12 +13,12 @@ import io.quorate.workload.bench.BenchSettings;
 import io.quorate.workload.bench.Correctness;
 import io.quorate.workload.bench.MigrationResult;
 import io.quorate.workload.bench.MigrationRun;
-import io.quorate.workload.faults.FaultReport;
 import io.quorate.workload.faults.ListWorkload;
 import io.quorate.workload.group.FaultInjector;
 import io.quorate.workload.group.GroupAdmin;
 import io.quorate.workload.group.TemporaryGroup;
 import io.quorate.workload.history.History;
+import io.quorate.workload.history.Promise;
 import io.quorate.workload.load.LoadSettings;
 import io.quorate.workload.load.TableWorkload;
 import io.quorate.workload.load.Traffic;
@@ -131,7 +131,7 @@ class FailureScenariosIT {
                     .filteredOn(read -> read.onPrimary() && read.time().startNanos() > cutOverNanos)
                     .anyMatch(read -> read.node().equals(leftOut))
                     .allMatch(read -> read.generation() == 1);
-            assertPassed(FaultReport.checkHistory(history, 1, List.of()).checks());
+            assertPassed(Promise.checkAll(history));
         }
     }
 
@@ -200,8 +200,7 @@ class FailureScenariosIT {
             injector.startNode(replicas.getFirst());
             workload.waitForAcknowledgedWrite();
             admin.listNodeIds().forEach(injector::startNode);
-            assertPassed(FaultReport.checkHistory(workload.finishHistory(), 1, List.of())
-                    .checks());
+            assertPassed(Promise.checkAll(workload.finishHistory()));
         }
     }
 

@@ -29,7 +29,7 @@ class FaultBenchIT {
     void keepsEveryPromiseUnderEveryFault() {
         FaultReport report = runBench(LaunchOptions.forTemporaryCluster(), Fault.values());
 
-        assertThat(report.checks()).hasSize(Promise.values().length).allMatch(Check::passed);
+        assertThat(report.checks()).hasSizeGreaterThan(Promise.values().length).allMatch(Check::passed);
         assertThat(report.writes()).containsKeys(WriteOutcome.values());
         assertThat(report.primaryReads()).isPositive();
         assertThat(report.indexAudits()).isPositive();
@@ -58,6 +58,31 @@ class FaultBenchIT {
                 """);
 
         assertDetected(defect, Fault.PAUSE_REPLICA, Promise.P3_ONE_LAYOUT_PER_READ);
+    }
+
+    @Test
+    void detectsPromotionThatCountsRestoredMachine() throws IOException {
+        SeededDefect defect = new SeededDefect(
+                "io.quorate.replication.Membership", "majority < voterCount ? majority + 1 : majority", "majority");
+
+        assertDetected(
+                defect,
+                Fault.RESTORED_MACHINE_IN_MAJORITY,
+                Promise.P1_ACKNOWLEDGED_WRITES_SURVIVE,
+                Promise.P5_REFUSAL_WITHOUT_MAJORITY);
+    }
+
+    @Test
+    void detectsCommitByMinority() throws IOException {
+        SeededDefect defect = new SeededDefect(
+                "io.quorate.replication.Membership", "verifiedCount >= majority", "verifiedCount >= 2");
+
+        assertDetected(
+                defect,
+                Fault.ISOLATE_PRIMARY_WITH_REPLICA,
+                Promise.P2_SINGLE_PRIMARY,
+                Promise.P5_REFUSAL_WITHOUT_MAJORITY,
+                Promise.LINEARIZABLE_PRIMARY);
     }
 
     private void assertDetected(SeededDefect defect, Fault fault, Promise... violated) throws IOException {

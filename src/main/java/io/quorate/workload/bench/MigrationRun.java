@@ -87,8 +87,7 @@ public final class MigrationRun {
             long submitNanos = Timing.getNanos();
             tasks.start("alter-table", this::executeAlterTable);
             tasks.start(
-                    "progress",
-                    () -> ProgressLog.logProgress(group, traffic, settings.log(), tasks, this::detectRollback));
+                    "progress", () -> ProgressLog.logProgress(group, traffic, settings.log(), tasks, this::detectEnd));
             if (plan instanceof FaultPlan.MainJobFaults(Duration t0)) {
                 scheduleMainJobFaults(tasks, TimeRange.startAt(submitNanos, t0), replicas);
             }
@@ -150,13 +149,17 @@ public final class MigrationRun {
             statementEndNanos = Timing.getNanos();
         } catch (SQLException e) {
             // A migration outlives its primary and its client's connection; the monitor sees when it ends.
-            if (WriteOutcome.classifyFailure(e) == WriteOutcome.REFUSED || !monitor.isChangeObservable()) {
+            if (WriteOutcome.classifyFailure(e) == WriteOutcome.REFUSED) {
                 migrationFailure = SqlSession.describeFailure(e);
             }
         }
     }
 
-    private void detectRollback(GroupMigration migration) {
+    /** Covers the outcomes that reads do not show, in case the statement's connection was lost. */
+    private void detectEnd(GroupMigration migration) {
+        if (migration.state() == GroupMigration.State.COMPLETED && statementEndNanos == Timing.NEVER) {
+            statementEndNanos = Timing.getNanos();
+        }
         if (migration.state() == GroupMigration.State.ROLLED_BACK) {
             migrationFailure = "rolled back: " + migration.error();
         }

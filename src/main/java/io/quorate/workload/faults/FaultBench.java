@@ -4,10 +4,13 @@ import io.quorate.cluster.Deadline;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.Json;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.workload.Findings;
 import io.quorate.workload.Tasks;
 import io.quorate.workload.Timing;
+import io.quorate.workload.client.SqlEndpoint;
 import io.quorate.workload.group.FaultInjector;
 import io.quorate.workload.group.GroupAdmin;
 import io.quorate.workload.group.TargetGroup;
@@ -63,14 +66,33 @@ public final class FaultBench {
         try (ListWorkload workload =
                 new ListWorkload(group, settings.rowCount(), settings.requestsPerSecond(), settings.seed())) {
             FaultBench bench = new FaultBench(group, settings, workload);
-            driver.accept(bench);
-            History history = workload.finishHistory();
-            FaultReport report = FaultReport.checkHistory(history, settings.seed(), bench.injectedFaults);
+            Findings recoveryFailures = new Findings();
+            List<SqlEndpoint> finalNodes = group.getEndpoints().nodes();
+            try {
+                driver.accept(bench);
+            } catch (OperationException e) {
+                settings.log().accept(e.getMessage());
+                recoveryFailures.add(e.getMessage());
+                finalNodes = bench.listServingNodes();
+                if (finalNodes.isEmpty()) {
+                    throw e;
+                }
+            }
+            History history = workload.finishHistory(finalNodes);
+            FaultReport report = FaultReport.checkHistory(
+                    history, recoveryFailures.summarize(), settings.seed(), bench.injectedFaults);
             if (settings.historyFile() != null) {
                 Json.MAPPER.writeValue(settings.historyFile(), history);
             }
             return report;
         }
+    }
+
+    private List<SqlEndpoint> listServingNodes() {
+        return group.getAdmin().readGroup().listStatuses().stream()
+                .filter(NodeStatus::isServing)
+                .map(status -> group.getEndpoints().getNode(status.id()))
+                .toList();
     }
 
     private void runRounds() {

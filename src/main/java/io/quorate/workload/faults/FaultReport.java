@@ -1,16 +1,17 @@
 package io.quorate.workload.faults;
 
 import io.quorate.workload.Check;
+import io.quorate.workload.Findings;
 import io.quorate.workload.Report;
 import io.quorate.workload.client.WriteOutcome;
 import io.quorate.workload.history.History;
 import io.quorate.workload.history.Promise;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The verdict on a recorded history.
@@ -39,11 +40,10 @@ public record FaultReport(
      */
     public record InjectedFault(Fault fault, boolean aroundCutOver, double offsetMs, boolean afterNewLayout) {}
 
-    public static FaultReport checkHistory(History history, long seed, List<InjectedFault> faults) {
-        List<Check> checks = Stream.of(Promise.values())
-                .parallel()
-                .map(promise -> promise.checkHistory(history))
-                .toList();
+    static FaultReport checkHistory(
+            History history, Findings.Summary recoveryFailures, long seed, List<InjectedFault> faults) {
+        List<Check> checks = new ArrayList<>(Promise.checkAll(history));
+        checks.add(Check.requireNone("recovery_after_faults", recoveryFailures));
         long primaryReads =
                 history.reads().stream().filter(History.Read::onPrimary).count();
         long completedMigrations = history.migrations().stream()

@@ -163,7 +163,15 @@ final class FaultRound {
 
     private void isolateMinority(List<String> minority) {
         injector.isolateNodes(minority);
-        recordMinority(minority, workload::waitForAcknowledgedWrite);
+        recordMinority(
+                minority,
+                () -> holdAfter(() -> Timing.waitUntil(
+                        "the majority has a primary",
+                        ListWorkload.RECOVERY_TIMEOUT,
+                        () -> admin.readGroup()
+                                .findPrimary()
+                                .filter(member -> !minority.contains(member.id()))
+                                .isPresent())));
         injector.healNetwork();
     }
 

@@ -48,7 +48,7 @@ public final class ListWorkload implements AutoCloseable {
         this.initialRowCount = initialRowCount;
         this.keys = new ListKeys(initialRowCount, random);
         ListTable.createTable(PrimaryLocator.findPrimary(nodes), initialRowCount);
-        waitForCatchUp();
+        waitForCatchUp(nodes);
         int clientCount = Math.ceilDiv(requestsPerSecond, REQUESTS_PER_CONNECTION_SECOND);
         Duration interval = Duration.ofSeconds(clientCount).dividedBy(requestsPerSecond);
         for (SqlEndpoint node : nodes) {
@@ -110,9 +110,14 @@ public final class ListWorkload implements AutoCloseable {
 
     /** Stops the clients, reads the table from every node, and returns the history. No fault may be in force. */
     public History finishHistory() {
+        return finishHistory(nodes);
+    }
+
+    /** Like {@link #finishHistory()}, with the final table read from {@code servingNodes} only. */
+    History finishHistory(List<SqlEndpoint> servingNodes) {
         tasks.stop(ListClient.RESPONSE_TIMEOUT);
-        waitForCatchUp();
-        return recorder.createHistory(initialRowCount, Parallel.mapAll(nodes, node -> {
+        waitForCatchUp(servingNodes);
+        return recorder.createHistory(initialRowCount, Parallel.mapAll(servingNodes, node -> {
             ListTable.Rows rows = waitForRows(node, 0, Long.MAX_VALUE);
             return new History.FinalTable(node.getName(), rows.generation(), rows.rowCount(), rows.lists());
         }));
@@ -140,10 +145,10 @@ public final class ListWorkload implements AutoCloseable {
         return waitForResult("migration %s %s".formatted(getMigrationId(), description), request::get, condition);
     }
 
-    /** Inserts a row and waits until every node shows it. */
-    private void waitForCatchUp() {
+    /** Inserts a row and waits until each of {@code servingNodes} shows it. */
+    private void waitForCatchUp(List<SqlEndpoint> servingNodes) {
         long key = waitForResult("a write is acknowledged", this::insertRow, _ -> true);
-        nodes.forEach(node -> waitForRows(node, key, key));
+        servingNodes.forEach(node -> waitForRows(node, key, key));
     }
 
     private long insertRow() throws SQLException {

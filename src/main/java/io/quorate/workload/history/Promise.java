@@ -3,6 +3,8 @@ package io.quorate.workload.history;
 import io.quorate.cluster.Names;
 import io.quorate.workload.Check;
 import io.quorate.workload.Findings;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The promises that a history is checked against. docs/guarantees.md states each one. */
 public enum Promise {
@@ -15,7 +17,14 @@ public enum Promise {
     MONOTONIC_REPLICA_READS,
     ATOMIC_TRANSACTIONS;
 
-    public Check checkHistory(History history) {
+    public static List<Check> checkAll(History history) {
+        return Stream.of(values())
+                .parallel()
+                .map(promise -> promise.checkHistory(history))
+                .toList();
+    }
+
+    Check checkHistory(History history) {
         Findings violations = new Findings();
         switch (this) {
             case P1_ACKNOWLEDGED_WRITES_SURVIVE -> DurabilityChecker.checkHistory(history, violations);
