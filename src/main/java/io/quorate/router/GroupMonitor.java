@@ -10,6 +10,7 @@ import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.relay.RelayMessage.NodeState;
+import io.quorate.mysql.server.MemoryPool;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -44,7 +45,7 @@ final class GroupMonitor {
     private final Map<String, MemberWatcher> watchers = new HashMap<>();
     private final Map<Long, RouterSession> sessionsByConnectionId = new ConcurrentHashMap<>();
     private final Semaphore primaryReads = new Semaphore(MAX_PRIMARY_READS);
-    private final Semaphore heldBytes;
+    private final MemoryPool heldMemory;
     private Map<String, String> memberDescriptors = Map.of();
     private volatile RoutingTable table = RoutingTable.createEmpty();
 
@@ -52,7 +53,8 @@ final class GroupMonitor {
         this.name = name;
         this.router = router;
         this.eventLoop = eventLoop;
-        heldBytes = new Semaphore((int) (router.limits().getMaxRequestBytes() * MAX_HELD_MEMORY_FRACTION));
+        heldMemory = new MemoryPool("held requests", (int)
+                (router.limits().getRequestMemory().getCapacityBytes() * MAX_HELD_MEMORY_FRACTION));
     }
 
     /** Starts watching. The nodes of {@code clusterFileGroup} are used until a node reports the replicated membership. */
@@ -86,8 +88,8 @@ final class GroupMonitor {
         return primaryReads;
     }
 
-    Semaphore getHeldBytePermits() {
-        return heldBytes;
+    MemoryPool getHeldMemory() {
+        return heldMemory;
     }
 
     void addSession(long connectionId, RouterSession session) {

@@ -13,7 +13,6 @@ import io.quorate.mysql.auth.PasswordProof;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.relay.RelayMessage.Attach;
 import io.quorate.mysql.relay.RelayMessage.Request;
-import io.quorate.mysql.relay.SessionState;
 import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.server.CommandHandler;
 import io.quorate.schema.ErrorCode;
@@ -43,12 +42,12 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
     private final Login login;
     private final PasswordProof proof;
     private final RoutePolicy policy;
+    private final RetainedState state;
     private final long sessionId = RANDOM.nextLong();
 
     /** Not tried again before a wait for the next routing table, or before {@code failedRoutesExpiry}. */
     private final Set<Route> failedRoutes = new HashSet<>();
 
-    private SessionState state = SessionState.createInitial();
     private @Nullable PendingRequest request;
     private @Nullable NodeConnection node;
 
@@ -78,6 +77,7 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
         this.client = client;
         this.login = login;
         this.proof = proof;
+        state = new RetainedState(router.limits().getRequestMemory());
         eventLoop = client.getChannel().eventLoop();
         policy = writable
                 ? new RoutePolicy.Write()
@@ -142,6 +142,7 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
         closed = true;
         group.removeSession(login.connectionId(), this);
         detachFromNode();
+        state.releaseMemory();
     }
 
     /** Sends the request, or first takes the next step toward a node that can serve it. */
@@ -167,7 +168,7 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
     }
 
     private @Nullable Route selectRoute(RoutingTable table) {
-        if (attachedRoute != null && (isWritable() || state.inTransaction() || state.holdsResources())) {
+        if (attachedRoute != null && (isWritable() || state.isInTransaction() || state.holdsResources())) {
             return attachedRoute;
         }
         Route killRoute = isWritable() ? null : findKillRoute();
@@ -186,14 +187,19 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
     private void attachToNode(Route route) {
         detachFromNode();
         Attach attach = new Attach(
-                sessionId, ++generation, isWritable() ? route.epoch() : Attach.READ_ONLY, login, proof, state);
+                sessionId,
+                ++generation,
+                isWritable() ? route.epoch() : Attach.READ_ONLY,
+                login,
+                proof,
+                state.createSnapshot());
         node = NodeConnection.open(eventLoop, router, route, attach, this);
         nodeIsNew = true;
     }
 
     private void handleAttached(RelayMessage.Attached attached) {
         attachedRoute = requireNonNull(node).getRoute();
-        state = state.applyUpdate(attached.update());
+        state.applyUpdate(attached.update());
         if (request != null) {
             routeRequest();
             return;
@@ -215,7 +221,7 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
     }
 
     private void handleResponse(PendingRequest answered, RelayMessage.Response response) {
-        state = state.applyUpdate(response.update());
+        state.applyUpdate(response.update());
         releasePrimaryReadPermit();
         byte[] packets = answered.prependBufferedParts(response.packets());
         if (response.nextStatementOffset() == 0) {
@@ -261,17 +267,21 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
         int sizeBytes = request == null ? 0 : request.getSizeBytes();
         if (table.refusal() != null || holdDeadline.isExpired()) {
             failRequest(requireNonNullElse(table.refusal(), lastFailure));
-        } else if (!group.getHeldBytePermits().tryAcquire(sizeBytes)) {
-            failRequest("the router's memory for held requests is full");
-        } else {
-            held = true;
-            router.metrics().holds().inc();
-            var _ = table.superseded().thenRunAsync(() -> resumeRequest(sizeBytes), eventLoop);
+            return;
         }
+        try {
+            group.getHeldMemory().reserveMemory(sizeBytes);
+        } catch (SqlException e) {
+            failRequest(e.getMessage());
+            return;
+        }
+        held = true;
+        router.metrics().holds().inc();
+        var _ = table.superseded().thenRunAsync(() -> resumeRequest(sizeBytes), eventLoop);
     }
 
     private void resumeRequest(int heldBytes) {
-        group.getHeldBytePermits().release(heldBytes);
+        group.getHeldMemory().releaseMemory(heldBytes);
         held = false;
         failedRoutes.clear();
         routeRequest();

@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import io.quorate.schema.SqlException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +11,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Exactly one terminal call ({@link #endResultSet}, {@link #completeUpdate} or {@link #failStatement}) is made, on
  * the session's event loop, possibly before the {@code execute} call returns. The session accepts its next statement
  * from within that call. The other calls come either from the event loop, for a small result, or from a worker
- * thread, which the sink may block for back-pressure.
+ * thread. No call blocks.
  */
 public interface ResultSink {
     void beginResultSet(List<ResultColumn> columns);
 
     /** Consumes one row, or throws {@code SqlException} to abort the statement. The sink may retain the array. */
     void writeRow(@Nullable Object[] values);
+
+    /** Returns what a worker must wait for before it writes another row. */
+    default CompletableFuture<?> getWritability() {
+        return CompletableFuture.completedFuture(true);
+    }
 
     void endResultSet();
 

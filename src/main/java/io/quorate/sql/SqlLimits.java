@@ -27,5 +27,8 @@ public final class SqlLimits {
     /** The amount of data whose processing counts as much as one scanned row. */
     public static final int BYTES_PER_WORK_UNIT = 512;
 
+    /** The long statements that may wait for a processor before further ones are refused. */
+    public static final int MAX_QUEUED_STATEMENTS = 512;
+
     private SqlLimits() {}
 }

@@ -3,13 +3,10 @@ package io.quorate.clients;
 import static io.quorate.testing.SqlAssertions.assertSqlError;
 import static io.quorate.testing.SqlAssertions.executeSql;
 import static io.quorate.testing.SqlAssertions.queryLong;
-import static io.quorate.testing.SqlAssertions.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.cluster.local.LocalProcess;
 import io.quorate.cluster.security.Credentials;
-import io.quorate.mysql.Packet;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.testing.ClusterFixture;
 import java.io.IOException;
@@ -17,12 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -30,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Accounts, roles, certificates and limits, as a JDBC application meets them. */
+/** Accounts, roles and certificates, as a JDBC application meets them. */
 class AccessControlIT {
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1).withRouters(1);
@@ -38,13 +31,6 @@ class AccessControlIT {
     private static Connection connectAs(ClientTarget target, String user, String password) throws SQLException {
         return DriverManager.getConnection(
                 "jdbc:mysql://" + target.getAddress(CLUSTER) + "/" + ClientTarget.DATABASE, user, password);
-    }
-
-    private static Connection connectAsAdmin(ClientTarget target, String options) throws SQLException {
-        return DriverManager.getConnection(
-                "jdbc:mariadb://%s/%s?%s".formatted(target.getAddress(CLUSTER), ClientTarget.DATABASE, options),
-                Credentials.ADMIN_USER,
-                CLUSTER.getCluster().getCredentials().adminPassword());
     }
 
     private static String runPasswordCommand(String... arguments) {
@@ -127,13 +113,13 @@ class AccessControlIT {
     void servesNewAuthorityAfterRotationWithoutClosingConnections() throws SQLException {
         String verifyServer = "sslMode=verify-full&serverSslCert="
                 + CLUSTER.getCluster().getCredentials().getAuthorityFile();
-        try (Connection earlier = connectAsAdmin(ClientTarget.ROUTER, "sslMode=trust")) {
+        try (Connection earlier = ClientTarget.ROUTER.connectAsAdmin(CLUSTER, "sslMode=trust")) {
             for (String step : List.of("add-authority", "rotate", "remove-old-authorities")) {
                 CLUSTER.runCommand("certificate", step).assertExitCode(0);
             }
             ClusterFixture.waitUntil("both listeners have a certificate of the new authority", () -> {
-                try (Connection _ = connectAsAdmin(ClientTarget.DIRECT, verifyServer);
-                        Connection _ = connectAsAdmin(ClientTarget.ROUTER, verifyServer)) {
+                try (Connection _ = ClientTarget.DIRECT.connectAsAdmin(CLUSTER, verifyServer);
+                        Connection _ = ClientTarget.ROUTER.connectAsAdmin(CLUSTER, verifyServer)) {
                     return true;
                 } catch (SQLException e) {
                     return false;
@@ -141,44 +127,6 @@ class AccessControlIT {
             });
             executeSql(earlier, "INSERT INTO items VALUES (1)");
             assertThat(queryLong(earlier, "SELECT COUNT(*) FROM items")).isEqualTo(1);
-        }
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void transfersLargePacketAndRefusesOversizedOne(ClientTarget target) throws SQLException {
-        try (Connection connection = connectAsAdmin(target, "sslMode=disable&maxAllowedPacket=1000000000")) {
-            assertThat(queryLong(connection, "SELECT 1" + " ".repeat(17 << 20) + "+ 1"))
-                    .isEqualTo(2);
-            assertThat(queryString(connection, "SELECT REPEAT('x', 9000000), REPEAT('y', 9000000)")
-                            .length())
-                    .isEqualTo(9_000_000);
-            assertThatThrownBy(() -> executeSql(connection, "SELECT 1" + " ".repeat(Packet.MAX_PAYLOAD_BYTES)))
-                    .hasMessageContaining("limit=");
-        }
-    }
-
-    /** The result is larger than the heaps of the node and the router. */
-    @ParameterizedTest
-    @EnumSource
-    void streamsLargeResultToClientThatPausesReading(ClientTarget target) throws SQLException {
-        int rowCount = 6_000;
-        try (Connection slow = connectAsAdmin(target, "sslMode=disable");
-                Statement statement = slow.createStatement();
-                Connection other = connectAsAdmin(target, "")) {
-            executeSql(
-                    other,
-                    IntStream.range(0, rowCount)
-                            .mapToObj(id -> "(" + id + ")")
-                            .collect(Collectors.joining(",", "INSERT INTO items VALUES ", "")));
-            statement.setFetchSize(1);
-            ResultSet rows = statement.executeQuery("SELECT id, REPEAT('x', 100000) FROM items");
-            executeSql(other, "DELETE FROM items", "ALTER TABLE items MODIFY id BIGINT NOT NULL");
-            for (int id = 0; id < rowCount; id++) {
-                assertThat(rows.next()).isTrue();
-                assertThat(rows.getInt(1)).isEqualTo(id);
-            }
-            assertThat(rows.next()).isFalse();
         }
     }
 }

@@ -2,10 +2,13 @@ package io.quorate.clients;
 
 import io.quorate.cluster.Address;
 import io.quorate.cluster.security.ClientOptionFile;
+import io.quorate.cluster.security.Credentials;
 import io.quorate.testing.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 
 /** The two ways in which a client reaches the primary of group g1. */
@@ -27,6 +30,14 @@ enum ClientTarget {
         return Files.writeString(
                 directory.resolve(name() + ".cnf"),
                 options.replaceAll("port=\\d+", "port=" + getAddress(cluster).port()));
+    }
+
+    /** Connects with MariaDB Connector/J and the URL parameters {@code options}. */
+    Connection connectAsAdmin(ClusterFixture cluster, String options) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:mariadb://%s/%s?%s".formatted(getAddress(cluster), DATABASE, options),
+                Credentials.ADMIN_USER,
+                cluster.getCluster().getCredentials().adminPassword());
     }
 
     static void resetDatabase(ClusterFixture cluster) throws SQLException {

@@ -53,7 +53,7 @@ public final class JvmOptions {
 
     private static final String SMALL_NODE_MALLOC = "glibc.malloc.arena_max=2";
 
-    private static final List<String> ROUTER = List.of("-XX:+UseG1GC", "-Xmx512m", "-XX:MaxGCPauseMillis=5");
+    private static final List<String> ROUTER = List.of("-XX:+UseG1GC", "-Xms128m", "-Xmx1g", "-XX:MaxGCPauseMillis=5");
 
     private static final List<String> COORDINATOR =
             List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx512m", "-XX:TieredStopAtLevel=1");

@@ -63,7 +63,7 @@ public sealed interface RelayMessage {
         public static final long SEQUENCE_STEP = 2;
     }
 
-    /** Whole packets for the client, which precede the rest of a large response. */
+    /** Bytes for the client, which precede the rest of a large response. */
     record ResponsePart(byte[] packets) implements RelayMessage {}
 
     /**

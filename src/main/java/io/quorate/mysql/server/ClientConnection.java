@@ -46,9 +46,10 @@ import org.slf4j.LoggerFactory;
 public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
     private static final int LOGIN_TIMEOUT_SECONDS = 30;
+    private static final int WRITE_TIMEOUT_SECONDS = 60;
     private static final int MAX_QUEUED_COMMANDS = 4;
 
-    /** The limit on a packet before authentication, and the size up to which a request needs no reservation. */
+    /** The limit on a packet before authentication, and the size up to which a message needs no reservation. */
     private static final int SMALL_PACKET_BYTES = 16 << 10;
 
     private final Channel channel;
@@ -87,9 +88,31 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         return channel;
     }
 
-    /** Sends encoded packets. Thread-safe. */
+    /**
+     * Sends encoded packets. Large ones close the connection if the client does not read them in time, or if other
+     * clients' unread responses have used up the memory for them. Thread-safe.
+     */
     public ChannelFuture sendPackets(byte[] packets) {
-        return channel.writeAndFlush(Unpooled.wrappedBuffer(packets));
+        int reservation = computeReservation(packets.length);
+        try {
+            limits.getResponseMemory().reserveMemory(reservation);
+        } catch (SqlException e) {
+            closeWithWarning(e.getMessage());
+            return channel.newFailedFuture(e);
+        }
+        ChannelFuture written = channel.writeAndFlush(Unpooled.wrappedBuffer(packets));
+        if (reservation > 0) {
+            Future<?> timeout = channel.eventLoop()
+                    .schedule(
+                            () -> closeWithWarning("no read within timeout=" + WRITE_TIMEOUT_SECONDS + " s"),
+                            WRITE_TIMEOUT_SECONDS,
+                            TimeUnit.SECONDS);
+            written.addListener(_ -> {
+                timeout.cancel(false);
+                limits.getResponseMemory().releaseMemory(reservation);
+            });
+        }
+        return written;
     }
 
     /** Completes the login; see {@code PasswordVerifier.signCertificate}. */
@@ -108,7 +131,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
             if (closeAfterCommand) {
                 sendAndClose(packets);
             } else {
-                var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(packets), channel.voidPromise());
+                var _ = sendPackets(packets);
             }
         }
         dispatchQueuedPackets();
@@ -185,6 +208,11 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         handleFailure(cause);
+    }
+
+    private void closeWithWarning(String cause) {
+        LOG.warn("closing connection: id={}, client={}: {}", greeting.connectionId(), clientAddress, cause);
+        close();
     }
 
     private void handleFailure(Throwable cause) {
@@ -292,14 +320,14 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     private void reserveMemory(int payloadBytes) {
         PacketAssembler.checkLimit(payloadBytes, authenticated ? Packet.MAX_PAYLOAD_BYTES : SMALL_PACKET_BYTES);
         int additionalBytes = computeReservation(payloadBytes) - incompletePacketReservation;
-        limits.reserveMemory(additionalBytes);
+        limits.getRequestMemory().reserveMemory(additionalBytes);
         reservedBytes += additionalBytes;
         incompletePacketReservation += additionalBytes;
     }
 
     private void releaseMemory(int byteCount) {
         reservedBytes -= byteCount;
-        limits.releaseMemory(byteCount);
+        limits.getRequestMemory().releaseMemory(byteCount);
     }
 
     private static int computeReservation(int payloadBytes) {

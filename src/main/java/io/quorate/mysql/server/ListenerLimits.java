@@ -4,38 +4,42 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import java.util.concurrent.Semaphore;
 
-/** The connection count and request memory that all client connections of a process share. Thread-safe. */
+/** The connection count and memory that all client connections of a process share. Thread-safe. */
 public final class ListenerLimits {
     private static final int MAX_CONNECTIONS = 10_000;
     private static final int HEAP_BYTES_PER_CONNECTION = 128 << 10;
-    private static final int HEAP_BYTES_PER_REQUEST_BYTE = 8;
+    private static final int HEAP_BYTES_PER_POOL_BYTE = 8;
 
     private final int maxConnections;
-    private final int maxRequestBytes;
     private final Semaphore connections;
-    private final Semaphore requestBytes;
+    private final MemoryPool requestMemory;
+    private final MemoryPool responseMemory;
 
-    public ListenerLimits(int maxConnections, int maxRequestBytes) {
+    public ListenerLimits(int maxConnections, int poolBytes) {
         this.maxConnections = maxConnections;
-        this.maxRequestBytes = maxRequestBytes;
         connections = new Semaphore(maxConnections);
-        requestBytes = new Semaphore(maxRequestBytes);
+        requestMemory = new MemoryPool("requests and prepared statements", poolBytes);
+        responseMemory = new MemoryPool("unread responses", poolBytes);
     }
 
-    /** Returns limits under which clients cannot exhaust the heap of this process. */
+    /** Returns limits in proportion to the heap of this process. */
     public static ListenerLimits fromHeapSize() {
         long heapBytes = Runtime.getRuntime().maxMemory();
         return new ListenerLimits(
                 Math.clamp(heapBytes / HEAP_BYTES_PER_CONNECTION, 1, MAX_CONNECTIONS),
-                Math.clamp(heapBytes / HEAP_BYTES_PER_REQUEST_BYTE, 1, Integer.MAX_VALUE));
+                Math.clamp(heapBytes / HEAP_BYTES_PER_POOL_BYTE, 1, Integer.MAX_VALUE));
     }
 
     public int getConnectionCount() {
         return maxConnections - connections.availablePermits();
     }
 
-    public int getMaxRequestBytes() {
-        return maxRequestBytes;
+    public MemoryPool getRequestMemory() {
+        return requestMemory;
+    }
+
+    MemoryPool getResponseMemory() {
+        return responseMemory;
     }
 
     void acquireConnection() {
@@ -46,21 +50,5 @@ public final class ListenerLimits {
 
     void releaseConnection() {
         connections.release();
-    }
-
-    /** Reserves memory for request data, or throws error 1041. */
-    public void reserveMemory(int byteCount) {
-        if (byteCount > 0 && !requestBytes.tryAcquire(byteCount)) {
-            throw new SqlException(
-                    ErrorCode.OUT_OF_RESOURCES,
-                    "Out of request memory: needed=%d, available=%d, limit=%d bytes; retry later or send less at once"
-                            .formatted(byteCount, requestBytes.availablePermits(), maxRequestBytes));
-        }
-    }
-
-    public void releaseMemory(int byteCount) {
-        if (byteCount > 0) {
-            requestBytes.release(byteCount);
-        }
     }
 }

@@ -52,7 +52,7 @@ final class CommandProcessor {
         this.response = response;
         this.recorder = recorder;
         statistics = context.statistics();
-        statements = new StatementRegistry(recorder, context.limits());
+        statements = new StatementRegistry(recorder, context.limits().getRequestMemory());
         multiStatements = Capabilities.hasFlag(capabilities, Capabilities.MULTI_STATEMENTS);
     }
 

@@ -1,7 +1,6 @@
 package io.quorate.node.sql;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
 import io.quorate.mysql.ServerStatus;
@@ -14,9 +13,10 @@ import io.quorate.sql.ResultColumn;
 import io.quorate.sql.ResultSink;
 import io.quorate.sql.Session;
 import io.quorate.sql.UpdateResult;
+import io.quorate.sql.runtime.ExecutionControl;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * large one in parts, and waits for each to enter the socket before it sends the next.
  */
 final class ResponseWriter {
-    private static final int PART_BYTES = 128 << 10;
-    private static final int WRITE_TIMEOUT_SECONDS = 60;
+    static final int PART_BYTES = 128 << 10;
 
     private final PacketWriter out = new PacketWriter();
     private final Session session;
@@ -136,7 +135,7 @@ final class ResponseWriter {
     private final class Sink implements ResultSink {
         private final @Nullable ServerStatement statement;
         private ResultSetEncoder encoder = ResultShape.EMPTY.encoder();
-        private @Nullable ChannelFuture previousPart;
+        private CompletableFuture<@Nullable Void> writability = ExecutionControl.COMPLETED;
         private boolean inline;
 
         Sink(@Nullable ServerStatement statement) {
@@ -172,9 +171,13 @@ final class ResponseWriter {
                 cursor.addRow(row.drainBytes());
             } else if (out.endPacket().getLength() >= PART_BYTES
                     && !channel.eventLoop().inEventLoop()) {
-                awaitPreviousPart();
-                previousPart = target.sendPart(out.drainBytes());
+                writability = writability.isCompletedExceptionally() ? writability : sendPart();
             }
+        }
+
+        @Override
+        public CompletableFuture<?> getWritability() {
+            return writability;
         }
 
         @Override
@@ -205,16 +208,15 @@ final class ResponseWriter {
             }
         }
 
-        private void awaitPreviousPart() {
-            if (previousPart != null
-                    && !(previousPart.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                            && previousPart.isSuccess())) {
-                var _ = channel.close();
-                throw new SqlException(
-                        ErrorCode.QUERY_INTERRUPTED,
-                        "The client disconnected or did not read its result for timeout=%d s"
-                                .formatted(WRITE_TIMEOUT_SECONDS));
-            }
+        private CompletableFuture<@Nullable Void> sendPart() {
+            CompletableFuture<@Nullable Void> sent = new CompletableFuture<>();
+            target.sendPart(out.drainBytes())
+                    .addListener(result -> ExecutionControl.completeFuture(
+                            sent,
+                            result.isSuccess()
+                                    ? null
+                                    : new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was closed")));
+            return sent;
         }
     }
 }

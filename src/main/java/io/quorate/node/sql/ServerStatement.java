@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketAssembler;
 import io.quorate.mysql.PayloadReader;
-import io.quorate.mysql.server.ListenerLimits;
+import io.quorate.mysql.server.MemoryPool;
 import io.quorate.mysql.statement.ParameterDecoder;
 import io.quorate.mysql.statement.ResultSetEncoder;
 import io.quorate.schema.ByteReader;
@@ -33,7 +33,7 @@ final class ServerStatement {
     record Definition(String database, byte[] text, int parameterCount) {}
 
     /** What the statements of one session share. */
-    record Owner(StateRecorder recorder, ListenerLimits limits, Set<Cursor> openCursors) {}
+    record Owner(StateRecorder recorder, MemoryPool memory, Set<Cursor> openCursors) {}
 
     private final int id;
     private final Definition definition;
@@ -53,7 +53,7 @@ final class ServerStatement {
         this.definition = definition;
         this.owner = owner;
         parameters = new ParameterDecoder(definition.parameterCount(), parameterTypes);
-        owner.limits().reserveMemory(definition.text().length + OVERHEAD_BYTES);
+        owner.memory().reserveMemory(definition.text().length + OVERHEAD_BYTES);
     }
 
     static ServerStatement prepare(int id, byte[] text, Session session, Owner owner) {
@@ -121,7 +121,7 @@ final class ServerStatement {
     void appendLongData(byte[] body) {
         try {
             PacketAssembler.checkLimit(longDataBytes + body.length, Packet.MAX_PAYLOAD_BYTES);
-            owner.limits().reserveMemory(body.length);
+            owner.memory().reserveMemory(body.length);
             longDataBytes += body.length;
             PayloadReader reader = new PayloadReader(body);
             parameters.appendLongData(reader.readShort(), reader.readRemainingBytes());
@@ -153,7 +153,7 @@ final class ServerStatement {
     void reset() {
         closeCursor();
         parameters.clearLongData();
-        owner.limits().releaseMemory(longDataBytes);
+        owner.memory().releaseMemory(longDataBytes);
         longDataBytes = 0;
         for (; longDataCount > 0; longDataCount--) {
             owner.recorder().removeEntry(getStateKey(longDataCount));
@@ -166,7 +166,7 @@ final class ServerStatement {
 
     void close() {
         reset();
-        owner.limits().releaseMemory(definition.text().length + OVERHEAD_BYTES);
+        owner.memory().releaseMemory(definition.text().length + OVERHEAD_BYTES);
         owner.recorder().removeEntry(getStateKey(0));
     }
 

@@ -1,6 +1,6 @@
 package io.quorate.node.sql;
 
-import io.quorate.mysql.server.ListenerLimits;
+import io.quorate.mysql.server.MemoryPool;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.Session;
@@ -18,8 +18,8 @@ final class StatementRegistry {
     private final ServerStatement.Owner owner;
     private int lastStatementId;
 
-    StatementRegistry(StateRecorder recorder, ListenerLimits limits) {
-        owner = new ServerStatement.Owner(recorder, limits, new HashSet<>());
+    StatementRegistry(StateRecorder recorder, MemoryPool memory) {
+        owner = new ServerStatement.Owner(recorder, memory, new HashSet<>());
     }
 
     ServerStatement prepareStatement(byte[] text, Session session) {

@@ -22,6 +22,7 @@ public final class ExecutionControl {
 
     private volatile boolean cancelled;
     private volatile @Nullable Thread worker;
+    private @Nullable WorkerSlots slots;
     private long work;
     private long nextCheckWork = MAX_INLINE_WORK;
     private long timeoutNanos = Long.MAX_VALUE;
@@ -45,10 +46,29 @@ public final class ExecutionControl {
         }
     }
 
-    /** Declares that the calling thread is a worker that now runs the statement. */
-    public void attachWorker() {
+    /** Declares that the calling thread is a worker that now runs the statement, and waits for a slot. */
+    public void attachWorker(WorkerSlots workerSlots) {
+        workerSlots.acquireSlot();
+        slots = workerSlots;
         worker = Thread.currentThread();
         workerStartNanos = System.nanoTime();
+    }
+
+    /** Releases the worker's slot, if it has one, before the statement leaves its thread. */
+    public void releaseSlot() {
+        if (slots != null) {
+            slots.releaseSlot();
+            slots = null;
+        }
+    }
+
+    /** Waits for {@code future} regardless of cancellation, and rethrows its {@code SqlException}. */
+    public void awaitUninterruptibly(CompletableFuture<?> future) {
+        if (future.isDone()) {
+            joinFuture(future);
+        } else {
+            blockWithoutSlot(() -> joinFuture(future));
+        }
     }
 
     public void setTimeout(Duration timeout) {
@@ -75,7 +95,11 @@ public final class ExecutionControl {
         if (work > nextCheckWork) {
             requireWorker();
             checkInterruption();
-            nextCheckWork = work + MAX_INLINE_WORK;
+            // Much work at once means a large value, which every worker in the queue would otherwise hold in memory.
+            if (slots != null && units <= MAX_INLINE_WORK) {
+                slots.yieldSlot();
+                nextCheckWork = work + MAX_INLINE_WORK;
+            }
         }
     }
 
@@ -93,7 +117,8 @@ public final class ExecutionControl {
             if (now - startNanos >= maxWaitNanos) {
                 return false;
             }
-            LockSupport.parkNanos(Math.min(maxWaitNanos - (now - startNanos), timeoutNanos - (now - workerStartNanos)));
+            long parkNanos = Math.min(maxWaitNanos - (now - startNanos), timeoutNanos - (now - workerStartNanos));
+            blockWithoutSlot(() -> LockSupport.parkNanos(parkNanos));
         }
         return true;
     }
@@ -106,6 +131,19 @@ public final class ExecutionControl {
     public void checkCancellation() {
         if (cancelled) {
             throw new SqlException(ErrorCode.QUERY_INTERRUPTED, "Query execution was interrupted");
+        }
+    }
+
+    private void blockWithoutSlot(Runnable blockingCall) {
+        WorkerSlots released = slots;
+        releaseSlot();
+        try {
+            blockingCall.run();
+        } finally {
+            if (released != null) {
+                released.acquireSlot();
+                slots = released;
+            }
         }
     }
 

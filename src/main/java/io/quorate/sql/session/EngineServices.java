@@ -4,9 +4,11 @@ import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.Session;
 import io.quorate.sql.SessionOptions;
+import io.quorate.sql.SqlLimits;
 import io.quorate.sql.ddl.DdlExecutor;
 import io.quorate.sql.metadata.MetadataService;
 import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.runtime.WorkerSlots;
 import io.quorate.sql.transaction.TransactionManager;
 import io.quorate.store.Store;
 import java.util.Map;
@@ -27,6 +29,8 @@ public final class EngineServices {
     final StatementCache statements = new StatementCache();
     final NamedLocks namedLocks = new NamedLocks();
     final Semaphore memoryPool = MemoryAccount.createPool(Runtime.getRuntime().maxMemory() / MEMORY_POOL_DIVISOR);
+    final WorkerSlots workerSlots = new WorkerSlots(
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), SqlLimits.MAX_QUEUED_STATEMENTS);
     final Map<Long, SqlSession> sessions = new ConcurrentHashMap<>();
 
     /** A session runs one statement at a time, so the connection limit bounds the number of threads. */

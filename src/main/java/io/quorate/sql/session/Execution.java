@@ -281,7 +281,7 @@ final class Execution implements ExecutionContext, StatementContext {
 
     @Override
     public void awaitCommit(CompletableFuture<@Nullable Void> commit) {
-        ExecutionControl.joinFuture(commit);
+        control.awaitUninterruptibly(commit);
     }
 
     @Override

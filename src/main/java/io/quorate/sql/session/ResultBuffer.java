@@ -45,16 +45,22 @@ final class ResultBuffer {
     void addRow(@Nullable Object[] row) {
         rowCount++;
         if (streaming) {
-            control.recordWork(1);
             sink.writeRow(row);
+            control.awaitResult(sink.getWritability());
+            control.recordWork(1);
             return;
         }
         rows.add(row);
         bufferedBytes += MemoryAccount.estimateRowBytes(row);
         if (bufferedBytes > MAX_BUFFERED_BYTES) {
+            if (!control.isOnWorker()) {
+                // Many statements may wait for a worker at once, so none keeps its rows meanwhile.
+                rows.clear();
+            }
             control.requireWorker();
             control.awaitResult(barrier.get());
             flushRows();
+            control.awaitResult(sink.getWritability());
         }
     }
 

@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +38,18 @@ final class SessionState {
             List.of(Void.class, Text.class, Binary.class, Long.class, BigInteger.class, BigDecimal.class, Double.class);
 
     private final Map<String, Object> userVariables = new HashMap<>();
+    private final MemoryAccount userVariableMemory;
     private volatile @Nullable String database;
     private SessionSettings settings = SessionSettings.DEFAULTS;
-    private long userVariableBytes;
     private int version;
+
+    SessionState(Semaphore memoryPool) {
+        userVariableMemory = new MemoryAccount(
+                memoryPool,
+                SqlLimits.MAX_USER_VARIABLE_BYTES,
+                ErrorCode.OUT_OF_RESOURCES,
+                "The session's user variables are too large; set unused ones to NULL");
+    }
 
     @Nullable
     String getDatabase() {
@@ -68,20 +77,20 @@ final class SessionState {
     }
 
     void setUserVariable(String name, @Nullable Object value) {
-        long bytes = userVariableBytes - estimateBytes(name, userVariables.get(name)) + estimateBytes(name, value);
-        if (bytes > SqlLimits.MAX_USER_VARIABLE_BYTES) {
-            throw new SqlException(
-                    ErrorCode.OUT_OF_RESOURCES,
-                    "The user variables of a session are limited to " + SqlLimits.MAX_USER_VARIABLE_BYTES + " bytes");
+        long addedBytes = estimateBytes(name, value) - estimateBytes(name, userVariables.get(name));
+        try {
+            userVariableMemory.addBytes(addedBytes);
+        } catch (SqlException e) {
+            userVariableMemory.addBytes(-addedBytes);
+            throw e;
         }
-        userVariableBytes = bytes;
         userVariables.compute(name, (_, _) -> value);
         markChanged();
     }
 
     void clearUserVariables() {
         userVariables.clear();
-        userVariableBytes = 0;
+        userVariableMemory.releaseAll();
         markChanged();
     }
 

@@ -50,7 +50,7 @@ final class SqlSession implements Session {
 
     final EngineServices services;
     final SessionOptions options;
-    final SessionState state = new SessionState();
+    final SessionState state;
     final SessionTransactions transactions;
     Diagnostics diagnostics = new Diagnostics();
     long previousRowCount = -1;
@@ -66,6 +66,7 @@ final class SqlSession implements Session {
     SqlSession(EngineServices services, SessionOptions options) {
         this.services = services;
         this.options = options;
+        this.state = new SessionState(services.memoryPool);
         this.transactions =
                 new SessionTransactions(services.getTransactions(), state, options.eventLoop(), services.workers);
     }
@@ -323,7 +324,7 @@ final class SqlSession implements Session {
     public void reset() {
         releaseResources();
         state.setSettings(initialSettings);
-        state.clearUserVariables();
+
         diagnostics = new Diagnostics();
         lastInsertId = 0;
     }
@@ -341,6 +342,7 @@ final class SqlSession implements Session {
 
     private void releaseResources() {
         transactions.reset();
+        state.clearUserVariables();
         services.namedLocks.releaseAll(this);
     }
 }

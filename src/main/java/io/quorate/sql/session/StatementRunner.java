@@ -67,6 +67,7 @@ final class StatementRunner {
             try {
                 Outcome outcome = runAttempt();
                 if (outcome != null) {
+                    control.releaseSlot();
                     runOnEventLoop(outcome.barrier(), () -> sendReply(outcome));
                     return;
                 }
@@ -78,6 +79,7 @@ final class StatementRunner {
                     return;
                 }
                 if (!condition.isDone()) {
+                    control.releaseSlot();
                     runOnEventLoop(condition, control.isOnWorker() ? this::moveToWorker : this::runAttempts);
                     return;
                 }
@@ -142,9 +144,14 @@ final class StatementRunner {
     }
 
     private void moveToWorker() {
+        SqlException overload = control.isOnWorker() ? null : session.services.workerSlots.findOverloadError();
+        if (overload != null) {
+            sendReply(Outcome.ofError(overload));
+            return;
+        }
         try {
             session.services.workers.execute(() -> {
-                control.attachWorker();
+                control.attachWorker(session.services.workerSlots);
                 runAttempts();
             });
         } catch (RejectedExecutionException e) {
