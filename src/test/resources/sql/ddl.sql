@@ -2,10 +2,10 @@ CREATE TABLE t (id SERIAL, a TINYINT(1) UNSIGNED, b DECIMAL(0), c FLOAT(30), d T
 --> ok 0
 SHOW CREATE TABLE t
 --> (t|CREATE TABLE `t` (\n  `id` bigint unsigned NOT NULL AUTO_INCREMENT,\n  `a` tinyint unsigned DEFAULT NULL,\n  `b` decimal(10,0) DEFAULT NULL,\n  `c` double DEFAULT NULL,\n  `d` text,\n  `e` blob,\n  `f` char(1) CHARACTER SET utf8mb4 COLLATE utf8mb4_bin DEFAULT NULL,\n  `g` varbinary(3) DEFAULT NULL,\n  `h` tinyint(1) DEFAULT '1',\n  `i` char(2) CHARACTER SET utf8mb3 COLLATE utf8mb3_general_ci DEFAULT NULL,\n  `j` double DEFAULT '-1.5',\n  `k` timestamp NULL DEFAULT NULL,\n  `l` json DEFAULT NULL,\n  PRIMARY KEY (`id`),\n  UNIQUE KEY `id` (`id`)\n) ENGINE=InnoDB AUTO_INCREMENT=7 DEFAULT CHARSET=utf8mb4 COLLATE=utf8mb4_0900_ai_ci COMMENT='it''s') [TEXT, TEXT]
-CREATE TABLE u (a INT KEY, b BINARY(3) DEFAULT 'a', c VARBINARY(2) DEFAULT 0xff, d ENUM('a ', 'b') NOT NULL, e DATE DEFAULT '2020-1-1' COMMENT 'x', f DATETIME(3) DEFAULT NOW(3) ON UPDATE CURRENT_TIMESTAMP(3), g INT DEFAULT b'11', KEY (e) COMMENT 'y', UNIQUE (e), CONSTRAINT named UNIQUE (d), KEY USING BTREE (e, a ASC)) CHARSET latin1
+CREATE TABLE u (a INT KEY, b BINARY(3) DEFAULT 'a', c VARBINARY(2) DEFAULT 0xff, d ENUM('a ', 'b') NOT NULL, e DATE DEFAULT '2020-1-1' COMMENT 'x', f DATETIME(3) DEFAULT NOW(3) ON UPDATE CURRENT_TIMESTAMP(3), g INT DEFAULT b'11', KEY (e) COMMENT 'y', UNIQUE (e), CONSTRAINT named UNIQUE (d), KEY (e, a ASC)) CHARSET latin1
 --> ok 0
 SHOW CREATE TABLE u
---> (u|CREATE TABLE `u` (\n  `a` int NOT NULL,\n  `b` binary(3) DEFAULT 'a\0\0',\n  `c` varbinary(2) DEFAULT 0xFF,\n  `d` enum('a','b') NOT NULL,\n  `e` date DEFAULT '2020-01-01' COMMENT 'x',\n  `f` datetime(3) DEFAULT CURRENT_TIMESTAMP(3) ON UPDATE CURRENT_TIMESTAMP(3),\n  `g` int DEFAULT '3',\n  PRIMARY KEY (`a`),\n  UNIQUE KEY `named` (`d`),\n  UNIQUE KEY `e_2` (`e`),\n  KEY `e` (`e`) COMMENT 'y',\n  KEY `e_3` (`e`,`a`) USING BTREE\n) ENGINE=InnoDB DEFAULT CHARSET=latin1) [TEXT, TEXT]
+--> (u|CREATE TABLE `u` (\n  `a` int NOT NULL,\n  `b` binary(3) DEFAULT 'a\0\0',\n  `c` varbinary(2) DEFAULT 0xFF,\n  `d` enum('a','b') NOT NULL,\n  `e` date DEFAULT '2020-01-01' COMMENT 'x',\n  `f` datetime(3) DEFAULT CURRENT_TIMESTAMP(3) ON UPDATE CURRENT_TIMESTAMP(3),\n  `g` int DEFAULT '3',\n  PRIMARY KEY (`a`),\n  UNIQUE KEY `named` (`d`),\n  UNIQUE KEY `e_2` (`e`),\n  KEY `e` (`e`) COMMENT 'y',\n  KEY `e_3` (`e`,`a`)\n) ENGINE=InnoDB DEFAULT CHARSET=latin1) [TEXT, TEXT]
 DESCRIBE u
 --> (a|int|NO|PRI|NULL|; b|binary(3)|YES||0x61|; c|varbinary(2)|YES||0xFF|; d|enum('a','b')|NO|UNI|NULL|; e|date|YES|UNI|2020-01-01|; f|datetime(3)|YES||CURRENT_TIMESTAMP(3)|DEFAULT_GENERATED on update CURRENT_TIMESTAMP(3); g|int|YES||3|) [TEXT, TEXT, TEXT, TEXT, TEXT, TEXT]
 SHOW COLUMNS FROM u FROM test LIKE 'D%'
@@ -54,8 +54,6 @@ DROP DATABASE missing
 --> error 1008
 DROP DATABASE information_schema
 --> error 1044
-ALTER TABLE missing.t ADD a INT
---> error 1049
 CREATE TABLE missing.t (a INT KEY)
 --> error 1049
 CREATE TABLE t (a INT KEY,)

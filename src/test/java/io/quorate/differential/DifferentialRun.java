@@ -15,7 +15,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +26,6 @@ final class DifferentialRun {
     private static final int ROUND_COUNT = 8;
     private static final int WRITES_PER_ROUND = 10;
     private static final int QUERIES_PER_ROUND = 30;
-
-    /**
-     * Errors for a row that does not fit. If several rows or columns do not fit, which is reported first depends on the
-     * algorithm; {@link ValueDifferentialIT} compares the exact code for single values.
-     */
-    private static final Set<Integer> ROW_ERROR_CODES = Set.of(1062, 1138, 1264, 1265, 1292, 1366, 1406, 3140, 3144);
 
     private static final List<String> METADATA_QUERIES = List.of("SHOW FULL COLUMNS FROM t", """
             SELECT column_name, data_type, character_maximum_length, character_octet_length, numeric_precision, numeric_scale,
@@ -147,13 +141,18 @@ final class DifferentialRun {
                 && actual instanceof Outcome.Rows;
     }
 
-    /** MySQL's count of affected rows also depends on its algorithm: it is 0 unless the table was copied. */
+    /** MySQL reports the number of rows that it copied, and Quorate reports 0. */
     private static boolean areEquivalentAlterOutcomes(Outcome expected, Outcome actual) {
-        return (isRowError(expected) && isRowError(actual))
+        return (isValueError(expected) && isValueError(actual))
                 || (expected instanceof Outcome.Update && actual instanceof Outcome.Update);
     }
 
-    private static boolean isRowError(Outcome outcome) {
-        return ROW_ERROR_CODES.stream().anyMatch(outcome::hasErrorCode);
+    /**
+     * Returns whether a row did not fit. Which of several such rows or columns is reported depends on the algorithm;
+     * {@link ValueDifferentialIT} compares the exact code for single values.
+     */
+    private static boolean isValueError(Outcome outcome) {
+        return IntStream.of(1062, 1138, 1264, 1265, 1292, 1366, 1406, 3140, 3144)
+                .anyMatch(outcome::hasErrorCode);
     }
 }

@@ -4,7 +4,6 @@ import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnChange;
 import io.quorate.schema.ColumnType;
-import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.ColumnConversion;
@@ -100,13 +99,7 @@ public final class RowConverter {
                     case Rescale rescale -> rescaleField(rescale, output);
                     case WriteConstant constant -> output.writeBytes(constant.field);
                     case ConvertValue convert -> convertField(convert, output);
-                    case RejectRow reject ->
-                        throw new SqlException(
-                                ErrorCode.TRUNCATED_INCORRECT_VALUE,
-                                "Incorrect %s value: '0000-00-00' for column '%s'; give the column a default or allow NULL"
-                                        .formatted(
-                                                reject.addedColumn.type().kind().getSqlName(),
-                                                reject.addedColumn.name()));
+                    case RejectRow reject -> throw ColumnConversion.createZeroDateError(reject.addedColumn);
                 }
             }
         } catch (SqlException e) {

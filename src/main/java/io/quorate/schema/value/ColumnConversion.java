@@ -63,6 +63,14 @@ public final class ColumnConversion {
         }
     }
 
+    /** Returns the error for an existing row when a NOT NULL date column without a default is added. */
+    public static SqlException createZeroDateError(Column column) {
+        String problem = "'0000-00-00' for column '" + column.name() + "'; give the column a default or allow NULL";
+        return column.type().kind() == TypeKind.TIMESTAMP
+                ? SqlException.unsupported("the value " + problem)
+                : new SqlException(ErrorCode.TRUNCATED_INCORRECT_VALUE, "Incorrect date value: " + problem);
+    }
+
     /** Returns whether two string types differ at most in length, so that a value is either kept or refused. */
     public static boolean changesOnlyLength(ColumnType source, ColumnType target) {
         return source.kind().isString()

@@ -69,6 +69,7 @@ final class ColumnListEditor {
                     throw SqlException.unsupported("SET DEFAULT on an AUTO_INCREMENT column");
                 }
                 if (clause != null) {
+                    DefaultClause.checkAcceptsDefault(column);
                     yield column.withDefault(clause.resolveDefault(column, zone));
                 }
                 yield column.isAutoIncrement() ? column : column.withDefault(new ColumnDefault.Dropped());

@@ -18,6 +18,15 @@ public sealed interface DefaultClause {
     /** Returns the default of {@code column}, or throws error 1067 or 1101 if this clause is invalid for it. */
     ColumnDefault resolveDefault(Column column, ZoneId zone);
 
+    /** Throws error 1101 if the type of {@code column} cannot have a default. */
+    static void checkAcceptsDefault(Column column) {
+        if (column.type().kind().isLargeObject()) {
+            throw new SqlException(
+                    ErrorCode.BLOB_CANNOT_HAVE_DEFAULT,
+                    "BLOB, TEXT, GEOMETRY or JSON column '" + column.name() + "' can't have a default value");
+        }
+    }
+
     private static SqlException createInvalidDefaultError(Column column, @Nullable SqlException cause) {
         return new SqlException(ErrorCode.INVALID_DEFAULT, "Invalid default value for '" + column.name() + "'", cause);
     }
@@ -49,10 +58,8 @@ public sealed interface DefaultClause {
     record Literal(@Nullable Object value) implements DefaultClause {
         @Override
         public ColumnDefault resolveDefault(Column column, ZoneId zone) {
-            if (value != null && column.type().kind().isLargeObject()) {
-                throw new SqlException(
-                        ErrorCode.BLOB_CANNOT_HAVE_DEFAULT,
-                        "BLOB, TEXT, GEOMETRY or JSON column '" + column.name() + "' can't have a default value");
+            if (value != null) {
+                checkAcceptsDefault(column);
             }
             if (column.isAutoIncrement()) {
                 if (value != null) {

@@ -37,6 +37,8 @@ final class IndexListEditor {
         for (TableClause.RenameIndex rename : clauses.listAll(TableClause.RenameIndex.class)) {
             IndexDefinition index = source.findIndex(rename.name())
                     .filter(indexes::contains)
+                    .filter(candidate ->
+                            !removeDroppedColumns(source, candidate).columnIds().isEmpty())
                     .orElseThrow(() -> new SqlException(
                             ErrorCode.UNKNOWN_KEY,
                             "Key '%s' doesn't exist in table '%s'".formatted(rename.name(), source.name())));

@@ -47,6 +47,7 @@ final class TableValidator {
 
     /** Makes the primary key columns NOT NULL, and validates the result. */
     static TableDefinition completeTable(TableDefinition draft, TableClauses clauses) {
+        draft.indexes().forEach(index -> validateKeyColumns(draft.getIndexColumns(index)));
         Predicate<Column> isInPrimaryKey =
                 column -> draft.primaryKey().columnIds().contains(column.id());
         for (TableClause.ColumnClause clause : clauses.listAll(TableClause.ColumnClause.class)) {
@@ -61,7 +62,7 @@ final class TableValidator {
         TableDefinition table = draft.withColumns(draft.columns().stream()
                 .map(column -> isInPrimaryKey.test(column) ? column.withNullable(false) : column)
                 .toList());
-        table.indexes().forEach(index -> validateKeyColumns(table.getIndexColumns(index)));
+
         validateAutoIncrement(table);
         long nullBitmapSize =
                 Math.ceilDiv(table.columns().stream().filter(Column::nullable).count(), Byte.SIZE);

@@ -20,7 +20,7 @@ public final class Arithmetic {
     public static final int DIVISION_SCALE_INCREMENT = 4;
 
     /** MySQL computes decimals in groups of this many digits. */
-    private static final int DIGIT_GROUP_SIZE = 9;
+    static final int DIGIT_GROUP_SIZE = 9;
 
     private static final int MAX_INTERMEDIATE_DIGITS = 81;
 

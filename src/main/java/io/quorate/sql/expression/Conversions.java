@@ -66,7 +66,7 @@ public final class Conversions {
                     type.scale() == 0 ? ColumnType.BIGINT : Types.createDecimalType(14, type.scale()),
                     (value, context) -> {
                         BigDecimal number = Temporals.toNumber(value, type.scale(), context.getTimeZone());
-                        return type.scale() == 0 ? (Object) number.longValue() : number;
+                        return type.scale() == 0 ? (Object) number.longValue() : padFraction(number);
                     });
         }
         refuseJson(operand, "JSON values as numbers");
@@ -82,6 +82,11 @@ public final class Conversions {
                                         -Double.MAX_VALUE,
                                         Double.MAX_VALUE))
                 .cacheIfConstant();
+    }
+
+    /** Gives a temporal number the scale that it has in MySQL, which decides how many digits a quotient gets. */
+    private static BigDecimal padFraction(BigDecimal number) {
+        return number.setScale(number.stripTrailingZeros().scale() > 0 ? Arithmetic.DIGIT_GROUP_SIZE : 0);
     }
 
     public static Expression toDouble(Expression operand) {
@@ -114,6 +119,12 @@ public final class Conversions {
         }
         boolean hasFractionalSeconds =
                 operand.getKind().isTemporal() && operand.type().scale() > 0;
+        if (hasFractionalSeconds && !(operand.evaluator() instanceof Evaluator.ColumnValue)) {
+            // Whether MySQL rounds the time or the number depends on the function that computes it.
+            throw SqlException.unsupported("converting a computed time with fractional seconds to an integer");
+        }
+        RoundingMode roundingMode =
+                operand.evaluator() instanceof Evaluator.UnixTime ? RoundingMode.DOWN : RoundingMode.HALF_UP;
         TypeKind roundedKind = operand.getKind() == TypeKind.TIME ? TypeKind.TIME : TypeKind.DATETIME;
         Expression number =
                 toNumber(hasFractionalSeconds ? Casts.bindCast(operand, ColumnType.of(roundedKind)) : operand);
@@ -122,7 +133,7 @@ public final class Conversions {
                 : number.mapValue(
                         ColumnType.BIGINT,
                         (value, _) -> value instanceof BigDecimal decimal
-                                ? clampInteger(decimal.setScale(0, RoundingMode.HALF_UP))
+                                ? clampInteger(decimal.setScale(0, roundingMode))
                                 : (Object) roundToLong(((Number) value).doubleValue()));
     }
 

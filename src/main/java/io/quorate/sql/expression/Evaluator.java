@@ -2,27 +2,15 @@ package io.quorate.sql.expression;
 
 import org.jspecify.annotations.Nullable;
 
-/** Computes a value from a row. Stateless, so that sessions can share a plan. */
+/**
+ * Computes a value from a row. Stateless, so that sessions can share a plan.
+ *
+ * <p>The records identify the kinds of expression that MySQL converts differently from others of the same type.
+ */
 @FunctionalInterface
 public interface Evaluator {
     @Nullable
     Object evaluate(@Nullable Object[] row, EvaluationContext context);
-
-    /** Returns as strings values of other types, whose original values MySQL would use in a numeric context. */
-    record ConvertedString(Evaluator string) implements Evaluator {
-        @Override
-        public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
-            return string.evaluate(row, context);
-        }
-    }
-
-    /** Selects among decimals; {@code output} shows the selected one with its own scale instead of the common one. */
-    record VariableScale(Evaluator value, Evaluator output) implements Evaluator {
-        @Override
-        public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
-            return value.evaluate(row, context);
-        }
-    }
 
     record ColumnValue(int position) implements Evaluator {
         @Override
@@ -31,11 +19,29 @@ public interface Evaluator {
         }
     }
 
-    /** The evaluator of a literal, whose value is known when the statement is bound. */
     record Literal(@Nullable Object value) implements Evaluator {
         @Override
         public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
             return value;
         }
     }
+
+    /** Returns the values of another evaluator unchanged. */
+    interface Delegating extends Evaluator {
+        Evaluator delegate();
+
+        @Override
+        default @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+            return delegate().evaluate(row, context);
+        }
+    }
+
+    /** Returns as strings values of other types, whose original values MySQL would use in a numeric context. */
+    record ConvertedString(@Override Evaluator delegate) implements Delegating {}
+
+    /** Selects among decimals; {@code output} shows the selected one with its own scale instead of the common one. */
+    record VariableScale(@Override Evaluator delegate, Evaluator output) implements Delegating {}
+
+    /** Returns decimal seconds, which are truncated instead of rounded to an integer. */
+    record UnixTime(@Override Evaluator delegate) implements Delegating {}
 }

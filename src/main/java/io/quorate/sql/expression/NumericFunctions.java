@@ -3,9 +3,11 @@ package io.quorate.sql.expression;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Numbers;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
@@ -99,11 +101,20 @@ final class NumericFunctions {
                         && argument.coercibility().compareTo(Coercibility.HEXADECIMAL) < 0)) {
             throw SqlException.unsupported("bit operations on binary strings");
         }
-        return call.bindFunction(
-                ColumnType.BIGINT_UNSIGNED,
-                arguments -> Conversions.fromUnsigned(
-                        operator.applyAsLong(arguments.getBits(0), arguments.getBits(arguments.getCount() - 1))),
-                ArgumentType.INTEGER);
+        // A decimal beyond the signed range saturates.
+        List<Expression> operands = call.arguments().stream()
+                .map(operand -> operand.getKind() == TypeKind.DECIMAL
+                        ? Casts.bindCast(
+                                operand,
+                                ColumnType.BIGINT.withUnsigned(operand.type().unsigned()))
+                        : operand)
+                .toList();
+        return new FunctionCall(call.syntax(), operands, call.binding())
+                .bindFunction(
+                        ColumnType.BIGINT_UNSIGNED,
+                        arguments -> Conversions.fromUnsigned(operator.applyAsLong(
+                                arguments.getBits(0), arguments.getBits(arguments.getCount() - 1))),
+                        ArgumentType.INTEGER);
     }
 
     private static Expression bindDouble(FunctionCall call, FunctionCall.Body body) {
@@ -179,7 +190,9 @@ final class NumericFunctions {
         return call.bindFunction(
                 type,
                 arguments -> Arithmetic.fitExactResult(
-                        arguments.getDecimal(0).setScale(digits.applyAsInt(arguments), mode), type, call.getName()),
+                        arguments.getDecimal(0).setScale(Math.min(digits.applyAsInt(arguments), scale), mode),
+                        type,
+                        call.getName()),
                 ArgumentType.DECIMAL,
                 ArgumentType.INTEGER);
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -111,13 +110,13 @@ final class Predicates {
         boolean comparesStrings = Types.isStringLike(operand.type())
                 && call.arguments().stream().skip(1).anyMatch(candidate -> Types.isStringLike(candidate.type()));
         Collation listCollation = comparesStrings ? call.mergeCollations(call.arguments()) : Collation.BINARY;
-        UnaryOperator<Comparison> withListCollation =
-                pair -> pair.domain() == Comparison.Domain.STRING ? new Comparison(pair.domain(), listCollation) : pair;
+
         Map<Comparison, List<Expression>> candidates = call.arguments().stream()
                 .skip(1)
                 .collect(Collectors.groupingBy(
-                        candidate ->
-                                withListCollation.apply(Comparison.of(List.of(operand, candidate), call.getName())),
+                        candidate -> comparesStrings && Types.isStringLike(candidate.type())
+                                ? new Comparison(Comparison.Domain.STRING, listCollation)
+                                : Comparison.of(List.of(operand, candidate), call.getName()),
                         LinkedHashMap::new,
                         Collectors.toList()));
         List<Expression> tests = new ArrayList<>();

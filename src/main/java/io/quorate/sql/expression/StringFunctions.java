@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
 import io.quorate.schema.collation.CollationKeys;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
@@ -284,6 +285,10 @@ final class StringFunctions {
     }
 
     private static Expression bindSearch(FunctionCall call, ToIntBiFunction<Arguments, Comparator<String>> search) {
+        if (call.getName().equals("STRCMP")
+                && !call.arguments().stream().map(Expression::type).allMatch(Types::isStringLike)) {
+            throw SqlException.unsupported("STRCMP of values other than strings without CAST");
+        }
         Collation collation = call.mergeCollations(call.arguments().subList(0, 2));
         CollationKeys keys = CollationKeys.of(collation);
         Comparator<String> order = (left, right) -> keys.compare(left.getBytes(UTF_8), right.getBytes(UTF_8));

@@ -12,6 +12,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Temporals;
+import io.quorate.schema.value.Text;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -208,6 +209,11 @@ public final class TemporalFunctions {
     }
 
     private static ColumnType createType(FunctionCall call, TypeKind kind) {
+        if (kind == TypeKind.TIME
+                && call.findConstant(0) instanceof Text text
+                && Temporals.parseTime(text.toString()) == null) {
+            Temporals.refusePartialTime(text);
+        }
         return ColumnType.of(
                 kind,
                 0,
@@ -254,13 +260,15 @@ public final class TemporalFunctions {
                 : Conversions.toDateTime(call.getArgument(0));
         ColumnType type = scale == 0 ? ColumnType.BIGINT : Types.createDecimalType(MAX_UNIX_TIME.precision(), scale);
         return operand.mapValue(type, (value, context) -> {
-            Instant instant = value instanceof LocalDateTime local
-                    ? local.atZone(context.getTimeZone()).toInstant()
-                    : (Instant) value;
-            BigDecimal seconds = BigDecimal.valueOf(
-                    ChronoUnit.MICROS.between(Instant.EPOCH, instant), ColumnType.MAX_TEMPORAL_SCALE);
-            return Arithmetic.fitExactResult(isUnixTime(seconds) ? seconds : BigDecimal.ZERO, type, call.getName());
-        });
+                    Instant instant = value instanceof LocalDateTime local
+                            ? local.atZone(context.getTimeZone()).toInstant()
+                            : (Instant) value;
+                    BigDecimal seconds = BigDecimal.valueOf(
+                            ChronoUnit.MICROS.between(Instant.EPOCH, instant), ColumnType.MAX_TEMPORAL_SCALE);
+                    return Arithmetic.fitExactResult(
+                            isUnixTime(seconds) ? seconds : BigDecimal.ZERO, type, call.getName());
+                })
+                .mapEvaluator(Evaluator.UnixTime::new);
     }
 
     private static boolean isUnixTime(BigDecimal seconds) {
