@@ -51,13 +51,12 @@ final class LocalBuild {
         return detached;
     }
 
-    /** A committed cut-over blocks apply, so it cancels the pause, the rate limit and pacing. */
+    /** A committed cut-over blocks apply, so it cancels the rate limit and pacing. */
     void setControls(Controls newControls) {
         controls = newControls;
-        boolean urgent = cutOverIndex != 0;
-        Controls effective = urgent ? Controls.DEFAULT : controls;
         findBuilder()
-                .ifPresent(current -> current.setControls(effective.paused(), effective.maxRowsPerSecond(), urgent));
+                .ifPresent(current ->
+                        current.setControls(controls.paused(), controls.maxRowsPerSecond(), cutOverIndex != 0));
     }
 
     boolean confirmReady() {

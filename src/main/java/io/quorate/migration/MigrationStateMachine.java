@@ -144,6 +144,9 @@ public final class MigrationStateMachine {
         if (!(migration.stage() instanceof Stage.Running running) || running.buildId() != cutOver.buildId()) {
             throw createRefusal("cut over", cutOver.id(), "build " + cutOver.buildId() + " has ended");
         }
+        if (!migration.controls().allowsCutOver()) {
+            throw createRefusal("cut over", cutOver.id(), "it was paused after the primary's decision");
+        }
         if (!environment.prepareCutOver(running, index)) {
             return ApplyResult.BLOCKED;
         }

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the state machine and real builds on one store. The test thread is the apply thread. */
 class StoredMigrationsTest implements ApplyExecutor {
     private static final Instant TIME = Instant.ofEpochMilli(1_000);
-    private static final Controls PAUSED = new Controls(true, 7, false);
+    private static final Controls THROTTLED = new Controls(false, 1, false);
 
     @TempDir
     Path directory;
@@ -70,10 +70,10 @@ class StoredMigrationsTest implements ApplyExecutor {
     }
 
     @Test
-    void blocksAtCutOverUntilThePausedBuildHasFinished() {
+    void blocksAtCutOverUntilTheThrottledBuildHasFinished() {
         List<String> expectedRows = fixture.readRows();
         TableDefinition source = fixture.getTable();
-        CutOver cutOver = submitRewrite("m1", PAUSED);
+        CutOver cutOver = submitRewrite("m1", THROTTLED);
 
         assertThat(applyEntry(cutOver)).isEqualTo(ApplyResult.BLOCKED);
         assertThat(fixture.getTable()).isEqualTo(source);
@@ -88,8 +88,16 @@ class StoredMigrationsTest implements ApplyExecutor {
     }
 
     @Test
+    void rejectsCutOverThatFollowsAPause() {
+        CutOver cutOver = submitRewrite("m1", Controls.DEFAULT);
+        applyEntry(new MigrationEntry.Control("m1", Controls.Action.PAUSE, 0));
+
+        assertRejected(applyEntry(cutOver), ErrorCode.INVALID_ARGUMENTS);
+    }
+
+    @Test
     void rejectsEntriesOfAnEarlierAttempt() {
-        CutOver firstCutOver = submitRewrite("m1", PAUSED);
+        CutOver firstCutOver = submitRewrite("m1", THROTTLED);
         applyEntry(createRollback("m1", 1));
         assertRejected(applyEntry(firstCutOver), ErrorCode.INVALID_ARGUMENTS);
 
@@ -155,9 +163,9 @@ class StoredMigrationsTest implements ApplyExecutor {
     @Test
     void recoversEveryStageAndResumesTheRunningBuild() {
         applyWhenUnblocked(submitRewrite("completed", Controls.DEFAULT));
-        submitRewrite("cancelled", PAUSED);
+        submitRewrite("cancelled", THROTTLED);
         applyEntry(createRollback("cancelled", 1));
-        CutOver cutOver = submitRewrite("running", PAUSED);
+        CutOver cutOver = submitRewrite("running", THROTTLED);
         applyEntry(
                 new Submit(createSpec("completed").createInverse("queued"), new Controls(false, 0, true), TIME, null));
         List<Migration> expectedMigrations = stored.getMigrations().listAll();
@@ -174,7 +182,7 @@ class StoredMigrationsTest implements ApplyExecutor {
 
     @Test
     void suspendsBuildOnLowDiskSpaceAndRestartsItWithTheWritesItMissed() {
-        CutOver cutOver = submitRewrite("m1", PAUSED);
+        CutOver cutOver = submitRewrite("m1", THROTTLED);
         runTasksUntil("the build has files", () -> listBuildDirectories().length > 0);
 
         builds.adaptToDiskSpace(-1);

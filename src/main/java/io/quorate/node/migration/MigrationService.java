@@ -19,6 +19,8 @@ import io.quorate.store.ApplyExecutor;
 import io.quorate.store.Store;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -49,6 +51,7 @@ public final class MigrationService implements AutoCloseable {
     private final StepScheduler scheduler = new StepScheduler("migration-control", this::runStep);
     private final MigrationWaiters waiters = new MigrationWaiters();
     private final LeftOutRecovery leftOutRecovery = new LeftOutRecovery();
+    private final Queue<Migration> changes = new ConcurrentLinkedQueue<>();
     private final LocalBuilds builds;
     private final StoredMigrations storedMigrations;
     private final ReportExchange reports;
@@ -63,7 +66,7 @@ public final class MigrationService implements AutoCloseable {
         this.local = local;
         builds = new LocalBuilds(
                 local.store(), local.applyExecutor(), local.pacer(), local.directory(), scheduler::requestStep);
-        storedMigrations = StoredMigrations.register(local.store(), builds, this::handleChange);
+        storedMigrations = StoredMigrations.register(local.store(), builds, this::queueChange);
         reports = new ReportExchange(group.replica(), group.messenger(), builds);
         Supplier<Migrations> migrations = storedMigrations::getMigrations;
         EntryCommitter committer = new EntryCommitter(group.commitService(), writeGate);
@@ -100,6 +103,9 @@ public final class MigrationService implements AutoCloseable {
         long epoch = group.commitService().getWritableEpoch();
         Migrations migrations = storedMigrations.getMigrations();
         drivers.advanceMigrations(epoch, migrations);
+        for (Migration changed = changes.poll(); changed != null; changed = changes.poll()) {
+            handleChange(changed);
+        }
         waiters.failEndedEpochs(group.commitService()::getWritableEpoch);
         builds.adaptToDiskSpace(availableDiskBytes);
         builds.findBlockedCutOver()
@@ -109,9 +115,14 @@ public final class MigrationService implements AutoCloseable {
         return migrations.listUnfinished().isEmpty() ? ReportExchange.IDLE_INTERVAL : ReportExchange.ACTIVE_INTERVAL;
     }
 
+    /** Runs on the apply thread, at a cut-over while writes are held, and so leaves all work to the next step. */
+    private void queueChange(Migration migration) {
+        changes.add(migration);
+        scheduler.requestStep();
+    }
+
     private void handleChange(Migration migration) {
         waiters.reportChange(migration);
-        scheduler.requestStep();
         if (migration.stage() instanceof Stage.Finished finished) {
             GroupEvent event = createEvent(migration, finished);
             LOG.info(
