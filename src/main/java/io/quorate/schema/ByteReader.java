@@ -77,6 +77,9 @@ public final class ByteReader {
     }
 
     public int readVarInt() {
+        if (position < limit && array[position] >= 0) {
+            return array[position++];
+        }
         long value = readVarLong();
         if (value >>> Integer.SIZE != 0) {
             throw new IllegalArgumentException("varint exceeds 32 bits: position=" + position);

@@ -90,7 +90,11 @@ public final class ByteWriter {
 
     /** Appends {@code value} as an unsigned LEB128 integer. */
     public void writeVarInt(int value) {
-        writeVarLong(Integer.toUnsignedLong(value));
+        if ((value & ~0x7F) == 0) {
+            writeByte(value);
+        } else {
+            writeVarLong(Integer.toUnsignedLong(value));
+        }
     }
 
     /** Appends {@code value} as an unsigned LEB128 integer. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -53,7 +54,7 @@ final class Database extends ReferenceCounted {
     static Database open(Path directory, StoreOptions storeOptions, Cache cache) {
         RocksOptions options = new RocksOptions(storeOptions, cache);
         try {
-            List<KeyspaceName> names = listKeyspaceNames(directory, options);
+            List<KeyspaceName> names = listKeyspaceNames(directory);
             List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
             descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.getKeyspaceOptions(0)));
             for (KeyspaceName name : names) {
@@ -71,7 +72,7 @@ final class Database extends ReferenceCounted {
         }
     }
 
-    private static List<KeyspaceName> listKeyspaceNames(Path directory, RocksOptions options) throws RocksDBException {
+    private static List<KeyspaceName> listKeyspaceNames(Path directory) throws RocksDBException {
         if (!Files.exists(directory.resolve("CURRENT"))) {
             if (requireNonNull(directory.toFile().list((_, name) -> name.endsWith(".sst"))).length > 0) {
                 String problem = "there are table files, but no file CURRENT";
@@ -79,10 +80,12 @@ final class Database extends ReferenceCounted {
             }
             return List.of();
         }
-        return RocksDB.listColumnFamilies(options.getSstOptions(), directory.toString()).stream()
-                .filter(name -> !Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY))
-                .map(name -> KeyspaceName.parse(new String(name, UTF_8)))
-                .toList();
+        try (Options options = new Options()) {
+            return RocksDB.listColumnFamilies(options, directory.toString()).stream()
+                    .filter(name -> !Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY))
+                    .map(name -> KeyspaceName.parse(new String(name, UTF_8)))
+                    .toList();
+        }
     }
 
     private static byte[] encodeName(KeyspaceName name) {

@@ -2,7 +2,6 @@ package io.quorate.store;
 
 import java.util.List;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -35,11 +34,6 @@ public final class Keyspace extends ReferenceCounted {
 
     public ColumnFamilyHandle getHandle() {
         return handle;
-    }
-
-    /** Returns the options for writing files to ingest into this keyspace. The caller must not close them. */
-    public Options getSstOptions() {
-        return database.getOptions().getSstOptions();
     }
 
     public long estimateKeyCount() {

@@ -9,7 +9,6 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
@@ -27,7 +26,6 @@ final class RocksOptions implements AutoCloseable {
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions keyspaceOptions;
     private final ColumnFamilyOptions filteredKeyspaceOptions;
-    private final Options sstOptions;
 
     RocksOptions(StoreOptions options, Cache cache) {
         writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
@@ -38,8 +36,6 @@ final class RocksOptions implements AutoCloseable {
         filteredKeyspaceOptions = new ColumnFamilyOptions(keyspaceOptions)
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(0.004);
-        // Ingested files go to the last level, which has no filters.
-        sstOptions = new Options(databaseOptions, keyspaceOptions).setTableFormatConfig(createTableConfig(cache));
     }
 
     /** Returns a cache for both blocks and memtables, so that blocks can use what the memtables leave free. */
@@ -97,17 +93,12 @@ final class RocksOptions implements AutoCloseable {
         return openKeyspaceCount < MAX_MEMTABLE_FILTER_COUNT ? filteredKeyspaceOptions : keyspaceOptions;
     }
 
-    Options getSstOptions() {
-        return sstOptions;
-    }
-
     WriteOptions getWriteOptions() {
         return writeOptions;
     }
 
     @Override
     public void close() {
-        sstOptions.close();
         filteredKeyspaceOptions.close();
         keyspaceOptions.close();
         databaseOptions.close();

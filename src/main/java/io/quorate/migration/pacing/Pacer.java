@@ -34,7 +34,7 @@ public final class Pacer {
 
     public Pacer(int workerCount) {
         this.workerCount = workerCount;
-        minBudget = workerCount / 8.0;
+        minBudget = Math.max(0.5, workerCount / 8.0);
         budget = workerCount / 2.0;
     }
 

@@ -8,15 +8,20 @@ import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
 import io.quorate.migration.sort.SortBuffer;
 import io.quorate.migration.sort.SortedRun;
+import io.quorate.migration.sst.FlushedFiles;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.store.ReadView;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scans the source table in parallel key ranges and converts its rows. Rows that keep their order go straight to table
@@ -26,6 +31,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * changed since capture started, so it does not matter at which applied index a segment is read.
  */
 final class Backfill {
+    private static final String SEGMENT_PREFIX = "segment-";
     private static final int MAX_SUSPECTS_PER_SEGMENT = 100;
     private static final int MAX_SEGMENT_SECONDS = 8;
 
@@ -33,11 +39,15 @@ final class Backfill {
     record Segment(List<Path> rowFiles, List<List<SortedRun>> runs) {}
 
     private final BuildContext context;
+    private final Future<?> captureFlush;
     private final List<Part> parts;
     private final long maxSegmentNanos;
     private final Queue<SortBuffer[]> idleBuffers = new ConcurrentLinkedQueue<>();
+    private volatile @Nullable FlushedFiles sourceFiles;
 
-    Backfill(BuildContext context) {
+    /** {@code captureFlush} completes once the flushed files hold every change that the delta lacks. */
+    Backfill(BuildContext context, Future<?> captureFlush) {
+        this.captureFlush = captureFlush;
         this.context = context;
         parts = context.layout().parts();
         // One second for each GiB, so that a slow build of a large table does not produce small files.
@@ -45,9 +55,16 @@ final class Backfill {
                 SECONDS.toNanos(Math.clamp(context.keyspaces().source().estimateBytes() >> 30, 1, MAX_SEGMENT_SECONDS));
     }
 
+    /** Returns the rows of the segments that are complete. */
+    static long countCopiedRows(TaskRunner tasks) {
+        return tasks.listResults(SEGMENT_PREFIX).stream()
+                .mapToLong(ByteReader::readVarLong)
+                .sum();
+    }
+
     /** Returns the segments in source key order. */
     List<Segment> scanTable() throws IOException {
-        context.progress().setEstimatedRowCount(context.keyspaces().source().estimateKeyCount());
+
         List<KeyRange> ranges = context.planRanges("scan", context.keyspaces().source(), null);
         return context.workers().runAll(ranges, (number, range) -> scanRange(number, range, ranges.size())).stream()
                 .flatMap(List::stream)
@@ -59,13 +76,14 @@ final class Backfill {
         long rangeRowCount = 0;
         List<KeyRange> remainder = List.of(range);
         while (!remainder.isEmpty()) {
-            String name = "scan-" + rangeNumber + "-" + segments.size();
+            String name = SEGMENT_PREFIX + rangeNumber + "-" + segments.size();
+            boolean isRecovered = context.tasks().isCompleted(name);
             KeyRange segmentRange = remainder.getFirst();
             ByteReader result =
                     context.tasks().runTask(name, (meter, output) -> scanSegment(name, segmentRange, meter, output));
             long rowCount = result.readVarLong();
             rangeRowCount += rowCount;
-            context.progress().addCopiedRows(rowCount);
+            context.progress().addCopiedRows(isRecovered ? 0 : rowCount);
             remainder = KeyRange.readRanges(result);
             segments.add(new Segment(
                     context.readFilePaths(result),
@@ -84,9 +102,8 @@ final class Backfill {
             buffers = parts.stream().map(_ -> new SortBuffer()).toArray(SortBuffer[]::new);
         }
         try (ReadView view = context.openReadView();
-                EntryCursor source =
-                        KeyspaceView.of(view, context.keyspaces().source()).openCursor(range);
-                TableFileWriter rowWriter = context.createFileWriter(parts.getFirst(), name)) {
+                EntryCursor source = openSource(view, range);
+                TableFileWriter rowWriter = context.createFileWriter(name)) {
             boolean isExhausted = copyRows(source, rowWriter, buffers, meter, result);
             KeyRange.writeRanges(
                     isExhausted
@@ -101,6 +118,22 @@ final class Backfill {
             SortedRun.writeReferences(buffer.isEmpty() ? List.of() : List.of(buffer.writeRun(path, meter)), result);
         }
         idleBuffers.add(buffers);
+    }
+
+    /** Reads the table files directly, which is faster, as soon as they are recent enough. */
+    private EntryCursor openSource(ReadView view, KeyRange range) throws IOException {
+        KeyspaceView source = KeyspaceView.of(view, context.keyspaces().source());
+        if (captureFlush.state() == Future.State.SUCCESS) {
+            FlushedFiles files = Objects.requireNonNullElseGet(sourceFiles, source::listFlushedFiles);
+            try {
+                sourceFiles = files;
+                return files.openCursor(range);
+            } catch (NoSuchFileException e) {
+                // A compaction replaced a file. The next segment lists the files again.
+                sourceFiles = null;
+            }
+        }
+        return source.openCursor(range);
     }
 
     /** Copies rows until the segment is full, appends their count to {@code result}, and returns whether none remain. */

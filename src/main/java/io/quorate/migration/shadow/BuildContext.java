@@ -53,9 +53,8 @@ record BuildContext(
         }
     }
 
-    TableFileWriter createFileWriter(Part part, String taskName) {
-        return new TableFileWriter(
-                keyspaces.getKeyspace(part), tasks.getDirectory().resolve(taskName), limits().maxFileBytes());
+    TableFileWriter createFileWriter(String taskName) {
+        return new TableFileWriter(tasks.getDirectory().resolve(taskName), limits().maxFileBytes());
     }
 
     /** Reads the result of {@link TableFileWriter#finish}. */

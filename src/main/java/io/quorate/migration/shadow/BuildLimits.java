@@ -26,7 +26,7 @@ record BuildLimits(
     static BuildLimits createDefault(int workerCount) {
         long sortBufferBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 12 / workerCount, MIB / 2, 24 * MIB);
         return new BuildLimits(
-                MIB, 64 * MIB, sortBufferBytes, Math.clamp(sortBufferBytes >> 14, 32, 256), 8192, 1024 * MIB, 10_000);
+                MIB, 64 * MIB, sortBufferBytes, Math.clamp(sortBufferBytes >> 14, 32, 256), 8192, 32 * MIB, 10_000);
     }
 
     /** Returns the size of the key ranges for a keyspace of {@code totalBytes}. */

@@ -40,10 +40,11 @@ final class BuildPipeline implements AutoCloseable {
     /** Builds the shadow table and keeps it ready. Ends only with an exception, on cancellation or failure. */
     void run() throws IOException {
         // Until the start of capture is durable, a crash discards the work.
-        var _ = startFlush();
-        context.tasks().awaitReplay();
-        loadShadowTable();
+        List<Backfill.Segment> segments = new Backfill(context, startFlush()).scanTable();
+        context.progress().startPhase(Phase.MERGE);
+        new RunMerge(context).loadSegments(segments);
         context.progress().startPhase(Phase.CATCH_UP);
+        context.tasks().awaitReplay();
         new CatchUp(context).applyDelta();
         while (true) {
             waitUntilVerificationIsDue();
@@ -56,12 +57,6 @@ final class BuildPipeline implements AutoCloseable {
     @Override
     public void close() {
         flushExecutor.close();
-    }
-
-    private void loadShadowTable() throws IOException {
-        List<Backfill.Segment> segments = new Backfill(context).scanTable();
-        context.progress().startPhase(Phase.MERGE);
-        new RunMerge(context).loadSegments(segments);
     }
 
     private void verifyShadowTable() throws IOException {

@@ -84,8 +84,8 @@ final class CatchUp {
             String name = prefix + part.number();
             List<KeyRange> ranges = context.planRanges(
                     name, context.keyspaces().delta(), DeltaFormat.getRange(state.generation() - 1, part.number()));
-            jobsByPart.add(context.workers()
-                    .submitAll(ranges, (number, range) -> exportRange(name + "-" + number, part, range)));
+            jobsByPart.add(
+                    context.workers().submitAll(ranges, (number, range) -> exportRange(name + "-" + number, range)));
         }
         for (Part part : context.layout().parts()) {
             List<Path> files = context.workers().awaitAll(jobsByPart.get(part.number())).stream()
@@ -95,12 +95,12 @@ final class CatchUp {
         }
     }
 
-    private List<Path> exportRange(String name, Part part, KeyRange range) throws IOException {
+    private List<Path> exportRange(String name, KeyRange range) throws IOException {
         return context.readFilePaths(context.tasks().runTask(name, (meter, result) -> {
             try (ReadView view = context.openReadView();
                     EntryCursor delta =
                             KeyspaceView.of(view, context.keyspaces().delta()).openCursor(range);
-                    TableFileWriter writer = context.createFileWriter(part, name)) {
+                    TableFileWriter writer = context.createFileWriter(name)) {
                 while (delta.advance()) {
                     int keyLength = delta.getKeyLength() - KEY_PREFIX_BYTES;
                     if (DeltaFormat.isTombstone(delta)) {

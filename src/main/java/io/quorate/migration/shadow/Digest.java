@@ -8,7 +8,7 @@ import io.quorate.schema.ByteWriter;
 
 /** The count and checksum of a set of entries. The checksum is a sum of 64-bit hashes, so order does not matter. */
 final class Digest implements EntrySink {
-    private static final Hasher64 HASHER = Hashing.xxh3_64();
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
 
     private long entryCount;
     private long checksum;

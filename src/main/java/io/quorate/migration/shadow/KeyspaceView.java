@@ -2,6 +2,7 @@ package io.quorate.migration.shadow;
 
 import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
+import io.quorate.migration.sst.FlushedFiles;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import java.io.IOException;
@@ -48,6 +49,11 @@ record KeyspaceView(
             iterator.seekToLast();
             return KeyspaceCursor.hasEntry(iterator) ? iterator.key() : null;
         }
+    }
+
+    /** Returns the files of the keyspace. They hold the contents of this view only if it is of a checkpoint. */
+    FlushedFiles listFlushedFiles() {
+        return new FlushedFiles(database, handle);
     }
 
     EntryCursor openCursor(KeyRange range) {

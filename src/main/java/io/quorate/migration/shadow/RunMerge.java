@@ -69,15 +69,15 @@ final class RunMerge {
         List<KeyRange> ranges = context.tasks()
                 .planRanges(getTaskPrefix(part), () -> RunPartitioner.partitionRuns(runs, partitionBytes));
         return new PendingMerge(part, runs, context.workers().submitAll(ranges, (number, range) -> {
-            List<Path> files = mergePartition(getTaskPrefix(part) + "-" + number, part, runs, range);
+            List<Path> files = mergePartition(getTaskPrefix(part) + "-" + number, runs, range);
             context.progress().addPhaseFraction(1.0 / sortedParts.size() / ranges.size());
             return files;
         }));
     }
 
-    private List<Path> mergePartition(String name, Part part, List<SortedRun> runs, KeyRange range) throws IOException {
+    private List<Path> mergePartition(String name, List<SortedRun> runs, KeyRange range) throws IOException {
         return context.readFilePaths(context.tasks().runTask(name, (meter, result) -> {
-            try (TableFileWriter writer = context.createFileWriter(part, name)) {
+            try (TableFileWriter writer = context.createFileWriter(name)) {
                 RunCombiner.copyEntries(runs, range, writer, meter);
                 writer.finish(result);
             }

@@ -11,6 +11,7 @@ import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.Store;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -56,7 +57,9 @@ public final class ShadowBuilder implements AutoCloseable {
                 .factory());
         byte[] storedState = environment.store().readLocalMetadata(BuildState.getMetadataKey(environment.plan()));
         if (storedState != null) {
-            openAttempt(BuildState.decode(storedState)).capture().install();
+            Capture capture = openAttempt(BuildState.decode(storedState)).capture();
+            capture.install();
+            restoreProgress(capture);
         }
         buildThread.execute(this::runAttempts);
     }
@@ -197,13 +200,24 @@ public final class ShadowBuilder implements AutoCloseable {
     private void runPipeline() throws IOException {
         Attempt resumed = attempt;
         Attempt current = resumed == null ? startAttempt() : resumed;
-        Path attemptDirectory =
-                directory.resolve("build-" + current.capture().getState().buildId());
-        try (TaskRunner tasks = new TaskRunner(environment, attemptDirectory);
+        try (TaskRunner tasks = openTasks(current.capture());
                 WorkerPool workers = environment.throttle().createWorkerPool();
                 BuildPipeline pipeline = new BuildPipeline(new BuildContext(
                         environment, current.keyspaces(), current.capture(), tasks, workers, progress))) {
             pipeline.run();
+        }
+    }
+
+    private TaskRunner openTasks(Capture capture) throws IOException {
+        return new TaskRunner(
+                environment, directory.resolve("build-" + capture.getState().buildId()));
+    }
+
+    private void restoreProgress(Capture capture) {
+        try (TaskRunner tasks = openTasks(capture)) {
+            progress.addCopiedRows(Backfill.countCopiedRows(tasks));
+        } catch (IOException | UncheckedIOException e) {
+            LOG.warn("cannot read the progress of the build in {}", directory, e);
         }
     }
 
@@ -225,6 +239,7 @@ public final class ShadowBuilder implements AutoCloseable {
         ShadowKeyspaces keyspaces = ShadowKeyspaces.open(environment.store(), environment.layout());
         Attempt opened = new Attempt(keyspaces, new Capture(environment, keyspaces, state));
         attempt = opened;
+        progress.setEstimatedRowCount(keyspaces.source().estimateKeyCount());
         return opened;
     }
 

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,13 @@ final class TaskManifest implements Closeable {
 
     byte @Nullable [] findResult(String taskName) {
         return results.get(taskName);
+    }
+
+    List<ByteReader> listResults(String namePrefix) {
+        return results.entrySet().stream()
+                .filter(task -> task.getKey().startsWith(namePrefix))
+                .map(task -> new ByteReader(task.getValue()))
+                .toList();
     }
 
     /** Durably records a task. The contents of its files must be durable already. */

@@ -56,6 +56,10 @@ final class TaskRunner implements Closeable {
         return manifest.findResult(name) != null;
     }
 
+    List<ByteReader> listResults(String namePrefix) {
+        return manifest.listResults(namePrefix);
+    }
+
     /** Returns the recorded result of {@code name}, after running {@code step} if there is none. */
     ByteReader runStep(String name, Step step) throws IOException {
         byte[] result = manifest.findResult(name);

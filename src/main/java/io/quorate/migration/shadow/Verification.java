@@ -6,7 +6,9 @@ import io.quorate.migration.shadow.ShadowLayout.Kind;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
+import io.quorate.migration.sst.FlushedFiles;
 import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
 import io.quorate.store.Keyspace;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,10 +22,13 @@ import java.util.function.Consumer;
  */
 final class Verification implements AutoCloseable {
     private static final int MAX_SUSPECTS_PER_TASK = 100;
+    /** Some ranges are read through RocksDB, so that verification fails if it reads the files differently. */
+    private static final int RANGES_PER_ITERATOR_SCAN = 64;
 
     @FunctionalInterface
     private interface RangeScanner {
-        void scanRange(KeyRange range, WorkMeter meter, Digest[] digests, Consumer<Suspect> suspects)
+        void scanRange(
+                KeyRange range, EntryCursor cursor, WorkMeter meter, Digest[] digests, Consumer<Suspect> suspects)
                 throws IOException;
     }
 
@@ -57,16 +62,19 @@ final class Verification implements AutoCloseable {
      */
     boolean compareTables() throws IOException {
         List<Part> parts = context.layout().parts();
-        List<CompletableFuture<ByteReader>> sourceJobs =
-                submitScans("source", context.keyspaces().source(), 0.5, this::scanSource);
+        List<CompletableFuture<ByteReader>> sourceJobs = submitScans(
+                "source",
+                context.keyspaces().source(),
+                0.5,
+                (_, cursor, meter, digests, suspects) -> scanSource(cursor, meter, digests, suspects));
         List<CompletableFuture<ByteReader>> shadowJobs = new ArrayList<>();
         for (Part part : parts) {
             shadowJobs.addAll(submitScans(
                     "part" + part.number(),
                     context.keyspaces().getKeyspace(part),
                     0.5 / parts.size(),
-                    (range, meter, digests, suspects) ->
-                            scanPart(part, range, meter, digests[part.number()], suspects)));
+                    (range, cursor, meter, digests, suspects) ->
+                            scanPart(part, range, cursor, meter, digests[part.number()], suspects)));
         }
         Digest[] expected = collectResults(sourceJobs);
         Digest[] actual = collectResults(shadowJobs);
@@ -89,30 +97,36 @@ final class Verification implements AutoCloseable {
     private List<CompletableFuture<ByteReader>> submitScans(
             String label, Keyspace keyspace, double phaseFraction, RangeScanner scanner) throws IOException {
         String prefix = name + "-" + label;
-        List<KeyRange> ranges = context.tasks()
-                .planRanges(
-                        prefix, () -> RangeSplitter.splitKeyspace(view.getKeyspace(keyspace), null, context.limits()));
+        KeyspaceView contents = view.getKeyspace(keyspace);
+        FlushedFiles files = view instanceof VerificationView.OfCheckpoint ? contents.listFlushedFiles() : null;
+        List<KeyRange> ranges =
+                context.tasks().planRanges(prefix, () -> RangeSplitter.splitKeyspace(contents, null, context.limits()));
         return workers.submitAll(ranges, (number, range) -> {
-            ByteReader result = runScan(prefix + "-" + number, range, scanner);
+            ByteReader result = context.tasks().runTask(prefix + "-" + number, (meter, output) -> {
+                try (EntryCursor cursor = files == null || number % RANGES_PER_ITERATOR_SCAN == 0
+                        ? contents.openCursor(range)
+                        : files.openCursor(range)) {
+                    runScan(scanner, range, cursor, meter, output);
+                }
+            });
             context.progress().addPhaseFraction(phaseFraction / ranges.size());
             return result;
         });
     }
 
-    private ByteReader runScan(String taskName, KeyRange range, RangeScanner scanner) throws IOException {
-        return context.tasks().runTask(taskName, (meter, result) -> {
-            Digest[] digests = createDigests();
-            List<Suspect> suspects = new ArrayList<>();
-            scanner.scanRange(range, meter, digests, suspect -> {
-                if (suspects.size() < MAX_SUSPECTS_PER_TASK) {
-                    suspects.add(suspect);
-                }
-            });
-            for (Digest digest : digests) {
-                digest.writeTo(result);
+    private void runScan(RangeScanner scanner, KeyRange range, EntryCursor cursor, WorkMeter meter, ByteWriter result)
+            throws IOException {
+        Digest[] digests = createDigests();
+        List<Suspect> suspects = new ArrayList<>();
+        scanner.scanRange(range, cursor, meter, digests, suspect -> {
+            if (suspects.size() < MAX_SUSPECTS_PER_TASK) {
+                suspects.add(suspect);
             }
-            result.writeList(suspects, suspect -> result.writeSizedBytes(suspect.encode()));
         });
+        for (Digest digest : digests) {
+            digest.writeTo(result);
+        }
+        result.writeList(suspects, suspect -> result.writeSizedBytes(suspect.encode()));
     }
 
     private Digest[] collectResults(List<CompletableFuture<ByteReader>> jobs) {
@@ -130,24 +144,24 @@ final class Verification implements AutoCloseable {
         return totals;
     }
 
-    private void scanSource(KeyRange range, WorkMeter meter, Digest[] digests, Consumer<Suspect> suspects)
+    private void scanSource(EntryCursor source, WorkMeter meter, Digest[] digests, Consumer<Suspect> suspects)
             throws IOException {
         RowEntries entries = new RowEntries(context.layout());
-        try (EntryCursor source = view.getKeyspace(context.keyspaces().source()).openCursor(range)) {
-            while (source.advance()) {
-                if (entries.convertRow(source) == null) {
-                    for (int number = 0; number < digests.length; number++) {
-                        entries.copyEntry(number, digests[number]);
-                    }
-                } else {
-                    suspects.accept(Suspect.forUnfitRow(source.copyKey()));
+
+        while (source.advance()) {
+            if (entries.convertRow(source) == null) {
+                for (int number = 0; number < digests.length; number++) {
+                    entries.copyEntry(number, digests[number]);
                 }
-                meter.recordEntry(source.getValueLength());
+            } else {
+                suspects.accept(Suspect.forUnfitRow(source.copyKey()));
             }
+            meter.recordEntry(source.getValueLength());
         }
     }
 
-    private void scanPart(Part part, KeyRange range, WorkMeter meter, Digest digest, Consumer<Suspect> suspects)
+    private void scanPart(
+            Part part, KeyRange range, EntryCursor cursor, WorkMeter meter, Digest digest, Consumer<Suspect> suspects)
             throws IOException {
         KeyspaceView keyspace = view.getKeyspace(context.keyspaces().getKeyspace(part));
         DuplicateDetector detector = new DuplicateDetector(context.layout(), part);
@@ -156,14 +170,13 @@ final class Verification implements AutoCloseable {
         if (precedingKey != null) {
             detector.addKey(precedingKey, precedingKey.length);
         }
-        try (EntryCursor cursor = keyspace.openCursor(range)) {
-            while (cursor.advance()) {
-                cursor.copyTo(digest);
-                if (part.mayHaveDuplicates() && detector.addKey(cursor.getArray(), cursor.getKeyLength())) {
-                    suspects.accept(new Suspect(Suspect.Kind.DUPLICATE, part.number(), detector.copyPrefix()));
-                }
-                meter.recordEntry(cursor.getValueLength());
+
+        while (cursor.advance()) {
+            cursor.copyTo(digest);
+            if (part.mayHaveDuplicates() && detector.addKey(cursor.getArray(), cursor.getKeyLength())) {
+                suspects.accept(new Suspect(Suspect.Kind.DUPLICATE, part.number(), detector.copyPrefix()));
             }
+            meter.recordEntry(cursor.getValueLength());
         }
     }
 

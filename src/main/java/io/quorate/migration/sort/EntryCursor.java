@@ -11,6 +11,7 @@ public abstract class EntryCursor implements Closeable {
     protected ByteWriter entry = new ByteWriter();
 
     protected int keyLength;
+    protected boolean tombstone;
 
     /** Moves to the next entry, and returns false if there is none. */
     public abstract boolean advance() throws IOException;
@@ -26,6 +27,18 @@ public abstract class EntryCursor implements Closeable {
 
     public final int getValueLength() {
         return entry.length() - keyLength;
+    }
+
+    /** Returns whether the entry records a deletion. Only cursors over the versions in table files yield those. */
+    public final boolean isTombstone() {
+        return tombstone;
+    }
+
+    /** Makes the current entry of {@code source} the current entry of this cursor. */
+    protected final void shareEntry(EntryCursor source) {
+        entry = source.entry;
+        keyLength = source.keyLength;
+        tombstone = source.tombstone;
     }
 
     public final byte[] copyKey() {

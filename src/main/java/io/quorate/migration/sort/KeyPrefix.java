@@ -1,14 +1,48 @@
 package io.quorate.migration.sort;
 
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Reads key bytes as integers, so that most comparisons need no access to the key. */
-final class KeyPrefix {
+/** Operations on the leading bytes of keys, for sorting and for prefix compression. */
+public final class KeyPrefix {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private KeyPrefix() {}
+
+    /** Returns the length of the prefix that a key shares with {@code previousKey}. */
+    public static int countCommonBytes(ByteWriter previousKey, byte[] array, int offset, int length) {
+        byte[] previous = previousKey.array();
+        int limit = Math.min(length, previousKey.length());
+        // Words may extend past the keys, which avoids a loop over their last bytes.
+        int wordLimit = Math.min(limit, Math.min(previous.length, array.length - offset) - Long.BYTES);
+        int count = 0;
+        for (; count < wordLimit; count += Long.BYTES) {
+            long difference = (long) LONG.get(previous, count) ^ (long) LONG.get(array, offset + count);
+            if (difference != 0) {
+                return Math.min(limit, count + Long.numberOfLeadingZeros(difference) / Byte.SIZE);
+            }
+        }
+        while (count < limit && previous[count] == array[offset + count]) {
+            count++;
+        }
+        return Math.min(limit, count);
+    }
+
+    /**
+     * Replaces the previous key and value in {@code entry} with the next ones of {@code source}, and returns the key length.
+     * The source holds the lengths of the shared key prefix, the key suffix and the value, then the suffix and the value.
+     */
+    public static int readPrefixCompressedEntry(ByteReader source, ByteWriter entry) {
+        entry.truncate(source.readVarInt());
+        int suffixLength = source.readVarInt();
+        int storedLength = suffixLength + source.readVarInt();
+        int keyLength = entry.length() + suffixLength;
+        entry.writeBytes(source.array(), source.skip(storedLength), storedLength);
+        return keyLength;
+    }
 
     /**
      * Returns the first eight of {@code length} bytes in big-endian order, padded with zeros. The array must extend

@@ -35,8 +35,7 @@ public final class MergingCursor extends EntryCursor {
             return false;
         }
         winner = winner == NOT_STARTED ? buildSubtree(1) : replaceWinner();
-        entry = sources[winner].entry;
-        keyLength = sources[winner].keyLength;
+        shareEntry(sources[winner]);
         return !exhausted[winner];
     }
 

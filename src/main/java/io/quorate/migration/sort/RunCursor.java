@@ -63,11 +63,7 @@ final class RunCursor extends EntryCursor {
             payload = Frames.readFrame(source, nextFramePosition, frame);
             nextFramePosition += frame.length();
         }
-        entry.truncate(payload.readVarInt());
-        int suffixLength = payload.readVarInt();
-        int storedLength = suffixLength + payload.readVarInt();
-        keyLength = entry.length() + suffixLength;
-        entry.writeBytes(payload.array(), payload.skip(storedLength), storedLength);
+        keyLength = KeyPrefix.readPrefixCompressedEntry(payload, entry);
         return true;
     }
 }

@@ -30,8 +30,7 @@ public final class RunWriter implements EntrySink, Closeable {
         if (frame.length() == 0) {
             startDataFrame(Arrays.copyOfRange(array, offset, offset + keyLength));
         }
-        int mismatch = Arrays.mismatch(lastKey.array(), 0, lastKey.length(), array, offset, offset + keyLength);
-        int sharedLength = mismatch < 0 ? keyLength : mismatch;
+        int sharedLength = KeyPrefix.countCommonBytes(lastKey, array, offset, keyLength);
         int suffixLength = keyLength - sharedLength;
         frame.writeVarInt(sharedLength);
         frame.writeVarInt(suffixLength);

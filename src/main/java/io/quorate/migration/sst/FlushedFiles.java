@@ -1,0 +1,63 @@
+package io.quorate.migration.sst;
+
+import io.quorate.migration.sort.EntryCursor;
+import io.quorate.migration.sort.KeyRange;
+import io.quorate.migration.sort.MergingCursor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.LevelMetaData;
+import org.rocksdb.RocksDB;
+import org.rocksdb.SstFileMetaData;
+
+/** The table files that hold a keyspace as of its last flush. Immutable. */
+public final class FlushedFiles {
+    /** Sequences of files that do not overlap, from the newest data to the oldest. */
+    private final List<List<SstFileMetaData>> levels = new ArrayList<>();
+
+    public FlushedFiles(RocksDB database, ColumnFamilyHandle handle) {
+        for (LevelMetaData level : database.getColumnFamilyMetaData(handle).levels()) {
+            if (level.level() == 0) {
+                // The files of level 0 overlap, and are listed from the newest.
+                level.files().forEach(file -> levels.add(List.of(file)));
+            } else {
+                levels.add(level.files());
+            }
+        }
+    }
+
+    /**
+     * Opens a cursor that later compactions do not affect.
+     *
+     * @throws java.nio.file.NoSuchFileException if a compaction has replaced one of the files already
+     */
+    public EntryCursor openCursor(KeyRange range) throws IOException {
+        List<LevelCursor> cursors = new ArrayList<>();
+        try {
+            for (List<SstFileMetaData> level : levels) {
+                List<SstFileMetaData> overlapping = level.stream()
+                        .filter(file -> overlapsRange(file, range))
+                        .toList();
+                if (!overlapping.isEmpty()) {
+                    List<SstFile> files = new ArrayList<>();
+                    cursors.add(new LevelCursor(files, range));
+                    for (SstFileMetaData file : overlapping) {
+                        files.add(new SstFile(Path.of(file.path(), file.fileName())));
+                    }
+                }
+            }
+        } catch (IOException e) {
+            new MergingCursor(cursors).close();
+            throw e;
+        }
+        return new LiveEntryCursor(new MergingCursor(cursors));
+    }
+
+    private static boolean overlapsRange(SstFileMetaData file, KeyRange range) {
+        return Arrays.compareUnsigned(file.largestKey(), range.start()) >= 0
+                && Arrays.compareUnsigned(file.smallestKey(), range.end()) < 0;
+    }
+}

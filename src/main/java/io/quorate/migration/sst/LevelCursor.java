@@ -1,0 +1,85 @@
+package io.quorate.migration.sst;
+
+import static io.quorate.migration.sst.SstFormat.KEY_TRAILER_BYTES;
+
+import io.quorate.migration.sort.EntryCursor;
+import io.quorate.migration.sort.KeyRange;
+import io.quorate.migration.sst.SstFormat.BlockHandle;
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import java.io.IOException;
+import java.util.List;
+
+/** Reads every version and tombstone in a key range of consecutive table files, newest version first. */
+final class LevelCursor extends EntryCursor {
+    private final List<SstFile> files;
+    private final KeyRange range;
+    /** The key with its trailer, of which the next key can share a part. */
+    private final ByteWriter storedKey = new ByteWriter();
+
+    private int fileIndex = -1;
+    private List<BlockHandle> blocks = List.of();
+    private int nextBlockIndex;
+    private ByteReader block = new ByteReader(new byte[0]);
+    private boolean isBoundaryBlock;
+
+    /** Takes ownership of {@code files}. */
+    LevelCursor(List<SstFile> files, KeyRange range) {
+        this.files = files;
+        this.range = range;
+    }
+
+    @Override
+    public boolean advance() throws IOException {
+        do {
+            if (!block.hasRemaining() && !readNextBlock()) {
+                return false;
+            }
+            readEntry();
+        } while (isBoundaryBlock && !isInRange());
+        return true;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (SstFile file : files) {
+            file.close();
+        }
+    }
+
+    private boolean isInRange() {
+        return compareKey(range.start(), range.start().length) >= 0 && compareKey(range.end(), range.end().length) < 0;
+    }
+
+    private void readEntry() throws IOException {
+        storedKey.truncate(block.readVarInt());
+        int suffixLength = block.readVarInt();
+        int valueLength = block.readVarInt();
+        int suffixOffset = block.skip(suffixLength + valueLength);
+        storedKey.writeBytes(block.array(), suffixOffset, suffixLength);
+        keyLength = storedKey.length() - KEY_TRAILER_BYTES;
+        entry.reset();
+        entry.writeBytes(storedKey.array(), 0, keyLength);
+        if (valueLength > 0) {
+            entry.writeBytes(block.array(), suffixOffset + suffixLength, valueLength);
+        }
+        int entryType = storedKey.array()[keyLength];
+        tombstone = entryType == SstFormat.ENTRY_DELETION;
+        if (!tombstone && entryType != SstFormat.ENTRY_VALUE) {
+            throw files.get(fileIndex).createError("unsupported entry type " + entryType);
+        }
+    }
+
+    private boolean readNextBlock() throws IOException {
+        while (nextBlockIndex == blocks.size()) {
+            if (fileIndex == files.size() - 1) {
+                return false;
+            }
+            blocks = SstIndex.findDataBlocks(files.get(++fileIndex), range);
+            nextBlockIndex = 0;
+        }
+        isBoundaryBlock = nextBlockIndex == 0 || nextBlockIndex == blocks.size() - 1;
+        block = files.get(fileIndex).readEntries(blocks.get(nextBlockIndex++));
+        return true;
+    }
+}

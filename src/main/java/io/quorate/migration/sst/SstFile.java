@@ -1,0 +1,137 @@
+package io.quorate.migration.sst;
+
+import static io.quorate.migration.sst.SstFormat.BLOCK_TRAILER_BYTES;
+import static io.quorate.migration.sst.SstFormat.FOOTER_BYTES;
+import static io.quorate.migration.sst.SstFormat.FOOTER_VERSION_OFFSET;
+import static io.quorate.migration.sst.SstFormat.readFixedInt;
+
+import io.quorate.migration.sst.SstFormat.BlockHandle;
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the blocks of a table file, verifying their checksums. Refuses format features that the store does not use. */
+final class SstFile implements Closeable {
+    private static final int MIN_FORMAT_VERSION = 5;
+    private static final int MAX_FORMAT_VERSION = 7;
+    private static final int READAHEAD_BYTES = 64 << 10;
+    // Footer fields from format version 6 on.
+    private static final int CHECKSUM_SALT_OFFSET = 9;
+    private static final int META_INDEX_LENGTH_OFFSET = 13;
+    // The bits of a block's last four bytes.
+    private static final int HASH_INDEX_FLAG = 1 << 31;
+    private static final int UNIFORM_KEYS_FLAG = 1 << 29;
+    private static final int RESTART_COUNT_MASK = (1 << 28) - 1;
+
+    /** From format version 6 on, {@code index} is null and the meta index locates the index block. */
+    record Footer(BlockHandle metaIndex, @Nullable BlockHandle index) {}
+
+    private final Path path;
+    private final FileChannel channel;
+    private ByteBuffer window = ByteBuffer.allocate(0);
+    private final ByteWriter decompressed = new ByteWriter(0);
+    private long windowOffset;
+    private int checksumSalt;
+
+    /** Opens the file, which then stays readable if a compaction deletes it. */
+    SstFile(Path path) throws IOException {
+        this.path = path;
+        channel = FileChannel.open(path);
+    }
+
+    /** Must precede the first read of a block. */
+    Footer readFooter() throws IOException {
+        long footerOffset = channel.size() - FOOTER_BYTES;
+        int start = loadWindow(footerOffset, FOOTER_BYTES);
+        byte[] array = window.array();
+        ByteReader tail = new ByteReader(array, start + FOOTER_VERSION_OFFSET, FOOTER_BYTES - FOOTER_VERSION_OFFSET);
+        int version = Integer.reverseBytes(tail.readInt());
+        if (Long.reverseBytes(tail.readLong()) != SstFormat.MAGIC_NUMBER
+                || version < MIN_FORMAT_VERSION
+                || version > MAX_FORMAT_VERSION
+                || array[start] != SstFormat.CHECKSUM_XXH3) {
+            throw createError(
+                    "unsupported footer with format_version=%d, checksum_type=%d".formatted(version, array[start]));
+        }
+        if (version == MIN_FORMAT_VERSION) {
+            ByteReader handles = new ByteReader(array, start + 1, FOOTER_VERSION_OFFSET - 1);
+            return new Footer(BlockHandle.readFrom(handles), BlockHandle.readFrom(handles));
+        }
+        checksumSalt = readFixedInt(array, start + CHECKSUM_SALT_OFFSET);
+        int length = readFixedInt(array, start + META_INDEX_LENGTH_OFFSET);
+        return new Footer(new BlockHandle(footerOffset - BLOCK_TRAILER_BYTES - length, length), null);
+    }
+
+    /** Returns the entries of a block, which are valid until the next call. */
+    ByteReader readEntries(BlockHandle handle) throws IOException {
+        int start = loadWindow(handle.offset(), handle.length() + BLOCK_TRAILER_BYTES);
+        byte[] array = window.array();
+        int compressionType = Byte.toUnsignedInt(array[start + handle.length()]);
+        int salt = checksumSalt == 0
+                ? 0
+                : checksumSalt ^ ((int) handle.offset() + (int) (handle.offset() >>> Integer.SIZE));
+        if (SstFormat.computeChecksum(array, start, handle.length(), compressionType) + salt
+                != readFixedInt(array, start + handle.length() + 1)) {
+            throw createError("checksum mismatch in " + handle);
+        }
+        return switch (compressionType) {
+            case SstFormat.COMPRESSION_NONE -> locateEntries(array, start, handle.length());
+            case SstFormat.COMPRESSION_LZ4 -> decompressEntries(new ByteReader(array, start, handle.length()));
+            default -> throw createError("unsupported compression type " + compressionType);
+        };
+    }
+
+    IOException createError(String problem) {
+        return new IOException("cannot read table file " + path + ": " + problem);
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    private ByteReader decompressEntries(ByteReader block) throws IOException {
+        decompressed.reset();
+        decompressed.reserve(block.readVarInt());
+        int length = SstFormat.LZ4
+                .safeDecompressor()
+                .decompress(block.array(), block.position(), block.remaining(), decompressed.array(), 0);
+        return locateEntries(decompressed.array(), 0, length);
+    }
+
+    /** Skips the hash index and the restart points at the end of a block. */
+    private ByteReader locateEntries(byte[] array, int start, int length) throws IOException {
+        int end = start + length - Integer.BYTES;
+        int descriptor = readFixedInt(array, end);
+        if ((descriptor & ~(HASH_INDEX_FLAG | UNIFORM_KEYS_FLAG | RESTART_COUNT_MASK)) != 0) {
+            throw createError("unsupported block flags " + Integer.toHexString(descriptor));
+        }
+        if ((descriptor & HASH_INDEX_FLAG) != 0) {
+            int bucketCount = readFixedInt(array, end - Integer.BYTES) >>> Short.SIZE;
+            end -= Short.BYTES + bucketCount;
+        }
+        return new ByteReader(array, start, end - start - (descriptor & RESTART_COUNT_MASK) * Integer.BYTES);
+    }
+
+    /** Returns the position in the window of {@code length} bytes at {@code offset} in the file. */
+    private int loadWindow(long offset, int length) throws IOException {
+        if (offset < windowOffset || offset + length > windowOffset + window.position()) {
+            window = length <= window.capacity()
+                    ? window.clear()
+                    : ByteBuffer.allocate(Math.max(length, READAHEAD_BYTES));
+            window.limit(Math.max(length, READAHEAD_BYTES));
+            windowOffset = offset;
+            while (window.position() < length) {
+                if (channel.read(window, offset + window.position()) < 0) {
+                    throw createError("the file ends before offset " + (offset + length));
+                }
+            }
+        }
+        return (int) (offset - windowOffset);
+    }
+}

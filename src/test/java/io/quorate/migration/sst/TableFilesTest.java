@@ -1,0 +1,182 @@
+package io.quorate.migration.sst;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.migration.pacing.PacedFile;
+import io.quorate.migration.sort.EntryCursor;
+import io.quorate.migration.sort.KeyRange;
+import io.quorate.store.Keyspace;
+import io.quorate.store.KeyspaceName;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
+import io.quorate.store.StoreOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.RocksDBException;
+
+/** Checks the reader and the writer against RocksDB, with the store's options. Keys and values are hexadecimal text. */
+class TableFilesTest {
+    private static final HexFormat HEX = HexFormat.of();
+    private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], HEX.parseHex("ff".repeat(30)));
+
+    @TempDir
+    Path directory;
+
+    private final TreeMap<String, String> expected = new TreeMap<>();
+    private final List<ReadView> openViews = new ArrayList<>();
+    private final Random random = new Random(0);
+    private Store store;
+    private Keyspace keyspace;
+
+    static IntStream generateSeeds() {
+        return IntStream.range(0, 20);
+    }
+
+    @BeforeEach
+    void openStore() {
+        store = Store.open(directory.resolve("store"), StoreOptions.SMALL);
+        keyspace =
+                store.openKeyspaces(List.of(new KeyspaceName.Local(1, "test"))).getFirst();
+    }
+
+    @AfterEach
+    void closeStore() {
+        openViews.forEach(ReadView::close);
+        store.close();
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void agreesWithRocksDbAfterFlushesIngestsAndCompactions(int seed) throws IOException, RocksDBException {
+        random.setSeed(seed * 7919L);
+        keyspace.getRocksDb().disableFileDeletions();
+        for (int round = 0; round < 10; round++) {
+            switch (random.nextInt(5)) {
+                case 0 -> keyspace.getRocksDb().compactRange(keyspace.getHandle());
+                case 1, 2 -> ingestChanges();
+                default -> flushSeveralVersions();
+            }
+            assertThat(readEntries(ALL_KEYS)).isEqualTo(List.copyOf(expected.entrySet()));
+            List<String> bounds =
+                    IntStream.range(0, 2).mapToObj(_ -> generateKey()).sorted().toList();
+            assertThat(readEntries(new KeyRange(HEX.parseHex(bounds.getFirst()), HEX.parseHex(bounds.getLast()))))
+                    .isEqualTo(List.copyOf(
+                            expected.subMap(bounds.getFirst(), bounds.getLast()).entrySet()));
+        }
+        for (Map.Entry<String, String> entry : expected.entrySet()) {
+            assertThat(keyspace.getRocksDb().get(keyspace.getHandle(), HEX.parseHex(entry.getKey())))
+                    .isEqualTo(HEX.parseHex(entry.getValue()));
+        }
+    }
+
+    @Test
+    void refusesDamagedBlock() throws IOException, RocksDBException {
+        ingestChanges();
+        var file = keyspace.getRocksDb().getLiveFilesMetaData().getFirst();
+        Path path = Path.of(file.path(), file.fileName());
+        byte[] contents = Files.readAllBytes(path);
+        contents[100] ^= 1;
+        Files.write(path, contents);
+
+        assertThatThrownBy(() -> readEntries(ALL_KEYS)).hasMessageContaining("checksum mismatch");
+    }
+
+    @Test
+    void refusesKeysOutOfOrder() throws IOException {
+        try (SstWriter writer = new SstWriter(new PacedFile(directory.resolve("unordered.sst")))) {
+            writer.addTombstone(new byte[] {-1}, 0, 1);
+            assertThatThrownBy(() -> writer.addTombstone(new byte[] {1}, 0, 1))
+                    .hasMessageContaining("not in key order");
+        }
+    }
+
+    private List<Map.Entry<String, String>> readEntries(KeyRange range) throws IOException {
+        List<Map.Entry<String, String>> entries = new ArrayList<>();
+        try (EntryCursor cursor = new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle()).openCursor(range)) {
+            while (cursor.advance()) {
+                entries.add(Map.entry(HEX.formatHex(cursor.copyKey()), HEX.formatHex(cursor.copyValue())));
+            }
+        }
+        return entries;
+    }
+
+    /** Open views make RocksDB keep superseded versions in its files. */
+    private void flushSeveralVersions() {
+        for (int version = 0; version < 3; version++) {
+            store.getApplier().runTask(batch -> {
+                generateChanges().forEach((key, value) -> {
+                    if (value == null) {
+                        batch.delete(keyspace, HEX.parseHex(key));
+                    } else {
+                        batch.put(keyspace, HEX.parseHex(key), HEX.parseHex(value));
+                    }
+                });
+                return true;
+            });
+            openViews.add(store.openReadView());
+        }
+        store.flush();
+    }
+
+    private void ingestChanges() throws IOException, RocksDBException {
+        Path path = directory.resolve("changes.sst");
+        try (SstWriter writer = new SstWriter(new PacedFile(path))) {
+            for (Map.Entry<String, String> change : generateChanges().entrySet()) {
+                int keyLength = change.getKey().length() / 2;
+                if (change.getValue() == null) {
+                    writer.addTombstone(HEX.parseHex(change.getKey()), 0, keyLength);
+                } else {
+                    byte[] entry = HEX.parseHex(change.getKey() + change.getValue());
+                    writer.addEntry(entry, 0, keyLength, keyLength, entry.length - keyLength);
+                }
+            }
+            writer.finish();
+        }
+        try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
+            keyspace.getRocksDb().ingestExternalFile(keyspace.getHandle(), List.of(path.toString()), options);
+        }
+    }
+
+    /** Returns new values, or null for deletions, and applies them to {@code expected}. */
+    private Map<String, String> generateChanges() {
+        Map<String, String> changes = new TreeMap<>();
+        for (int i = 0; i < 500; i++) {
+            changes.put(generateKey(), random.nextInt(4) == 0 ? null : generateValue());
+        }
+        changes.forEach((key, value) -> expected.compute(key, (_, _) -> value));
+        return changes;
+    }
+
+    /** Keys repeat, share long prefixes, and can be prefixes of each other or resemble a key trailer. */
+    private String generateKey() {
+        StringBuilder key = new StringBuilder("80".repeat(random.nextInt(3) * 9));
+        for (int remaining = 1 + random.nextInt(5); remaining > 0; remaining--) {
+            key.append(List.of("00", "01", "7f", "ff").get(random.nextInt(4)));
+        }
+        return key.toString();
+    }
+
+    private String generateValue() {
+        byte[] value = new byte[random.nextInt(1000) == 0 ? 100_000 : random.nextInt(4) * 50];
+        if (random.nextBoolean()) {
+            random.nextBytes(value);
+        }
+        return HEX.formatHex(value);
+    }
+}
