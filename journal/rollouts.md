@@ -1,0 +1,48 @@
+# Rollouts without a leader
+
+## Problem
+
+A rollout must survive the death of its coordinator, and two coordinators at once must do no harm. A coordinator can
+be paused for any time between reading the state and sending a request, so a lease alone would not give the second
+property.
+
+## Options
+
+Only the last was built; the others were rejected on the counterexamples given, not on measurements.
+
+| Option | Why not |
+|---|---|
+| An elected leader with a lease | A paused former leader still sends its request, so requests need fencing anyway. Takeover waits for the lease. |
+| A replicated queue of commands for each group | A duplicate `pause` that arrives after `resume` is never corrected. |
+| Desired state in one row, updated by compare-and-set and reconciled by every coordinator | Chosen. |
+
+One row for a rollout makes admission atomic: the concurrency limit and the halt after a rollback are checked against
+the same revision that the update replaces. The cost is rewriting the document, about 300 bytes a group, whenever a
+group starts or ends. Progress is not replicated; each coordinator asks the primaries.
+
+## What a delayed request can do
+
+| Request | Effect |
+|---|---|
+| start, revert | None: the id exists. A group that is cancelled after its admission is started postponed and then cancelled, so that the id does exist. |
+| retry, cancel, complete | None on a later attempt: they carry the attempt number. The first design had no such number, and a duplicate retry would have rerun a failed migration after the rollout had reported its end. |
+| pause, resume, throttle | Wrong for one round (0.5 s), then corrected. |
+
+One window remains. If a group refuses a start, for example for lack of disk space, it has no record of the id. A second
+coordinator's copy of that request could succeed later, while the rollout lists the group as rolled back. `retry` then
+adopts the migration that it finds.
+
+## Slots
+
+A group without a primary gives up its slot after 10 s, and a canary is replaced in the same way. The alternative,
+holding the rollout for an unavailable canary, bounds the number of exposed groups exactly but lets one group delay all.
+
+The first ETA extrapolated the overall fraction. During the canary of a 7-group rollout that took 42 s it showed 1 min
+55 s at 6 s, because it assumed one group at a time for the rest. It now divides the remaining group-seconds by the
+concurrency limit.
+
+## Drain markers
+
+A marker is a file on the node, not a log entry, so that draining needs no new entry kind and works on each node's own
+admin API. The price is that a node that is down cannot be marked. Two concurrent drains are kept from both passing by
+setting the markers first and checking the majorities again.
