@@ -57,6 +57,10 @@ public final class Throttle {
         state.replaced().countDown();
     }
 
+    public boolean isUrgent() {
+        return state.controls().urgent();
+    }
+
     public boolean isCancelled() {
         return cancelled;
     }

@@ -13,6 +13,7 @@ import io.quorate.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -26,13 +27,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Builds the shadow table of one migration on this node, in the background, and keeps it equal to the converted source
- * until the cut-over. A build resumes after a restart. A build that fails is discarded and repeated once.
+ * until the cut-over. A build resumes after a restart. A build that fails is discarded and repeated once, and again for as long as a committed cut-over waits for it.
  *
  * <p>Methods are for the apply thread unless they say otherwise.
  */
 public final class ShadowBuilder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShadowBuilder.class);
     private static final int MAX_ATTEMPTS = 2;
+    private static final Duration URGENT_RETRY_INTERVAL = Duration.ofSeconds(5);
     /** Keeps the flush and the drops away from the writes that were held for the cut-over. */
     private static final int CLEANUP_DELAY_MILLIS = 250;
 
@@ -61,7 +63,7 @@ public final class ShadowBuilder implements AutoCloseable {
             capture.install();
             restoreProgress(capture);
         }
-        buildThread.execute(this::runAttempts);
+        buildThread.execute(this::runUntilCancelled);
     }
 
     /**
@@ -169,6 +171,21 @@ public final class ShadowBuilder implements AutoCloseable {
         cleanup.complete(true);
     }
 
+    private void runUntilCancelled() {
+        try {
+            while (true) {
+                runAttempts();
+                // If the nodes that were ready have lost their shadow tables, no snapshot can replace this build.
+                do {
+                    environment.throttle().sleep(URGENT_RETRY_INTERVAL.toNanos());
+                } while (!environment.throttle().isUrgent());
+                progress = new ProgressTracker(environment);
+            }
+        } catch (CancellationException e) {
+            LOG.debug("migration {}: the build has ended", environment.plan().migrationId());
+        }
+    }
+
     private void runAttempts() {
         try {
             for (int attemptNumber = 1; attemptNumber <= MAX_ATTEMPTS; attemptNumber++) {
@@ -187,7 +204,7 @@ public final class ShadowBuilder implements AutoCloseable {
                 }
             }
         } catch (CancellationException e) {
-            return;
+            throw e;
         } catch (RuntimeException e) {
             LOG.error(
                     "migration {}: cannot delete the failed build",

@@ -26,7 +26,7 @@ public record ShadowProgress(
         /** The build waits for the conflict set to become empty. */
         BLOCKED,
         READY,
-        /** The build and one rebuild failed. The node needs a snapshot to pass the cut-over. */
+        /** The build and one rebuild failed. A committed cut-over causes a snapshot request and further rebuilds. */
         FAILED
     }
 }

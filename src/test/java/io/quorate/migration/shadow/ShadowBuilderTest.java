@@ -108,6 +108,17 @@ class ShadowBuilderTest {
     }
 
     @Test
+    void repeatsFailedBuildOnceCutOverIsCommitted() {
+        openBuilder(createCorruptingListener(2));
+        waitForPhase(Phase.FAILED);
+
+        throttle.setControls(false, 0, true);
+
+        waitForPhase(Phase.READY);
+        assertThat(node.confirmReady()).isTrue();
+    }
+
+    @Test
     void copiesNothingWhilePausedUnlessUrgent() throws InterruptedException {
         throttle.setControls(true, 0, false);
         openBuilder(() -> {});

@@ -27,6 +27,9 @@ final class MigrationAgent {
     private static final int STEP_INTERVAL_MILLIS = 50;
     private static final int REPORT_TIMEOUT_MILLIS = 500;
 
+    /** A committed cut-over repeats a failed build, after two seconds on average. */
+    private static final double REBUILD_PROBABILITY = STEP_INTERVAL_MILLIS / 2000.0;
+
     private record Round(long epoch, long number) {}
 
     private record Report(long incarnation, Round round, BuildReport build, long receiveMillis) {}
@@ -91,6 +94,9 @@ final class MigrationAgent {
     }
 
     private void advanceBuild(Migration migration) {
+        if (machine.build.failed() && process.store.isBlocked() && group.scheduler.drawChance(REBUILD_PROBABILITY)) {
+            process.store.restartBuild();
+        }
         if (machine.getDiskFault() == Machine.DiskFault.NONE
                 && (!migration.controls().paused() || process.store.isBlocked())) {
             process.store.flush();

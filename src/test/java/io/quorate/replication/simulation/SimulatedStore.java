@@ -53,6 +53,11 @@ final class SimulatedStore implements MigrationEnvironment {
         flush();
     }
 
+    void restartBuild() {
+        machine.build = SimulatedBuild.NONE;
+        resumeBuild(tables.layout().getBuildId());
+    }
+
     void flush() {
         machine.durableTables = tables;
     }
