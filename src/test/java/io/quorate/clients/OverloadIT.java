@@ -6,21 +6,12 @@ import static io.quorate.testing.SqlAssertions.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorate.cluster.Address;
 import io.quorate.cluster.local.LocalProcess;
 import io.quorate.cluster.security.Credentials;
-import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
-import io.quorate.mysql.PacketWriter;
-import io.quorate.mysql.PayloadReader;
-import io.quorate.mysql.Responses;
+import io.quorate.mysql.SocketClient;
 import io.quorate.mysql.TestPackets;
-import io.quorate.mysql.auth.Greeting;
-import io.quorate.mysql.auth.LoginRequest;
 import io.quorate.testing.ClusterFixture;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.Socket;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -101,41 +92,22 @@ class OverloadIT {
     @ParameterizedTest
     @EnumSource
     void servesOtherClientsWhileManyStopReading(ClientTarget target) throws Exception {
-        List<Socket> stalledClients = new ArrayList<>();
+        int port = target.getAddress(CLUSTER).port();
+        String password = CLUSTER.getCluster().getCredentials().adminPassword();
+        Packet query = TestPackets.createQuery("SELECT REPEAT('x', 4000000) FROM items");
+        List<SocketClient> stalledClients = new ArrayList<>();
         try (Connection other = target.connectAsAdmin(CLUSTER, "")) {
             executeSql(other, "INSERT INTO items VALUES (1), (2), (3), (4), (5), (6), (7), (8)");
             for (int count = 0; count < 100; count++) {
-                stalledClients.add(
-                        sendQueryWithoutReading(target.getAddress(CLUSTER), "SELECT REPEAT('x', 4000000) FROM items"));
+                stalledClients.add(new SocketClient(port, Credentials.ADMIN_USER, password, ClientTarget.DATABASE));
+                stalledClients.getLast().sendBytes(TestPackets.encodePacket(query.payload()));
                 executeSql(other, "INSERT INTO items VALUES (" + (100 + count) + ")");
             }
             assertThat(queryLong(other, "SELECT COUNT(*) FROM items")).isEqualTo(108);
         } finally {
-            for (Socket socket : stalledClients) {
-                socket.close();
+            for (SocketClient client : stalledClients) {
+                client.close();
             }
         }
-    }
-
-    private static Socket sendQueryWithoutReading(Address address, String sql) throws IOException {
-        Socket socket = new Socket(address.host(), address.port());
-        InputStream input = socket.getInputStream();
-        Greeting greeting =
-                Greeting.read(new Packet(input.readNBytes(new PayloadReader(input.readNBytes(4)).readInt()), 1));
-        PacketWriter out = new PacketWriter().setSequenceId(1);
-        LoginRequest.create(
-                        greeting,
-                        Credentials.ADMIN_USER,
-                        CLUSTER.getCluster().getCredentials().adminPassword(),
-                        ClientTarget.DATABASE)
-                .writeHandshakeResponse(out);
-        out.setSequenceId(0)
-                .beginPacket()
-                .writeByte(Command.QUERY)
-                .writeString(sql)
-                .endPacket();
-        socket.getOutputStream().write(out.drainBytes());
-        assertThat(TestPackets.decodePacket(input.readNBytes(11)).getType()).isEqualTo(Responses.OK);
-        return socket;
     }
 }

@@ -19,7 +19,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
 import org.flywaydb.core.Flyway;
 import org.flywaydb.core.api.output.MigrateResult;
 import org.junit.jupiter.api.AutoClose;
@@ -88,6 +87,16 @@ class RouterFailoverIT {
             assertSqlError(1213, () -> executeSql(committer, "COMMIT"));
             executeSql(aborter, "ROLLBACK");
             assertThat(queryLong(committer, "SELECT SUM(value) FROM counters")).isZero();
+        }
+    }
+
+    @Test
+    void keepsRoutedConnectionWhileDeposedPrimaryClosesDirectOne() throws SQLException {
+        try (Connection direct = CLUSTER.connectToPrimary(GROUP);
+                Connection routed = router.connectForWrites()) {
+            router.replacePrimary(Promotion.SWITCHOVER);
+            ClusterFixture.waitUntil("the direct connection is closed", () -> !direct.isValid(0));
+            assertThat(queryLong(routed, READ_COUNTER)).isZero();
         }
     }
 
@@ -167,29 +176,6 @@ class RouterFailoverIT {
                 executeSql(killer, "KILL " + id);
                 ClusterFixture.waitUntil("the connection is closed", () -> !target.isValid(0));
             }
-        }
-    }
-
-    @Test
-    void refusesWritesWithoutMajorityAndResumesOnSameConnection() throws Exception {
-        try (Connection connection = router.connectForWrites()) {
-            String primary = CLUSTER.waitForPrimary(GROUP);
-            Stream.concat(CLUSTER.listReplicas(GROUP).stream().limit(2), Stream.of(primary))
-                    .forEach(id -> CLUSTER.getProcess(id).kill());
-            assertSqlError(1290, router::connectForWrites).hasMessageContaining("no majority, reachable=2/5");
-            assertSqlError(1290, () -> executeSql(connection, "UPDATE counters SET value = value + 10"));
-
-            CLUSTER.startProcess(primary);
-            ClusterFixture.waitUntil("the router accepts writes", () -> {
-                try {
-                    executeSql(connection, "UPDATE counters SET value = value + 1");
-                    return true;
-                } catch (SQLException e) {
-                    assertThat(e.getErrorCode()).isEqualTo(1290);
-                    return false;
-                }
-            });
-            assertThat(queryLong(connection, READ_COUNTER)).isEqualTo(1);
         }
     }
 }

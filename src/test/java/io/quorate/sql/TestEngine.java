@@ -42,7 +42,15 @@ public final class TestEngine implements DdlService, AutoCloseable {
                 .join();
     }
 
-    TestLog getLog() {
+    public Store getStore() {
+        return store;
+    }
+
+    public SqlEngine getEngine() {
+        return engine;
+    }
+
+    public TestLog getLog() {
         return log;
     }
 

@@ -25,16 +25,16 @@ public final class TestLog implements CommitService {
         this.store = store;
     }
 
-    synchronized void pauseCommits() {
+    public synchronized void pauseCommits() {
         paused = true;
     }
 
-    synchronized void resumeCommits() {
+    public synchronized void resumeCommits() {
         paused = false;
         commitPendingEntries();
     }
 
-    synchronized int getPendingCount() {
+    public synchronized int getPendingCount() {
         return pendingEntries.size();
     }
 
@@ -60,19 +60,19 @@ public final class TestLog implements CommitService {
         store.getApplier().writeBatch();
     }
 
-    synchronized void stepDown() {
+    public synchronized void stepDown() {
         writableEpoch = NO_EPOCH;
         pendingEntries.forEach(
                 entry -> entry.callback().complete(new SqlException(ErrorCode.OUTCOME_UNKNOWN, "deposed")));
         pendingEntries.clear();
     }
 
-    synchronized void startNextEpoch() {
+    public synchronized void startNextEpoch() {
         writableEpoch = currentEpoch + 1;
         currentEpoch = writableEpoch;
     }
 
-    void loseMajority() {
+    public void loseMajority() {
         majorityReachable = false;
     }
 

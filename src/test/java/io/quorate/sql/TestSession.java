@@ -50,14 +50,14 @@ public final class TestSession {
     }
 
     /** Runs statements that must succeed. */
-    void executeAll(String... statements) {
+    public void executeAll(String... statements) {
         for (String statement : statements) {
             assertThat(startStatement(statement).join().error()).as(statement).isNull();
         }
     }
 
     /** Runs a statement and returns its {@link Reply#getSummary}. */
-    String execute(String statement) {
+    public String execute(String statement) {
         return startStatement(statement).join().getSummary();
     }
 

@@ -61,6 +61,9 @@ final class RelaySession implements ResponseTarget {
     /** The writable epoch on which the running command relies; a read on the primary relies on it too. */
     private long commandEpoch;
 
+    /** Whether the running command's outcome has expired, which no further retry can change. */
+    private boolean resultExpired;
+
     private boolean running;
     private boolean terminated;
 
@@ -156,7 +159,7 @@ final class RelaySession implements ResponseTarget {
         SqlException error = completion.error();
         if (terminated) {
             releaseAttachment();
-        } else if (error == null || !isCausedByStepDown(error)) {
+        } else if (error == null || resultExpired || !isCausedByStepDown(error)) {
             sendReply(new RelayMessage.Response(
                     collectUpdate(),
                     completion.nextStatementOffset(),
@@ -210,6 +213,7 @@ final class RelaySession implements ResponseTarget {
             commandPayload = request.command().payload();
         }
         running = true;
+        resultExpired = false;
         commandEpoch =
                 attach.epoch() == Attach.READ_ONLY ? context.backend().commits().getWritableEpoch() : attach.epoch();
         session.setCommitTag(new CommitTag(attach.sessionId(), request.sequence()));
@@ -221,7 +225,8 @@ final class RelaySession implements ResponseTarget {
     private boolean reportEarlierOutcome(Request request, ResultSink sink) {
         Store store = context.backend().store();
         SessionResult result = store.findSessionResult(attach.sessionId());
-        if (result == null && store.getExpiredSessionIndex() > request.retryAfterIndex()) {
+        resultExpired = result == null && store.getExpiredSessionIndex() > request.retryAfterIndex();
+        if (resultExpired) {
             transactionLost = false;
             sink.failStatement(
                     new SqlException(

@@ -15,10 +15,10 @@ import java.net.InetAddress;
 import java.util.function.Supplier;
 
 /** The client's end of a {@link ClientConnection} that has no socket and runs on the calling thread. */
-public final class EmbeddedClient {
+final class EmbeddedClient {
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
-    public EmbeddedClient(InetAddress address, ListenerLimits limits, CommandHandler.Factory handlerFactory) {
+    EmbeddedClient(InetAddress address, ListenerLimits limits, CommandHandler.Factory handlerFactory) {
         Supplier<SslContext> noTls = () -> {
             throw SqlException.unsupported("TLS");
         };
@@ -28,12 +28,12 @@ public final class EmbeddedClient {
                 .fireChannelActive();
     }
 
-    public EmbeddedChannel getChannel() {
+    EmbeddedChannel getChannel() {
         return channel;
     }
 
     /** Answers the greeting and returns the server's response. */
-    public Packet sendLogin(String user, String password, String database) {
+    Packet sendLogin(String user, String password, String database) {
         PacketWriter out = new PacketWriter().setSequenceId(1);
         LoginRequest.create(Greeting.read(pollPacket()), user, password, database)
                 .writeHandshakeResponse(out);
@@ -41,12 +41,12 @@ public final class EmbeddedClient {
         return pollPacket();
     }
 
-    public void sendBytes(byte[] bytes) {
+    void sendBytes(byte[] bytes) {
         channel.writeInbound(Unpooled.wrappedBuffer(bytes));
     }
 
     /** Returns the first packet of the server's next write, or null. */
-    public Packet pollPacket() {
+    Packet pollPacket() {
         channel.runPendingTasks();
         ByteBuf written = channel.readOutbound();
         return written == null ? null : TestPackets.decodePacket(ByteBufUtil.getBytes(written));

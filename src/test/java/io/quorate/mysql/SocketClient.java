@@ -1,0 +1,48 @@
+package io.quorate.mysql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.mysql.auth.Greeting;
+import io.quorate.mysql.auth.LoginRequest;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+
+/** A blocking client that sends and receives single packets, for what no driver lets a test do. */
+public final class SocketClient implements AutoCloseable {
+    private static final int READ_TIMEOUT_MILLIS = 120_000;
+
+    private final Socket socket;
+
+    /** Connects to {@code port} on the loopback interface and logs in. */
+    public SocketClient(int port, String user, String password, String database) throws IOException {
+        socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+        PacketWriter out = new PacketWriter().setSequenceId(1);
+        LoginRequest.create(Greeting.read(readPacket()), user, password, database)
+                .writeHandshakeResponse(out);
+        sendBytes(out.drainBytes());
+        assertThat(readPacket().getType()).isEqualTo(Responses.OK);
+    }
+
+    public void sendBytes(byte[] bytes) throws IOException {
+        socket.getOutputStream().write(bytes);
+    }
+
+    public boolean hasInput() throws IOException {
+        return socket.getInputStream().available() > 0;
+    }
+
+    /** Returns the next packet, or null if the server has closed the connection. */
+    public Packet readPacket() throws IOException {
+        PayloadReader header = new PayloadReader(socket.getInputStream().readNBytes(Packet.HEADER_BYTES));
+        return header.hasRemaining()
+                ? new Packet(socket.getInputStream().readNBytes((int) header.readInteger(3)), header.readByte() + 1)
+                : null;
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

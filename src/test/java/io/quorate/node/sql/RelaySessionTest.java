@@ -1,0 +1,214 @@
+package io.quorate.node.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.quorate.cluster.Address;
+import io.quorate.cluster.NettyTransport;
+import io.quorate.cluster.local.PortReservation;
+import io.quorate.cluster.security.Credentials;
+import io.quorate.mysql.Capabilities;
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.Responses;
+import io.quorate.mysql.SocketClient;
+import io.quorate.mysql.TestPackets;
+import io.quorate.mysql.auth.AuthenticationPlugin;
+import io.quorate.mysql.auth.Login;
+import io.quorate.mysql.auth.PasswordProof;
+import io.quorate.mysql.relay.RelayCodec;
+import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.mysql.relay.RelayMessage.Attached;
+import io.quorate.mysql.relay.RelayMessage.Refusal;
+import io.quorate.mysql.relay.RelayMessage.Request;
+import io.quorate.mysql.relay.RelayMessage.Response;
+import io.quorate.mysql.relay.SessionState;
+import io.quorate.mysql.server.ConnectionInitializer;
+import io.quorate.mysql.server.ListenerLimits;
+import io.quorate.node.account.AccountRegistry;
+import io.quorate.schema.Collation;
+import io.quorate.schema.ErrorCode;
+import io.quorate.sql.TestEngine;
+import io.quorate.sql.TestLog;
+import io.quorate.store.SessionResult;
+import io.quorate.store.WriteEntryBuilder;
+import io.quorate.testing.ClusterFixture;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Acts as a router against a node whose commits and epochs the test controls. */
+class RelaySessionTest {
+    private static final long SESSION_ID = -1;
+    private static final String PASSWORD = "password";
+
+    private final List<SocketClient> connections = new ArrayList<>();
+    private final EventLoopGroup eventLoops = NettyTransport.createEventLoopGroup("test", 2);
+    private TestEngine engine;
+    private TestLog log;
+    private PortReservation ports;
+
+    @BeforeEach
+    void startListener(@TempDir Path directory) {
+        engine = new TestEngine(directory);
+        log = engine.getLog();
+        engine.openSession().executeAll("CREATE TABLE t (id INT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (1, 0)");
+        PrometheusRegistry registry = new PrometheusRegistry();
+        AccountRegistry accounts = AccountRegistry.open(
+                engine.getStore(), new Credentials(directory, UUID.randomUUID(), "token", PASSWORD));
+        SqlListener.Backend backend =
+                new SqlListener.Backend(engine.getEngine(), log, null, engine.getStore(), accounts, null, null, null);
+        ListenerLimits limits = ListenerLimits.fromHeapSize();
+        ListenerContext context = new ListenerContext(
+                backend,
+                limits,
+                new ListenerStatistics(backend, limits, registry),
+                new OpenLogins(accounts),
+                new ConcurrentHashMap<>());
+        ConnectionInitializer initializer =
+                new ConnectionInitializer(new ConnectionInitializer.Settings(0, limits, null, (connection, _, _) -> {
+                    connection.acceptLogin("");
+                    return new RouterConnection(context, connection, null);
+                }));
+        ports = PortReservation.reservePorts(1);
+        NettyTransport.bindListener(
+                new ServerBootstrap().group(eventLoops).childHandler(initializer),
+                Address.ofLoopback(ports.getLayout().nodeBasePort()));
+    }
+
+    @AfterEach
+    void stopListener() throws IOException {
+        for (SocketClient connection : connections) {
+            connection.close();
+        }
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.MINUTES).syncUninterruptibly();
+        ports.close();
+        engine.close();
+    }
+
+    @Test
+    void waitsForPendingCommitOfPreviousAttachment() throws Exception {
+        SocketClient first = attachSession(1, 1);
+        startUncommittedIncrement(first);
+        SocketClient abandoned = sendAttach(2, 1);
+        assertThat(first.readPacket()).isNull();
+        SocketClient current = sendAttach(3, 1);
+        assertThat(abandoned.readPacket()).isNull();
+        Thread.sleep(100);
+        assertThat(current.hasInput()).isFalse();
+
+        log.resumeCommits();
+        assertThat(readMessage(current)).isInstanceOf(Attached.class);
+        assertThat(retryIncrement(current).getType()).isEqualTo(Responses.OK);
+        assertCounterEquals(1);
+    }
+
+    @Test
+    void runsRetryThatEarlierEpochDidNotCommit() throws IOException {
+        SocketClient first = attachSession(1, 1);
+        startUncommittedIncrement(first);
+        log.stepDown();
+        assertThat(first.readPacket()).isNull();
+        log.startNextEpoch();
+        log.resumeCommits();
+
+        assertThat(retryIncrement(attachSession(2, 2)).getType()).isEqualTo(Responses.OK);
+        assertCounterEquals(1);
+    }
+
+    @Test
+    void refusesRequestThatWasDelayedIntoLaterEpoch() throws IOException {
+        SocketClient first = attachSession(1, 1);
+        log.stepDown();
+        log.startNextEpoch();
+
+        sendIncrement(first, Request.FIRST_ATTEMPT);
+        assertThat(readMessage(first)).isInstanceOf(Refusal.class);
+        assertCounterEquals(0);
+    }
+
+    @Test
+    void refusesDelayedAttachmentAndKeepsLaterOne() throws IOException {
+        SocketClient current = attachSession(2, 1);
+        assertThat(sendAttach(1, 1).readPacket().getType()).isEqualTo(Responses.ERROR);
+        assertThat(retryIncrement(current).getType()).isEqualTo(Responses.OK);
+    }
+
+    @Test
+    void refusesRetryWithoutMajorityConfirmation() throws IOException {
+        SocketClient connection = attachSession(2, 1);
+        log.loseMajority();
+        sendIncrement(connection, 0);
+        assertThat(readMessage(connection)).isInstanceOf(Refusal.class);
+    }
+
+    @Test
+    void reportsUnknownOutcomeAfterResultHasExpired() throws IOException {
+        assertThat(retryIncrement(attachSession(1, 1)).getType()).isEqualTo(Responses.OK);
+        for (long otherSessionId = 1; engine.getStore().getExpiredSessionIndex() == 0; otherSessionId++) {
+            log.submit(1, new WriteEntryBuilder().build(new SessionResult(otherSessionId, 2, 0, 0)), _ -> {});
+        }
+
+        assertThat(Responses.readError(retryIncrement(attachSession(2, 1))).getCode())
+                .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertCounterEquals(1);
+    }
+
+    private SocketClient sendAttach(int generation, long epoch) throws IOException {
+        SocketClient connection =
+                new SocketClient(ports.getLayout().nodeBasePort(), RelayMessage.ROUTER_USER, "token", "");
+        connections.add(connection);
+        AuthenticationPlugin plugin = AuthenticationPlugin.CACHING_SHA2_PASSWORD;
+        byte[] nonce = new byte[20];
+        connection.sendBytes(RelayCodec.encodeMessage(new RelayMessage.Attach(
+                SESSION_ID,
+                generation,
+                epoch,
+                new Login(
+                        100, Credentials.ADMIN_USER, "host", "test", Capabilities.SUPPORTED, Collation.DEFAULT.getId()),
+                new PasswordProof(plugin, nonce, plugin.computeProof(PASSWORD, nonce), new byte[0]),
+                new SessionState(false, false, 0, 0, Map.of()))));
+        return connection;
+    }
+
+    private SocketClient attachSession(int generation, long epoch) throws IOException {
+        SocketClient connection = sendAttach(generation, epoch);
+        assertThat(readMessage(connection)).isInstanceOf(Attached.class);
+        return connection;
+    }
+
+    private void startUncommittedIncrement(SocketClient connection) throws IOException {
+        log.pauseCommits();
+        sendIncrement(connection, Request.FIRST_ATTEMPT);
+        ClusterFixture.waitUntil("the write is submitted", () -> log.getPendingCount() == 1);
+    }
+
+    private static void sendIncrement(SocketClient connection, long retryAfterIndex) throws IOException {
+        connection.sendBytes(RelayCodec.encodeMessage(
+                new Request(2, retryAfterIndex, 0, TestPackets.createQuery("UPDATE t SET n = n + 1"))));
+    }
+
+    /** Returns the packet that the client would receive. */
+    private static Packet retryIncrement(SocketClient connection) throws IOException {
+        sendIncrement(connection, 0);
+        return TestPackets.decodePacket(((Response) readMessage(connection)).packets());
+    }
+
+    private static RelayMessage readMessage(SocketClient connection) throws IOException {
+        return RelayCodec.decodeMessage(connection.readPacket());
+    }
+
+    private void assertCounterEquals(int expected) {
+        assertThat(engine.openSession().execute("SELECT n FROM t")).isEqualTo(Integer.toString(expected));
+    }
+}
