@@ -7,15 +7,21 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
 /** The RocksDB configuration of one database. journal/store.md has the measurements behind the values. */
 final class RocksOptions implements AutoCloseable {
     private static final long MIB = 1L << 20;
+    private static final long DELETE_BYTES_PER_SECOND = 256 * MIB;
+    private static final long DELETE_STEP_BYTES = 4 * MIB;
+    private static final double MAX_TRASH_TO_DATA_RATIO = 5;
 
     /** A memtable filter is allocated in full even for an idle keyspace, so their number is bounded. */
     private static final int MAX_MEMTABLE_FILTER_COUNT = 128;
@@ -23,13 +29,16 @@ final class RocksOptions implements AutoCloseable {
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final WriteBufferManager writeBufferManager;
+    private final SstFileManager fileManager = createFileManager();
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions keyspaceOptions;
     private final ColumnFamilyOptions filteredKeyspaceOptions;
 
     RocksOptions(StoreOptions options, Cache cache) {
         writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
-        databaseOptions = createDatabaseOptions(options).setWriteBufferManager(writeBufferManager);
+        databaseOptions = createDatabaseOptions(options)
+                .setWriteBufferManager(writeBufferManager)
+                .setSstFileManager(fileManager);
         keyspaceOptions = createKeyspaceOptions(options)
                 .setTableFormatConfig(createTableConfig(cache).setFilterPolicy(bloomFilter));
         // About 8 bits for each row of 200 bytes.
@@ -42,6 +51,16 @@ final class RocksOptions implements AutoCloseable {
     static Cache createCache(StoreOptions options) {
         RocksDB.loadLibrary();
         return new HyperClockCache(options.blockCacheBytes() + options.writeBufferBytes(), 0, -1, false);
+    }
+
+    /** Deletes obsolete files in steps, because freeing many blocks at once delays the fsyncs of the log. */
+    private static SstFileManager createFileManager() {
+        try {
+            return new SstFileManager(
+                    Env.getDefault(), null, DELETE_BYTES_PER_SECOND, MAX_TRASH_TO_DATA_RATIO, DELETE_STEP_BYTES);
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot create the table file manager", e);
+        }
     }
 
     private static DBOptions createDatabaseOptions(StoreOptions options) {
@@ -103,6 +122,7 @@ final class RocksOptions implements AutoCloseable {
         keyspaceOptions.close();
         databaseOptions.close();
         writeBufferManager.close();
+        fileManager.close();
         writeOptions.close();
         bloomFilter.close();
     }

@@ -119,15 +119,20 @@ final class MigrationDescriber {
         String waitReason = drivers.findDriver(migration)
                 .map(MigrationDriver::getWaitReason)
                 .orElse(null);
-        String readyPhase = Names.formatConstant(ShadowProgress.Phase.READY);
-        if (nodes.stream().filter(node -> node.phase().equals(readyPhase)).count() <= nodes.size() / 2) {
-            return new Status(State.RUNNING, waitReason);
+        if (countNodes(nodes, ShadowProgress.Phase.READY) <= nodes.size() / 2) {
+            return new Status(State.RUNNING, countNodes(nodes, ShadowProgress.Phase.FAILED) > 0 ? waitReason : null);
         }
         if (migration.controls().postponeCutOver()) {
             return new Status(
                     State.READY, "cut-over postponed; run 'quorate migration complete " + migration.getId() + "'");
         }
         return new Status(State.READY, waitReason);
+    }
+
+    private static long countNodes(List<NodeProgress> nodes, ShadowProgress.Phase phase) {
+        return nodes.stream()
+                .filter(node -> node.phase().equals(Names.formatConstant(phase)))
+                .count();
     }
 
     private List<NodeProgress> describeNodes(Stage stage) {
