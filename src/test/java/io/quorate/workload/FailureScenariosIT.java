@@ -91,7 +91,7 @@ class FailureScenariosIT {
                 }
             }
             assertThat(admin.readMigration("copy").state()).isEqualTo(GroupMigration.State.COMPLETED);
-            assertPassed(Correctness.verifyWorkload(workload, true, _ -> {}).listSafetyChecks());
+            assertPassed(Correctness.verifyWorkload(workload, true).listSafetyChecks());
         }
     }
 
@@ -151,7 +151,7 @@ class FailureScenariosIT {
                 waitForAcknowledgedWrites(traffic, 1000);
             }
             admin.listNodeIds().forEach(injector::startNode);
-            assertPassed(Correctness.verifyWorkload(workload, false, _ -> {}).listSafetyChecks());
+            assertPassed(Correctness.verifyWorkload(workload, false).listSafetyChecks());
         }
     }
 
@@ -161,7 +161,14 @@ class FailureScenariosIT {
         MigrationResult result = MigrationRun.runWithoutFaults(
                 () -> group,
                 new BenchSettings(
-                        TableShape.ORDERS, TableChange.MAIN_JOB, 20_000, 1, load, Duration.ofSeconds(2), _ -> {}));
+                        TableShape.ORDERS,
+                        TableChange.MAIN_JOB,
+                        20_000,
+                        1,
+                        load,
+                        Duration.ofSeconds(2),
+                        true,
+                        _ -> {}));
 
         assertThat(result.correctness().clients().failedReads().examples()).isEmpty();
         assertThat(result.timeline())

@@ -68,6 +68,11 @@ final class TableLoadOptions {
                     "Time under load before measuring, and then again for the latency before a migration (default: 10s).")
     private Duration warmUp = Duration.ofSeconds(10);
 
+    @Option(
+            names = "--no-verify",
+            description = "Skip the final scan of the table, for tuning. The run is then not valid.")
+    private boolean skipsVerification;
+
     BenchSettings createSettings(WorkloadCommand command) {
         LoadSettings load = new LoadSettings(
                 requireAtLeast("--writes-per-second", writesPerSecond, 0),
@@ -78,6 +83,13 @@ final class TableLoadOptions {
                 requireAtLeast("--writes-per-transaction", writesPerTransaction, 1),
                 textProtocol);
         return new BenchSettings(
-                shape, change, requireAtLeast("--rows", rowCount, 1), command.seed, load, warmUp, command::logProgress);
+                shape,
+                change,
+                requireAtLeast("--rows", rowCount, 1),
+                command.seed,
+                load,
+                warmUp,
+                !skipsVerification,
+                command::logProgress);
     }
 }

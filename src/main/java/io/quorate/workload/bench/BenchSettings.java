@@ -8,6 +8,7 @@ import io.quorate.workload.load.Traffic;
 import io.quorate.workload.table.TableChange;
 import io.quorate.workload.table.TableModel;
 import io.quorate.workload.table.TableShape;
+import io.quorate.workload.table.TableVerifier;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
  * What every benchmark on the orders table shares.
  *
  * @param warmUp the time under load before anything is measured
+ * @param verifiesTable false skips the final scan of the table, which makes the run not valid
  * @param log receives progress lines
  */
 public record BenchSettings(
@@ -24,13 +26,14 @@ public record BenchSettings(
         long seed,
         LoadSettings load,
         Duration warmUp,
+        boolean verifiesTable,
         Consumer<String> log) {
     BenchSettings withSeed(long newSeed) {
-        return new BenchSettings(shape, change, rowCount, newSeed, load, warmUp, log);
+        return new BenchSettings(shape, change, rowCount, newSeed, load, warmUp, verifiesTable, log);
     }
 
     BenchSettings withLoad(LoadSettings newLoad) {
-        return new BenchSettings(shape, change, rowCount, seed, newLoad, warmUp, log);
+        return new BenchSettings(shape, change, rowCount, seed, newLoad, warmUp, verifiesTable, log);
     }
 
     TableWorkload loadTable(GroupEndpoints endpoints) {
@@ -41,6 +44,14 @@ public record BenchSettings(
         log.accept(
                 "%s: loaded in %.1f s".formatted(endpoints.name(), Timing.toSeconds(Timing.getNanos() - startNanos)));
         return workload;
+    }
+
+    Correctness verifyWorkload(TableWorkload workload, boolean migrated) {
+        if (!verifiesTable) {
+            return new Correctness(workload.summarizeFindings(), TableVerifier.Result.SKIPPED);
+        }
+        log.accept("verifying every row and index entry on every live node");
+        return Correctness.verifyWorkload(workload, migrated);
     }
 
     void waitForWarmUp(Traffic traffic) {

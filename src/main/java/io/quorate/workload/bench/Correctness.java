@@ -5,13 +5,11 @@ import io.quorate.workload.load.LoadFindings;
 import io.quorate.workload.load.TableWorkload;
 import io.quorate.workload.table.TableVerifier;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** What the clients saw during a run, and the comparison of the table with their records afterwards. */
 public record Correctness(LoadFindings.Summary clients, TableVerifier.Result table) {
-    public static Correctness verifyWorkload(TableWorkload workload, boolean migrated, Consumer<String> log) {
-        log.accept("verifying every row and index entry on every live node");
+    public static Correctness verifyWorkload(TableWorkload workload, boolean migrated) {
         TableVerifier.Result table = workload.verifyTable(migrated);
         return new Correctness(workload.summarizeFindings(), table);
     }
@@ -19,6 +17,7 @@ public record Correctness(LoadFindings.Summary clients, TableVerifier.Result tab
     /** Returns the checks that must pass under any fault. */
     public List<Check> listSafetyChecks() {
         return List.of(
+                Check.requireAtLeast("nodes_verified", table.nodes().size(), 1),
                 Check.requireNone("writes_lost_or_repeated", table.lostOrRepeatedWrites(), clients.lostRows()),
                 Check.requireNone("tables_or_indexes_that_differ", table.differences()),
                 Check.requireNone("reads_with_mixed_or_older_layout", clients.wrongLayouts()),

@@ -40,7 +40,7 @@ public final class Demo {
     private static final String PROBE_TABLE = TableLayout.DATABASE + ".refused_writes";
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_ROW_COUNT = 3_000_000;
-    private static final int ROWS_PER_CORE = 100_000;
+    private static final int MIN_ROW_COUNT = 50_000;
     private static final int PEAK_LOAD_CORE_COUNT = 32;
     /** The backfill is limited to this duration, so that there is time to follow it. */
     private static final int MIN_BACKFILL_SECONDS = 15;
@@ -86,7 +86,7 @@ public final class Demo {
         this.faults = new ObservedFaults(group, line -> settings.log().accept("FAULT: " + line));
     }
 
-    /** Sizes the table in proportion to the cores. The load falls faster, to leave a small machine CPU for five JVMs. */
+    /** Table and load shrink faster than the core count, to leave a small machine enough CPU for five JVMs. */
     public static BenchSettings createSettings(int coreCount, long seed, Consumer<String> log) {
         double share = Math.pow(Math.min(1.0, (double) coreCount / PEAK_LOAD_CORE_COUNT), 1.6);
         LoadSettings load = LoadSettings.PEAK.withRates((int) (share * LoadSettings.PEAK_WRITES_PER_SECOND), (int)
@@ -94,10 +94,11 @@ public final class Demo {
         return new BenchSettings(
                 TableShape.ORDERS,
                 TableChange.MAIN_JOB,
-                Math.min(MAX_ROW_COUNT, coreCount * ROWS_PER_CORE),
+                Math.max(MIN_ROW_COUNT, (int) (share * MAX_ROW_COUNT)),
                 seed,
                 load,
                 Duration.ofSeconds(8),
+                true,
                 log);
     }
 
@@ -123,7 +124,7 @@ public final class Demo {
         }
         TimeRange loaded = TimeRange.endNow(trafficStartNanos);
         writeWithoutMajority();
-        Correctness correctness = Correctness.verifyWorkload(workload, true, settings.log());
+        Correctness correctness = settings.verifyWorkload(workload, true);
         checkProbeTable();
         List<Verdict> verdicts = listVerdicts(
                 correctness,

@@ -89,7 +89,7 @@ public final class FailoverBench {
                     gaps.add(bench.measureGap());
                 }
             }
-            Correctness correctness = Correctness.verifyWorkload(workload, false, settings.log());
+            Correctness correctness = settings.verifyWorkload(workload, false);
             LoadFindings.Summary clients = correctness.clients();
             boolean expectsNoErrors =
                     group.getEndpoints().router() != null && settings.load().writesPerTransaction() == 1;

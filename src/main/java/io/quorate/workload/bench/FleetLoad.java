@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -114,7 +113,7 @@ public final class FleetLoad {
                         group -> group.traffic().close());
             }
             Queue<GroupResult> results = new ConcurrentLinkedQueue<>();
-            Parallel.runAll(activeGroups, concurrency, group -> results.add(verifyGroup(group, range, settings.log())));
+            Parallel.runAll(activeGroups, concurrency, group -> results.add(verifyGroup(group, range, settings)));
             return new Result(
                     results.stream().allMatch(GroupResult::valid),
                     Timing.toSeconds(range.getLengthNanos()),
@@ -148,12 +147,11 @@ public final class FleetLoad {
                 .toList();
     }
 
-    private static GroupResult verifyGroup(ActiveGroup group, TimeRange range, Consumer<String> log) {
+    private static GroupResult verifyGroup(ActiveGroup group, TimeRange range, BenchSettings settings) {
         String name = group.offered().endpoints().name();
         LoadSettings load = group.offered().load();
         boolean migrated = group.workload().isMigrated();
-        Correctness correctness =
-                Correctness.verifyWorkload(group.workload(), migrated, line -> log.accept(name + ": " + line));
+        Correctness correctness = settings.verifyWorkload(group.workload(), migrated);
         List<Check> checks = correctness.listSafetyChecks();
         GroupResult result = new GroupResult(
                 name,
@@ -167,7 +165,7 @@ public final class FleetLoad {
                 group.traffic().reads().summarize(range),
                 checks,
                 correctness);
-        log.accept(result.formatText().strip());
+        settings.log().accept(result.formatText().strip());
         return result;
     }
 }

@@ -184,7 +184,7 @@ public final class LoadBench {
     }
 
     private Result createResult(List<Check> promotionChecks) {
-        Correctness correctness = Correctness.verifyWorkload(workload, workload.isMigrated(), settings.log());
+        Correctness correctness = settings.verifyWorkload(workload, workload.isMigrated());
         List<Check> checks = correctness.listChecks(promotionChecks);
         List<Step> held = steps.stream().filter(Step::held).toList();
         return new Result(

@@ -200,7 +200,7 @@ public final class MigrationRun {
         } else if (promotions != null) {
             limits.add(Check.requireAtMost("promotions", promotions.doubleValue(), 0));
         }
-        Correctness correctness = Correctness.verifyWorkload(workload, true, settings.log());
+        Correctness correctness = settings.verifyWorkload(workload, true);
         List<Check> checks = correctness.listChecks(limits);
         return new MigrationResult(
                 Check.areAllPassed(checks),

@@ -4,20 +4,41 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The count and an order-independent checksum of rows or index entries. */
 record RowDigest(long count, long checksum) {
-    static final RowDigest EMPTY = new RowDigest(0, 0);
+
     private static final Hasher64 TEXT_HASHER = Hashing.komihash5_0();
 
-    /** Returns the digest with one more row, which consists of the values at {@code positions}. */
-    RowDigest addRow(@Nullable Object[] values, int[] positions) {
-        long hash = 0;
-        for (int position : positions) {
-            hash = ValueGenerator.mixBits(hash + hashValue(values[position]));
+    /** Accumulates the digest of some columns of a result. */
+    static final class Builder {
+        private final int[] positions;
+        private long count;
+        private long checksum;
+
+        Builder(List<ColumnModel> resultColumns, List<ColumnModel> digestedColumns) {
+            this.positions =
+                    digestedColumns.stream().mapToInt(resultColumns::indexOf).toArray();
         }
-        return new RowDigest(count + 1, checksum + hash);
+
+        void addRow(@Nullable Object[] values) {
+            long hash = 0;
+            for (int position : positions) {
+                hash = ValueGenerator.mixBits(hash + hashValue(values[position]));
+            }
+            count++;
+            checksum += hash;
+        }
+
+        RowDigest build() {
+            return new RowDigest(count, checksum);
+        }
+    }
+
+    RowDigest add(RowDigest other) {
+        return new RowDigest(count + other.count, checksum + other.checksum);
     }
 
     private static long hashValue(@Nullable Object value) {

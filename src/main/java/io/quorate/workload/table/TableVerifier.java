@@ -1,7 +1,5 @@
 package io.quorate.workload.table;
 
-import static java.util.Objects.requireNonNull;
-
 import io.quorate.workload.Findings;
 import io.quorate.workload.Tasks;
 import io.quorate.workload.client.SqlEndpoint;
@@ -12,40 +10,45 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads every row and index entry of each node over SQL, after the load has stopped and the nodes have caught up. It
- * compares each row with the ledger, each index with the node's rows, and each node with the others.
+ * Reads every row and index entry of each node over SQL, after the load has stopped and the nodes have caught up. The
+ * first node's rows are compared with the ledger one by one; every index of every node, the primary one included, must
+ * then have the count and checksum that those rows give.
  */
 public final class TableVerifier {
     private static final int FETCH_SIZE = 2000;
+    private static final int RANGE_COUNT = 8;
     private static final String PRIMARY_INDEX = "PRIMARY";
 
     /**
      * What the scans found.
      *
-     * @param rowCount the rows on the first node
      * @param lostOrRepeatedWrites rows that contradict what clients were told
      * @param differences indexes that differ from their table, and tables that differ between nodes
      */
     public record Result(
-            List<String> nodes, long rowCount, Findings.Summary lostOrRepeatedWrites, Findings.Summary differences) {}
+            List<String> nodes, long rowCount, Findings.Summary lostOrRepeatedWrites, Findings.Summary differences) {
+        public static final Result SKIPPED =
+                new Result(List.of(), 0, new Findings().summarize(), new Findings().summarize());
+    }
 
-    /** The digests, by index name, that one scan on {@code node} computed. */
-    private record Scan(SqlEndpoint node, Map<String, RowDigest> digests) {}
+    private record NodeIndex(SqlEndpoint node, String indexName) {}
 
     private final TableLayout layout;
     private final WriteLedger ledger;
     private final RowChecker checker;
     private final Findings lostOrRepeatedWrites = new Findings();
+    private final BitSet presentRows = new BitSet();
+    private final Map<String, RowDigest> expectedDigests = new ConcurrentHashMap<>();
+    private final Map<NodeIndex, RowDigest> actualDigests = new ConcurrentHashMap<>();
 
     private TableVerifier(TableModel model, TableLayout layout) {
         this.layout = layout;
@@ -58,93 +61,104 @@ public final class TableVerifier {
     }
 
     private Result verifyNodes(List<SqlEndpoint> nodes) {
-        List<Callable<Scan>> tasks = new ArrayList<>();
-        nodes.forEach(node -> tasks.add(() -> scanTable(node)));
-        nodes.forEach(node -> layout.indexes().forEach(index -> tasks.add(() -> scanIndex(node, index))));
-        List<Scan> scans = Tasks.runInParallel(
-                "verify " + TableLayout.TABLE, Runtime.getRuntime().availableProcessors(), tasks);
-
-        Scan reference = scans.getFirst();
-        Findings differences = new Findings();
-        for (Scan scan : scans) {
-            scan.digests().forEach((indexName, digest) -> {
-                RowDigest expected = reference.digests().get(indexName);
-                if (!digest.equals(expected)) {
-                    differences.add("index %s on %s has %s, expected %s from the rows on %s"
-                            .formatted(indexName, scan.node(), digest, expected, reference.node()));
-                }
-            });
+        SqlEndpoint reference = nodes.getFirst();
+        List<Callable<Long>> scans = new ArrayList<>();
+        for (SqlEndpoint node : nodes) {
+            for (TableLayout.Index index : layout.indexes()) {
+                scans.add(() -> digestIndex(
+                        new NodeIndex(node, index.name()),
+                        layout.formatIndexScan(index),
+                        layout.getEntryColumns(index)));
+            }
+            for (String query : listRangeQueries()) {
+                scans.add(
+                        node.equals(reference)
+                                ? () -> checkRows(node, query)
+                                : () -> digestIndex(new NodeIndex(node, PRIMARY_INDEX), query, layout.columns()));
+            }
         }
+        Tasks.runInParallel(
+                "verify " + TableLayout.TABLE, 2 * Runtime.getRuntime().availableProcessors(), scans);
+        checkAbsentRows(reference);
+
+        Findings differences = new Findings();
+        actualDigests.forEach((index, digest) -> {
+            RowDigest expected = expectedDigests.get(index.indexName());
+            if (!digest.equals(expected)) {
+                differences.add("index %s on %s has %s, expected %s from the rows on %s"
+                        .formatted(index.indexName(), index.node(), digest, expected, reference));
+            }
+        });
         return new Result(
                 nodes.stream().map(SqlEndpoint::getName).toList(),
-                requireNonNull(reference.digests().get(PRIMARY_INDEX)).count(),
+                presentRows.cardinality(),
                 lostOrRepeatedWrites.summarize(),
                 differences.summarize());
     }
 
-    /** Checks every row, and computes the digest that each index must have. */
-    private Scan scanTable(SqlEndpoint node) throws SQLException {
-        Map<String, int[]> positionsByIndex = new HashMap<>();
-        positionsByIndex.put(
-                PRIMARY_INDEX, IntStream.range(0, layout.columns().size()).toArray());
-        for (TableLayout.Index index : layout.indexes()) {
-            positionsByIndex.put(
-                    index.name(),
-                    layout.getEntryColumns(index).stream()
-                            .mapToInt(layout.columns()::indexOf)
-                            .toArray());
+    /** Returns queries that together read each row once. */
+    private List<String> listRangeQueries() {
+        String query = "SELECT * FROM " + TableLayout.TABLE;
+        if (!layout.primaryKey().equals(List.of("id"))) {
+            return List.of(query);
         }
-        BitSet presentRows = new BitSet(ledger.getRowCount());
-        Scan scan = scanRows(
-                node,
-                "SELECT * FROM " + TableLayout.TABLE,
-                layout.columns(),
-                positionsByIndex,
-                values -> checkRow(node, values, presentRows));
-        checkAbsentRows(node, presentRows);
-        return scan;
+        long rangeSize = ledger.getRowCount() / RANGE_COUNT;
+        List<String> queries = new ArrayList<>(List.of(query + " WHERE id < " + rangeSize));
+        for (int range = 1; range < RANGE_COUNT; range++) {
+            queries.add(query + " WHERE id >= " + range * rangeSize
+                    + (range < RANGE_COUNT - 1 ? " AND id < " + (range + 1) * rangeSize : ""));
+        }
+        return queries;
     }
 
-    private Scan scanIndex(SqlEndpoint node, TableLayout.Index index) throws SQLException {
-        List<ColumnModel> columns = layout.getEntryColumns(index);
-        int[] positions = IntStream.range(0, columns.size()).toArray();
-        return scanRows(node, layout.formatIndexScan(index), columns, Map.of(index.name(), positions), _ -> {});
+    /** Checks each row of {@code query}, adds it to the expected digest of each index, and returns the row count. */
+    private long checkRows(SqlEndpoint node, String query) throws SQLException {
+        Map<String, RowDigest.Builder> digests = new LinkedHashMap<>();
+        digests.put(PRIMARY_INDEX, new RowDigest.Builder(layout.columns(), layout.columns()));
+        layout.indexes()
+                .forEach(index -> digests.put(
+                        index.name(), new RowDigest.Builder(layout.columns(), layout.getEntryColumns(index))));
+        BitSet rangeRows = new BitSet();
+        long rowCount = scanRows(node, query, layout.columns(), values -> {
+            checkRow(node, values, rangeRows);
+            digests.values().forEach(digest -> digest.addRow(values));
+        });
+        digests.forEach((indexName, digest) -> expectedDigests.merge(indexName, digest.build(), RowDigest::add));
+        addPresentRows(node, rangeRows);
+        return rowCount;
     }
 
-    private static Scan scanRows(
-            SqlEndpoint node,
-            String query,
-            List<ColumnModel> columns,
-            Map<String, int[]> positionsByIndex,
-            Consumer<@Nullable Object[]> rowConsumer)
+    private long digestIndex(NodeIndex index, String query, List<ColumnModel> columns) throws SQLException {
+        RowDigest.Builder digest = new RowDigest.Builder(columns, columns);
+        long rowCount = scanRows(index.node(), query, columns, digest::addRow);
+        actualDigests.merge(index, digest.build(), RowDigest::add);
+        return rowCount;
+    }
+
+    private static long scanRows(
+            SqlEndpoint node, String query, List<ColumnModel> columns, Consumer<@Nullable Object[]> rowConsumer)
             throws SQLException {
-        Map<String, RowDigest> digests = new LinkedHashMap<>();
-        positionsByIndex.keySet().forEach(indexName -> digests.put(indexName, RowDigest.EMPTY));
         try (Connection connection = node.openConnection();
                 PreparedStatement statement = connection.prepareStatement(query)) {
             statement.setFetchSize(FETCH_SIZE);
-            try (ResultSet rows = statement.executeQuery()) {
-                while (rows.next()) {
-                    @Nullable Object[] values = RowChecker.readValues(rows, columns);
-                    rowConsumer.accept(values);
-                    digests.replaceAll((indexName, digest) ->
-                            digest.addRow(values, requireNonNull(positionsByIndex.get(indexName))));
-                }
+            long rowCount = 0;
+            for (ResultSet rows = statement.executeQuery(); rows.next(); rowCount++) {
+                rowConsumer.accept(RowChecker.readValues(rows, columns));
             }
+            return rowCount;
         } catch (SQLException e) {
             throw new SQLException("'%s' failed on %s: %s".formatted(query, node, e.getMessage()), e);
         }
-        return new Scan(node, digests);
     }
 
-    private void checkRow(SqlEndpoint node, @Nullable Object[] values, BitSet presentRows) {
+    private void checkRow(SqlEndpoint node, @Nullable Object[] values, BitSet rangeRows) {
         String mismatch = checker.findFinalMismatch(values);
         int row = checker.getRowNumber(values);
         if (row >= 0) {
-            if (presentRows.get(row)) {
+            if (rangeRows.get(row)) {
                 mismatch = "it is present twice";
             }
-            presentRows.set(row);
+            rangeRows.set(row);
         }
         if (mismatch != null) {
             lostOrRepeatedWrites.add(
@@ -152,7 +166,14 @@ public final class TableVerifier {
         }
     }
 
-    private void checkAbsentRows(SqlEndpoint node, BitSet presentRows) {
+    private synchronized void addPresentRows(SqlEndpoint node, BitSet rangeRows) {
+        rangeRows.stream()
+                .filter(presentRows::get)
+                .forEach(row -> lostOrRepeatedWrites.add("row %d is present twice on %s".formatted(row, node)));
+        presentRows.or(rangeRows);
+    }
+
+    private void checkAbsentRows(SqlEndpoint node) {
         for (int row = presentRows.nextClearBit(0);
                 row < ledger.getRowCount();
                 row = presentRows.nextClearBit(row + 1)) {
