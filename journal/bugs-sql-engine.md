@@ -1,0 +1,13 @@
+# Bugs in the SQL engine
+
+| Bug | Found by |
+|---|---|
+| Druid's MySQL parser needs commons-lang3, which Maven did not pull in, so some queries failed with `NoClassDefFoundError` | `RecordedStatementTest` |
+| Unary plus, an alias named `end`, a table named `position` and `CAST(... CHARSET ...)` were syntax errors | Recorded replies of MySQL |
+| `LIMIT 1 ORDER BY id` was accepted and sorted first | Recorded replies of MySQL |
+| `DELETE t WHERE ...` without `FROM` deleted rows | Token mutations compared with MySQL |
+| `SELECT FROM t`, `SELECT ()` and adjacent literals gave an internal error | Token mutations |
+| In `INSERT ... SET id = id`, a NOT NULL column without a default read as NULL instead of 0 | Token mutations compared with MySQL |
+| A write to a missing table got error 1146 without a majority's confirmation, so a deposed primary could give a stale answer | Review while writing `PendingImageTest` |
+| Committing a large transaction, and retiring its locks, ran on an event loop | Review |
+| A packet of short literals, or the entry of an oversized transaction, could exhaust the heap before its limit was checked | Review against the heap sizes |
