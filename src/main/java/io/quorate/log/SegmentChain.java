@@ -46,11 +46,11 @@ final class SegmentChain implements Closeable {
         if (scan.isAppendable()) {
             writer = new SegmentWriter(opener, segments.getLast(), scan.getEndOffset(), buffers, spaceWaiter);
         } else {
-            pool.prewriteFile();
+            pool.prewriteFile(0);
             writer = createSegment();
         }
         scan.getUnusedFiles().forEach(pool::releaseFile);
-        pool.prepareFile();
+        pool.prepareFile(0);
     }
 
     /** Returns the retained segments, oldest first. */

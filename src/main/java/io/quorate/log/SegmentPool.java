@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -14,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +28,8 @@ final class SegmentPool implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
     private static final String FILE_SUFFIX = ".segment";
     private static final int MAX_FREE_FILE_COUNT = 4;
-    private static final int PREWRITE_BYTES = 256 << 10;
+    private static final int PREWRITE_BYTES = 64 << 10;
+    private static final Duration MAX_PREWRITE_DURATION = Duration.ofSeconds(1);
 
     private final FileOpener opener;
     private final Path directory;
@@ -34,6 +37,9 @@ final class SegmentPool implements AutoCloseable {
     private final BlockingQueue<Path> freeFiles = new ArrayBlockingQueue<>(MAX_FREE_FILE_COUNT);
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-prewriter").daemon().factory());
+
+    /** Confined to the thread that takes files. */
+    private long lastTakeNanos = System.nanoTime();
 
     SegmentPool(FileOpener opener, Path directory, int segmentBytes) {
         this.opener = opener;
@@ -52,7 +58,9 @@ final class SegmentPool implements AutoCloseable {
     /** Returns a prewritten file, or an empty one if none is ready. */
     Path takeFile(SpaceWaiter spaceWaiter) throws IOException {
         Path freeFile = freeFiles.poll();
-        prepareFile();
+        long nowNanos = System.nanoTime();
+        prepareFile(Math.min(MAX_PREWRITE_DURATION.toNanos(), (nowNanos - lastTakeNanos) * 2 / 3));
+        lastTakeNanos = nowNanos;
         if (freeFile != null) {
             return freeFile;
         }
@@ -69,13 +77,13 @@ final class SegmentPool implements AutoCloseable {
         }
     }
 
-    /** Prewrites a file in the background unless one is ready. */
-    void prepareFile() {
-        executor.execute(this::prewriteFile);
+    /** Runs {@link #prewriteFile} in the background. */
+    void prepareFile(long durationNanos) {
+        executor.execute(() -> prewriteFile(durationNanos));
     }
 
-    /** Prewrites a file on this thread unless one is ready. */
-    void prewriteFile() {
+    /** Prewrites a file unless one is ready, spread over {@code durationNanos} because a burst delays the log's fsyncs. */
+    void prewriteFile(long durationNanos) {
         if (!freeFiles.isEmpty()) {
             return;
         }
@@ -84,7 +92,9 @@ final class SegmentPool implements AutoCloseable {
                 Arena arena = Arena.ofConfined()) {
             ByteBuffer zeros =
                     arena.allocate(PREWRITE_BYTES, DirectIo.BLOCK_BYTES).asByteBuffer();
+            long startNanos = System.nanoTime();
             for (int offset = 0; offset < segmentBytes; offset += PREWRITE_BYTES) {
+                LockSupport.parkNanos(startNanos + durationNanos * offset / segmentBytes - System.nanoTime());
                 DirectIo.writeFully(channel, zeros.slice(0, Math.min(PREWRITE_BYTES, segmentBytes - offset)), offset);
             }
             channel.force(true);

@@ -101,6 +101,7 @@ final class LogHarness implements LogListener, AutoCloseable {
     @Override
     public void onEntriesUnreadable(long lastIndex, Exception cause) {
         unreadableIndex = lastIndex;
+        failure = cause;
     }
 
     @Override

@@ -67,6 +67,7 @@ class PowerLossTest {
         RecoveredState recovered = harness.files.getRecoveredState();
         Content content = new Content(
                 recovered.state().epoch(), recovered.state().base().position().index(), harness.readRecoveredEntries());
+        assertThat(harness.failure).isNull();
         assertThat(harness.files.getCondition()).isEqualTo(DiskCondition.MATCHES_WITNESS);
         assertThat(possibleContents).contains(content);
         assertThat(recovered.controlEntries().stream().map(LogHarness::describeEntry))

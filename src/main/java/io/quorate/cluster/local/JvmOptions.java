@@ -31,10 +31,10 @@ public final class JvmOptions {
      */
     private static final List<String> STANDARD_NODE = List.of(
             "-XX:+UseG1GC",
-            "-Xms384m",
+            "-Xms512m",
             "-Xmx1g",
-            "-Xmn192m",
-            "-XX:MaxTenuringThreshold=2",
+            "-Xmn320m",
+            "-XX:MaxTenuringThreshold=1",
             "-XX:ParallelGCThreads=4",
             "-XX:+UseTransparentHugePages");
 
