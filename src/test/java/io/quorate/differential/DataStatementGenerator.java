@@ -53,8 +53,9 @@ final class DataStatementGenerator {
             case 3 ->
                 "SELECT COUNT(*) a, COUNT(%s) b, COUNT(DISTINCT %s) c%s FROM t WHERE %s"
                         .formatted(column, column, generateAggregates(), generateFilter());
+            // SQL_BIG_RESULT makes MySQL sort: its hash table separates some strings that its = operator finds equal.
             case 4 ->
-                "SELECT COUNT(*) a%s FROM t GROUP BY %s HAVING a > %d ORDER BY %s"
+                "SELECT SQL_BIG_RESULT COUNT(*) a%s FROM t GROUP BY %s HAVING a > %d ORDER BY %s"
                         .formatted(generateAggregates(), column, random.nextInt(2), column);
             case 5 ->
                 chooseColumn(DataStatementGenerator::hasUniqueRepresentation)

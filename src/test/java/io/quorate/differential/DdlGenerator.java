@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 
 /** Generates CREATE TABLE and ALTER TABLE statements for the table {@code t}, most of them valid. */
 final class DdlGenerator {
+    static final String ACTION_SEPARATOR = ",\n";
+
     private final Random random;
     private final RandomSchemas schemas;
     private int nameCount;
@@ -39,7 +41,7 @@ final class DdlGenerator {
     String generateAlterTable(TableDefinition table) {
         String actions = Stream.generate(() -> generateAction(table))
                 .limit(random.nextInt(4) == 0 ? 3 : 1)
-                .collect(joining(", "));
+                .collect(joining(ACTION_SEPARATOR));
         return "ALTER TABLE t " + actions + (random.nextInt(5) == 0 ? ", ALGORITHM=COPY" : "");
     }
 

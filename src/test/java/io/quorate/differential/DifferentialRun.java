@@ -121,7 +121,7 @@ final class DifferentialRun {
         Outcome expected = Outcome.executeStatement(mysql, sql);
         if (!expected.matches(actual)
                 && !isAcceptedConversion(expected, actual)
-                && !(sql.startsWith("ALTER") && areEquivalentAlterOutcomes(expected, actual))) {
+                && !(sql.startsWith("ALTER") && areEquivalentAlterOutcomes(sql, expected, actual))) {
             differences.add("seed %d: %s%n  mysql:   %s%n  quorate: %s%n  last change: %s%n  table: %s"
                     .formatted(
                             seed,
@@ -141,10 +141,14 @@ final class DifferentialRun {
                 && actual instanceof Outcome.Rows;
     }
 
-    /** MySQL reports the number of rows that it copied, and Quorate reports 0. */
-    private static boolean areEquivalentAlterOutcomes(Outcome expected, Outcome actual) {
+    /** Only MySQL counts copied rows, and either server may report any one of several invalid actions. */
+    private static boolean areEquivalentAlterOutcomes(String sql, Outcome expected, Outcome actual) {
+        if (expected instanceof Outcome.Update || actual instanceof Outcome.Update) {
+            return expected.getClass() == actual.getClass();
+        }
         return (isValueError(expected) && isValueError(actual))
-                || (expected instanceof Outcome.Update && actual instanceof Outcome.Update);
+                || (sql.contains(DdlGenerator.ACTION_SEPARATOR)
+                        && !actual.hasErrorCode(ErrorCode.INTERNAL_ERROR.getNumber()));
     }
 
     /**

@@ -94,7 +94,7 @@ sealed interface Outcome {
                             metadata.isNullable(column));
         }
         return name.replaceAll("TINY|SMALL|MEDIUM|BIG|LONG|VAR| UNSIGNED", "")
-                .replace("TEXT", "CHAR")
+                .replaceAll("TEXT|ENUM", "CHAR")
                 .replace("BLOB", "BINARY");
     }
 }

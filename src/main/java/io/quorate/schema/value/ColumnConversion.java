@@ -54,7 +54,7 @@ public final class ColumnConversion {
         boolean isSupported = switch (source.kind()) {
             // The result would depend on the date on which each node converts the row.
             case TIME -> kind == TypeKind.TIME || !kind.isTemporal();
-            case DECIMAL, FLOAT, DOUBLE -> !kind.isTemporal();
+            case DECIMAL, FLOAT, DOUBLE -> !kind.isTemporal() && kind != TypeKind.JSON;
             case JSON -> kind == TypeKind.JSON || kind.isString();
             default -> true;
         };
@@ -97,15 +97,20 @@ public final class ColumnConversion {
         if (hasTrailingCharacters && source.kind().isLargeObject()) {
             throw SqlException.unsupported("discarding the characters after a number in column " + column.name());
         }
-        boolean exceedsLong = value instanceof BigDecimal number
-                && target.kind().isInteger()
-                && number.setScale(0, RoundingMode.HALF_UP).toBigInteger().bitLength()
-                        >= Long.SIZE + (source.unsigned() ? 1 : 0);
-        if (hasTrailingCharacters || exceedsLong) {
+        if (hasTrailingCharacters || (target.kind().isInteger() && exceedsLong(value, source.unsigned()))) {
             throw new SqlException(
                     ErrorCode.TRUNCATED_INCORRECT_VALUE,
-                    "Truncated incorrect DECIMAL value for column '" + column.name() + "'");
+                    "Truncated incorrect numeric value for column '" + column.name() + "'");
         }
+    }
+
+    private static boolean exceedsLong(Object value, boolean unsigned) {
+        return (value instanceof BigDecimal || value instanceof Double)
+                && Numbers.toDecimal((Number) value)
+                                .setScale(0, RoundingMode.HALF_UP)
+                                .toBigInteger()
+                                .bitLength()
+                        >= Long.SIZE + (unsigned ? 1 : 0);
     }
 
     private static Object adaptValue(Object value, ColumnType source, ColumnType target, ZoneId zone) {

@@ -52,10 +52,10 @@ final class NumberCoercion {
         } else if (!isComplete) {
             errors.reportTruncation();
         }
-        boolean isNegativeZero = parsed.value().signum() == 0
-                && text.stripLeading().startsWith("-")
-                && parsed.status() != NumericText.Status.INVALID;
-        return fitNumber(isNegativeZero ? (Number) (-0.0) : parsed.value(), type, errors::reportOutOfRange);
+        return fitNumber(
+                type.kind().isFloatingPoint() ? (Number) NumericText.toDouble(parsed.value(), text) : parsed.value(),
+                type,
+                errors::reportOutOfRange);
     }
 
     private static Number coerceStringToInteger(Object value, String text, ColumnType type, CoercionErrors errors) {

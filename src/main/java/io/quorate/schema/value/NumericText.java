@@ -22,9 +22,16 @@ public record NumericText(BigDecimal value, Status status) {
     private static final Pattern NUMBER =
             Pattern.compile("\\s*+([-+]?)(?=\\.?\\d)0*+(\\d*+)(?:\\.(\\d*+))?(?:[eE]([-+]?\\d++))?\\s*+");
 
+    private static final Pattern NEGATIVE_NUMBER = Pattern.compile("\\s*+-\\.?\\d");
+
     // Both limits are far beyond the range and precision of every type. They bound the cost of arithmetic on the value.
     private static final int MAX_DIGITS = 800;
     private static final int MAX_SCALE = 1_200;
+
+    /** Returns {@code value}, which was parsed from {@code text}, as a double that keeps the sign of a zero. */
+    public static double toDouble(BigDecimal value, String text) {
+        return value.signum() == 0 && NEGATIVE_NUMBER.matcher(text).lookingAt() ? -0.0 : value.doubleValue();
+    }
 
     public static NumericText parse(String text) {
         Matcher matcher = NUMBER.matcher(text);

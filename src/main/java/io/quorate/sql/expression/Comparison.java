@@ -7,6 +7,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.ValueFormat;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -95,13 +96,25 @@ public record Comparison(Domain domain, Collation collation) {
                         ? operand.mapValue(ColumnType.of(TypeKind.DATETIME), Comparison::convertDateConstant)
                                 .cacheIfConstant()
                         : Conversions.toDateTime(operand);
-            case TIME -> Conversions.toTime(operand);
+            case TIME ->
+                Conversions.toTime(
+                        operand.getKind().isNumeric()
+                                ? operand.mapValue(operand.type(), Comparison::checkTimeConstant)
+                                : operand);
         };
     }
 
     /** Returns the operand as a key for {@link SortKeys#compareKeys}. */
     public Expression createKey(Expression operand) {
         return SortKeys.createKey(convertOperand(operand));
+    }
+
+    private static Object checkTimeConstant(Object number, EvaluationContext context) {
+        Duration time = Temporals.toTime(number, context.getTimeZone());
+        if (time == null || time.abs().compareTo(Temporals.MAX_TIME) > 0) {
+            throw SqlException.unsupported("comparing a time with the number " + number + ", which is not a time");
+        }
+        return number;
     }
 
     private static Object convertDateConstant(Object value, EvaluationContext context) {

@@ -78,7 +78,8 @@ public final class Conversions {
                         (value, context) -> value instanceof EnumValue member
                                 ? (double) member.index()
                                 : Math.clamp(
-                                        parseNumber(value, "DOUBLE", context).doubleValue(),
+                                        NumericText.toDouble(
+                                                parseNumber(value, "DOUBLE", context), decodeString(value)),
                                         -Double.MAX_VALUE,
                                         Double.MAX_VALUE))
                 .cacheIfConstant();
@@ -179,6 +180,12 @@ public final class Conversions {
         if (operand.getKind().getFamily() == type.kind().getFamily()) {
             return Expression.deriveFrom(List.of(operand), type, operand.evaluator())
                     .withNullable(operand.nullable());
+        }
+        if (operand.getKind() == TypeKind.FLOAT
+                && !operand.constant()
+                && !(operand.evaluator() instanceof Evaluator.ColumnValue)) {
+            // MySQL prints 6 or 17 digits, depending on the function.
+            throw SqlException.unsupported("converting a computed FLOAT to a string");
         }
         int scale = operand.type().scale();
         CharacterSet characterSet = operand.type().collation().getCharacterSet();

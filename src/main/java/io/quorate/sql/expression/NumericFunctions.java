@@ -101,13 +101,8 @@ final class NumericFunctions {
                         && argument.coercibility().compareTo(Coercibility.HEXADECIMAL) < 0)) {
             throw SqlException.unsupported("bit operations on binary strings");
         }
-        // A decimal beyond the signed range saturates.
         List<Expression> operands = call.arguments().stream()
-                .map(operand -> operand.getKind() == TypeKind.DECIMAL
-                        ? Casts.bindCast(
-                                operand,
-                                ColumnType.BIGINT.withUnsigned(operand.type().unsigned()))
-                        : operand)
+                .map(NumericFunctions::convertBitOperand)
                 .toList();
         return new FunctionCall(call.syntax(), operands, call.binding())
                 .bindFunction(
@@ -115,6 +110,20 @@ final class NumericFunctions {
                         arguments -> Conversions.fromUnsigned(operator.applyAsLong(
                                 arguments.getBits(0), arguments.getBits(arguments.getCount() - 1))),
                         ArgumentType.INTEGER);
+    }
+
+    private static Expression convertBitOperand(Expression operand) {
+        if (operand.getKind() == TypeKind.DECIMAL) {
+            return Casts.bindCast(
+                    operand, ColumnType.BIGINT.withUnsigned(operand.type().unsigned()));
+        }
+        // A string column saturates at the signed range, as a decimal does.
+        return operand.getKind().isString() && operand.evaluator() instanceof Evaluator.ColumnValue
+                ? Conversions.toInteger(operand)
+                        .mapValue(
+                                ColumnType.BIGINT,
+                                (value, _) -> value instanceof Long ? value : (Object) Long.MAX_VALUE)
+                : operand;
     }
 
     private static Expression bindDouble(FunctionCall call, FunctionCall.Body body) {

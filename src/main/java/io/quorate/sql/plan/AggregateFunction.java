@@ -122,6 +122,9 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
                 : Types.createDecimalType(digits + SUM_DIGITS, scale);
         return createReduction(type, number, AggregateFunction::addExactNumbers, (sum, count) -> {
             BigDecimal total = sum == null ? null : Numbers.toDecimal((Number) sum);
+            if (total != null && total.precision() > ColumnType.MAX_DECIMAL_PRECISION) {
+                throw SqlException.unsupported("sums of more than " + ColumnType.MAX_DECIMAL_PRECISION + " digits");
+            }
             return total != null && average ? Arithmetic.divideDecimals(total, BigDecimal.valueOf(count)) : total;
         });
     }
