@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
+import java.time.Duration;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ public interface Session extends AutoCloseable {
 
     /** Returns the time zone in which TIMESTAMP values are shown. */
     ZoneId getTimeZone();
+
+    /** Returns {@code wait_timeout}, which the caller enforces. */
+    Duration getIdleTimeout();
 
     boolean isInTransaction();
 

@@ -88,6 +88,17 @@ class OverloadIT {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void releasesLocksOfIdleTransactionAfterWaitTimeout(ClientTarget target) throws SQLException {
+        try (Connection idle = target.connectAsAdmin(CLUSTER, "");
+                Connection other = target.connectAsAdmin(CLUSTER, "")) {
+            executeSql(idle, "BEGIN", "INSERT INTO items VALUES (1)", "SET wait_timeout = 1");
+            executeSql(other, "INSERT INTO items VALUES (1)");
+            assertThatThrownBy(() -> executeSql(idle, "COMMIT")).isInstanceOf(SQLException.class);
+        }
+    }
+
     /** One unread row of each client would together exceed the node's heap. */
     @ParameterizedTest
     @EnumSource

@@ -53,7 +53,8 @@ public final class JvmOptions {
 
     private static final String SMALL_NODE_MALLOC = "glibc.malloc.arena_max=2";
 
-    private static final List<String> ROUTER = List.of("-XX:+UseG1GC", "-Xms128m", "-Xmx1g", "-XX:MaxGCPauseMillis=5");
+    private static final List<String> ROUTER =
+            List.of("-XX:+UseSerialGC", "-Xms192m", "-Xmx1g", "-Xmn96m", "-XX:MaxTenuringThreshold=2");
 
     private static final List<String> COORDINATOR =
             List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx512m", "-XX:TieredStopAtLevel=1");

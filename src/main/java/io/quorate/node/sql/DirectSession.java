@@ -21,6 +21,7 @@ final class DirectSession implements CommandHandler, ResponseTarget {
     private final OpenLogins openLogins;
     private final Session session;
     private final CommandProcessor processor;
+    private final IdleTimer idleTimer;
     private @Nullable Packet runningCommand;
     private boolean closed;
 
@@ -32,6 +33,8 @@ final class DirectSession implements CommandHandler, ResponseTarget {
         ResponseWriter response =
                 new ResponseWriter(session, login.capabilities(), channel, this, context.statistics());
         processor = new CommandProcessor(session, login.capabilities(), response, StateRecorder.DISCARDING, context);
+        idleTimer = new IdleTimer(channel.eventLoop(), connection::close);
+        idleTimer.markIdle(session.getIdleTimeout());
     }
 
     /** Authenticates the client and opens its session. */
@@ -53,6 +56,7 @@ final class DirectSession implements CommandHandler, ResponseTarget {
 
     @Override
     public void handleCommand(Packet command) {
+        idleTimer.markBusy();
         executeStatement(command, 0);
     }
 
@@ -68,6 +72,7 @@ final class DirectSession implements CommandHandler, ResponseTarget {
         if (closed) {
             processor.closeStatements();
         } else if (completion.nextStatementOffset() == 0) {
+            idleTimer.markIdle(session.getIdleTimeout());
             connection.finishCommand(completion.packets());
         } else {
             // A new task for each statement bounds the stack depth and lets other connections run in between.
@@ -82,6 +87,7 @@ final class DirectSession implements CommandHandler, ResponseTarget {
     public void close() {
         closed = true;
         openLogins.removeLogin(connection);
+        idleTimer.cancel();
         session.close();
         if (runningCommand == null) {
             processor.closeStatements();

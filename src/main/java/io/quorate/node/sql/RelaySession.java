@@ -44,6 +44,7 @@ final class RelaySession implements ResponseTarget {
     private final Attach attach;
     private final Session session;
     private final CommandProcessor processor;
+    private final IdleTimer idleTimer;
     private final Map<Long, byte[]> changedEntries = new HashMap<>();
 
     /** Completes when neither this attachment nor an earlier one has an unresolved commit or can start another. */
@@ -78,6 +79,7 @@ final class RelaySession implements ResponseTarget {
         ResponseWriter response =
                 new ResponseWriter(session, capabilities, connection.getChannel(), this, context.statistics());
         processor = new CommandProcessor(session, capabilities, response, changedEntries::put, context);
+        idleTimer = new IdleTimer(eventLoop, this::killSession);
     }
 
     /** Restores the session's state, replaces its previous attachment, and then answers the router. */
@@ -96,6 +98,7 @@ final class RelaySession implements ResponseTarget {
     }
 
     void executeRequest(Request request) {
+        idleTimer.markBusy();
         if (request.retryAfterIndex() == Request.FIRST_ATTEMPT || attach.epoch() == Attach.READ_ONLY) {
             executeCommand(request, transactionLost ? this::reportLostTransaction : CommandProcessor.Interceptor.NONE);
             return;
@@ -131,6 +134,7 @@ final class RelaySession implements ResponseTarget {
             boolean wasIdle = !running;
             connection.close();
             context.openLogins().removeLogin(connection);
+            idleTimer.cancel();
             session.close();
             if (wasIdle) {
                 releaseAttachment();
@@ -281,11 +285,15 @@ final class RelaySession implements ResponseTarget {
     private void sendReply(RelayMessage reply) {
         byte[] packet = RelayCodec.encodeMessage(reply);
         changedEntries.clear();
+        if (!terminated) {
+            idleTimer.markIdle(session.getIdleTimeout());
+        }
         connection.finishCommand(packet);
     }
 
     private void killSession() {
-        connection.closeWithError(new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was killed"));
+        connection.closeWithError(
+                new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was killed or exceeded wait_timeout"));
         terminate();
     }
 }

@@ -29,6 +29,7 @@ final class SessionSettings {
     private final CharacterSet clientCharset;
     private final @Nullable CharacterSet resultsCharset;
     private final Duration lockWaitTimeout;
+    private final Duration idleTimeout;
     private final Duration selectTimeout;
     private final long selectLimit;
 
@@ -47,6 +48,7 @@ final class SessionSettings {
         resultsCharset =
                 CharacterSet.findByName(getText("character_set_results")).orElse(null);
         lockWaitTimeout = Duration.ofSeconds(getNumber("innodb_lock_wait_timeout"));
+        idleTimeout = Duration.ofSeconds(getNumber("wait_timeout"));
         selectTimeout = Duration.ofMillis(getNumber("max_execution_time"));
         selectLimit = getNumber("sql_select_limit");
     }
@@ -122,6 +124,10 @@ final class SessionSettings {
     @Nullable
     CharacterSet getResultsCharset() {
         return resultsCharset;
+    }
+
+    Duration getIdleTimeout() {
+        return idleTimeout;
     }
 
     Duration getLockWaitTimeout() {

@@ -23,6 +23,7 @@ import io.quorate.sql.plan.Plan;
 import io.quorate.sql.plan.QueryPlan;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.syntax.Statement;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -253,6 +254,11 @@ final class SqlSession implements Session {
     @Override
     public ZoneId getTimeZone() {
         return state.getSettings().getTimeZone();
+    }
+
+    @Override
+    public Duration getIdleTimeout() {
+        return state.getSettings().getIdleTimeout();
     }
 
     @Override
