@@ -2,47 +2,67 @@ package io.quorate.migration.pacing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Locale;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
-/** Compares one foreground latency during a build with its p99 from before the build. Thread-safe. */
+/**
+ * Compares one foreground latency during a build with its p99 from before the build. Thread-safe.
+ *
+ * <p>A build takes readings more often than a window ends, so only windows without a build set the limit.
+ */
 final class LatencySignal {
-    private static final long BASELINE_WINDOW_NANOS = SECONDS.toNanos(2);
-    private static final double TOLERATED_RATIO = 1.3;
+    private static final long WINDOW_NANOS = SECONDS.toNanos(2);
+    private static final int BASELINE_WINDOW_COUNT = 4;
+    private static final double TOLERATED_RATIO = 1.4;
 
-    private final String name;
     private final long minLimitNanos;
+    private final Deque<Histogram> baselineWindows = new ArrayDeque<>();
     private final Histogram samples = new Histogram(2);
-    private long windowStartNanos = System.nanoTime();
-    private long baselineNanos;
+    private long windowStartNanos;
+    private long limitNanos;
+    private long excessCount;
 
-    LatencySignal(String name, long minLimitNanos) {
-        this.name = name;
+    LatencySignal(long minLimitNanos) {
         this.minLimitNanos = minLimitNanos;
+        limitNanos = minLimitNanos;
     }
 
     synchronized void recordSample(long nanos, long nowNanos) {
+        if (samples.getTotalCount() == 0) {
+            windowStartNanos = nowNanos;
+        }
         samples.recordValue(Math.max(0, nanos));
-        // A running build closes intervals more often than this, so only windows without one become the baseline.
-        if (nowNanos - windowStartNanos >= BASELINE_WINDOW_NANOS) {
-            baselineNanos = closeWindow(nowNanos);
+        excessCount += nanos > limitNanos ? 1 : 0;
+        if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+            addBaselineWindow();
         }
     }
 
-    /** Returns the p99 since the previous call with its limit, or null if it is within the limit. */
-    synchronized @Nullable String closeInterval(long nowNanos) {
-        long p99Nanos = closeWindow(nowNanos);
-        double limitNanos = Math.max((double) minLimitNanos, baselineNanos * TOLERATED_RATIO);
-        return p99Nanos <= limitNanos
-                ? null
-                : String.format(Locale.ROOT, "%s(%.1fms>%.1fms)", name, p99Nanos / 1e6, limitNanos / 1e6);
+    /** Returns the reading for the samples since the previous one. */
+    synchronized LatencyReading takeReading() {
+        double excessFraction = (double) excessCount / Math.max(1, samples.getTotalCount());
+        clearSamples();
+        return new LatencyReading(limitNanos, excessFraction);
     }
 
-    private long closeWindow(long nowNanos) {
-        long p99Nanos = samples.getValueAtPercentile(99);
+    synchronized void setLimit(long nanos) {
+        limitNanos = nanos;
+    }
+
+    private void addBaselineWindow() {
+        if (baselineWindows.size() == BASELINE_WINDOW_COUNT) {
+            baselineWindows.removeFirst();
+        }
+        baselineWindows.addLast(samples.copy());
         samples.reset();
-        windowStartNanos = nowNanos;
-        return p99Nanos;
+        baselineWindows.forEach(samples::add);
+        limitNanos = Math.max(minLimitNanos, (long) (samples.getValueAtPercentile(99) * TOLERATED_RATIO));
+        clearSamples();
+    }
+
+    private void clearSamples() {
+        samples.reset();
+        excessCount = 0;
     }
 }

@@ -2,30 +2,42 @@ package io.quorate.migration.pacing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.List;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the builds of one node the worker time that its foreground latencies leave free. Thread-safe.
  *
  * <p>The budget, in workers that may run at once, grows while every signal stays near its value from before the
- * builds, and shrinks otherwise. It has a floor, so that a build always finishes.
+ * builds, and shrinks otherwise. It has a floor, so that a build always finishes. Every node's build affects the commit latency but only the primary can measure it, so the primary shares its readings.
  */
 public final class Pacer {
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-    private static final double GROWTH_FACTOR = 1.05;
-    private static final double REDUCTION_FACTOR = 0.85;
+    /** The budget is steady when this share of the samples exceeds the limit, which keeps the p99 below it. */
+    private static final double TARGET_EXCESS = 0.008;
+    /** Bounds the effect of one interval, because a stall can have a cause other than the build. */
+    private static final double MAX_COUNTED_EXCESS = 0.06;
 
-    private final LatencySignal commitLatency = new LatencySignal("commit_latency", MILLISECONDS.toNanos(2));
-    private final LatencySignal syncLatency = new LatencySignal("fsync_latency", MILLISECONDS.toNanos(2));
-    private final LatencySignal readLatency = new LatencySignal("read_latency", MILLISECONDS.toNanos(5));
-    private final LatencySignal applyLag = new LatencySignal("apply_lag", MILLISECONDS.toNanos(250));
-    private final List<LatencySignal> signals = List.of(commitLatency, syncLatency, readLatency, applyLag);
+    private static final double GAIN = 4;
+
+    private final LatencySignal commitLatency = new LatencySignal(MILLISECONDS.toNanos(2));
+    private final LatencySignal syncLatency = new LatencySignal(MILLISECONDS.toNanos(10));
+    private final LatencySignal readLatency = new LatencySignal(MILLISECONDS.toNanos(5));
+    private final LatencySignal applyLag = new LatencySignal(MILLISECONDS.toNanos(250));
+    private final Map<String, LatencySignal> localSignals =
+            Map.of("fsync_latency", syncLatency, "read_latency", readLatency, "apply_lag", applyLag);
+    private final Map<String, LatencyReading> unusedReadings = new HashMap<>();
     private final RateLimiter workerTime = new RateLimiter();
     private final int workerCount;
     private final double minBudget;
     private double budget;
     private long adjustmentNanos = System.nanoTime();
+    private long commitReadingNanos = adjustmentNanos;
     private volatile @Nullable String throttleReason;
 
     public Pacer() {
@@ -35,12 +47,27 @@ public final class Pacer {
     public Pacer(int workerCount) {
         this.workerCount = workerCount;
         minBudget = Math.max(0.5, workerCount / 8.0);
-        budget = workerCount / 2.0;
+        budget = Math.max(minBudget, workerCount / 4.0);
     }
 
-    /** Records the time from submission to acknowledgement of a write, or of the oldest write in a batch. */
-    public void recordCommitLatency(long nanos) {
-        commitLatency.recordSample(nanos, System.nanoTime());
+    /** Records the time from submission to acknowledgement of a write. */
+    public void recordCommitLatency(long nanos, long nowNanos) {
+        commitLatency.recordSample(nanos, nowNanos);
+    }
+
+    /** On the primary, during migrations: returns the reading to pass to every node's pacer, if one is due. */
+    public synchronized Optional<LatencyReading> pollCommitReading(long nowNanos) {
+        if (nowNanos - commitReadingNanos < ADJUSTMENT_INTERVAL_NANOS) {
+            return Optional.empty();
+        }
+        commitReadingNanos = nowNanos;
+        return Optional.of(commitLatency.takeReading());
+    }
+
+    /** Uses a reading of the primary, and keeps its limit in case this node is promoted. */
+    public synchronized void acceptCommitReading(LatencyReading reading) {
+        commitLatency.setLimit(reading.limitNanos());
+        unusedReadings.put("commit_latency", reading);
     }
 
     /** Records the time to write and fsync one log batch. */
@@ -77,23 +104,27 @@ public final class Pacer {
     synchronized long chargeWork(long workNanos, long nowNanos) {
         if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
             adjustmentNanos = nowNanos;
-            adjustBudget(nowNanos);
+            adjustBudget();
         }
         return workerTime.reserve((long) (workNanos / budget), nowNanos);
     }
 
-    private void adjustBudget(long nowNanos) {
-        double factor = GROWTH_FACTOR;
-        for (LatencySignal signal : signals) {
-            String violation = signal.closeInterval(nowNanos);
-            if (violation != null) {
-                throttleReason = violation;
-                factor = REDUCTION_FACTOR;
-            }
-        }
-        budget = Math.clamp(budget * factor, minBudget, workerCount);
-        if (budget == workerCount) {
+    private void adjustBudget() {
+        localSignals.forEach((name, signal) -> unusedReadings.put(name, signal.takeReading()));
+        Map.Entry<String, LatencyReading> worst = Collections.max(
+                unusedReadings.entrySet(),
+                Comparator.comparingDouble(entry -> entry.getValue().excessFraction()));
+        double excess = Math.min(MAX_COUNTED_EXCESS, worst.getValue().excessFraction());
+        budget = Math.clamp(budget * Math.exp(GAIN * (TARGET_EXCESS - excess)), minBudget, workerCount);
+        if (excess > TARGET_EXCESS) {
+            throttleReason = String.format(
+                    Locale.ROOT,
+                    "%s(p99>%.1fms)",
+                    worst.getKey(),
+                    worst.getValue().limitNanos() / 1e6);
+        } else if (budget == workerCount) {
             throttleReason = null;
         }
+        unusedReadings.clear();
     }
 }

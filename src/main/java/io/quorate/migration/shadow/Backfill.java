@@ -11,7 +11,9 @@ import io.quorate.migration.sort.SortedRun;
 import io.quorate.migration.sst.FlushedFiles;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -96,14 +98,35 @@ final class Backfill {
         return segments;
     }
 
+    /** Reads the table files directly, which is faster, as soon as they are recent enough. */
     private void scanSegment(String name, KeyRange range, WorkMeter meter, ByteWriter result) throws IOException {
+        Keyspace table = context.keyspaces().source();
+        if (captureFlush.state() == Future.State.SUCCESS) {
+            FlushedFiles files = Objects.requireNonNullElseGet(
+                    sourceFiles, () -> new FlushedFiles(table.getRocksDb(), table.getHandle()));
+            sourceFiles = files;
+            try (EntryCursor source = files.openCursor(range)) {
+                writeSegment(name, source, range, meter, result);
+                return;
+            } catch (NoSuchFileException | EOFException e) {
+                // A compaction replaced a file, which is deleted in steps. The next segment lists the files again.
+                sourceFiles = null;
+            }
+        }
+        try (ReadView view = context.openReadView();
+                EntryCursor source = KeyspaceView.of(view, table).openCursor(range)) {
+            writeSegment(name, source, range, meter, result);
+        }
+    }
+
+    private void writeSegment(String name, EntryCursor source, KeyRange range, WorkMeter meter, ByteWriter result)
+            throws IOException {
+        result.reset();
         SortBuffer[] buffers = idleBuffers.poll();
         if (buffers == null) {
             buffers = parts.stream().map(_ -> new SortBuffer()).toArray(SortBuffer[]::new);
         }
-        try (ReadView view = context.openReadView();
-                EntryCursor source = openSource(view, range);
-                TableFileWriter rowWriter = context.createFileWriter(name)) {
+        try (TableFileWriter rowWriter = context.createFileWriter(name)) {
             boolean isExhausted = copyRows(source, rowWriter, buffers, meter, result);
             KeyRange.writeRanges(
                     isExhausted
@@ -118,22 +141,6 @@ final class Backfill {
             SortedRun.writeReferences(buffer.isEmpty() ? List.of() : List.of(buffer.writeRun(path, meter)), result);
         }
         idleBuffers.add(buffers);
-    }
-
-    /** Reads the table files directly, which is faster, as soon as they are recent enough. */
-    private EntryCursor openSource(ReadView view, KeyRange range) throws IOException {
-        KeyspaceView source = KeyspaceView.of(view, context.keyspaces().source());
-        if (captureFlush.state() == Future.State.SUCCESS) {
-            FlushedFiles files = Objects.requireNonNullElseGet(sourceFiles, source::listFlushedFiles);
-            try {
-                sourceFiles = files;
-                return files.openCursor(range);
-            } catch (NoSuchFileException e) {
-                // A compaction replaced a file. The next segment lists the files again.
-                sourceFiles = null;
-            }
-        }
-        return source.openCursor(range);
     }
 
     /** Copies rows until the segment is full, appends their count to {@code result}, and returns whether none remain. */

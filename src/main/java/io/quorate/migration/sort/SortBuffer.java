@@ -10,22 +10,24 @@ import java.util.Arrays;
 /**
  * Sorts entries in memory by unsigned key bytes. Not thread-safe.
  *
- * <p>Each entry is represented by one {@code long} that holds five key bytes and the entry number, so that the JDK's
+ * <p>Each entry is represented by one {@code long} that holds five key bytes and its position, so that the JDK's
  * vectorized primitive sort does the work. Entries that tie are sorted again on their next five bytes.
  */
 public final class SortBuffer implements EntrySink {
     /** The memory that an entry occupies in addition to its key and value. */
-    public static final int ENTRY_OVERHEAD_BYTES = 2 * Integer.BYTES + Long.BYTES;
+    public static final int ENTRY_OVERHEAD_BYTES = 20;
 
     private static final int DIGIT_BYTES = 5;
-    private static final int ENTRY_NUMBER_MASK = (1 << (Long.SIZE - DIGIT_BYTES * Byte.SIZE)) - 1;
+    private static final int POSITION_MASK = (1 << (Long.SIZE - DIGIT_BYTES * Byte.SIZE)) - 1;
+    /** Entries start at multiples of this, so that a position addresses 64 MiB. */
+    private static final int ALIGNMENT = 4;
+    /** The key length and the value length precede each entry. */
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
     private static final int INSERTION_SORT_THRESHOLD = 6;
+    private static final int DRAIN_BATCH_SIZE = 64;
 
     private final ByteWriter data = new ByteWriter();
-    /** Entry {@code i} occupies {@code offsets[i]} to {@code offsets[i + 1]} in {@code data}. */
-    private int[] offsets = new int[257];
-
-    private int[] keyLengths = new int[256];
     private long[] order = new long[256];
     private int entryCount;
     /** A stack of unsorted groups, each as start, end and the length of the prefix that its keys share. */
@@ -35,13 +37,17 @@ public final class SortBuffer implements EntrySink {
 
     @Override
     public void addEntry(byte[] array, int offset, int keyLength, int valueLength) {
-        if (entryCount == keyLengths.length) {
-            growEntryArrays();
+        int position = data.length() / ALIGNMENT;
+        if (position > POSITION_MASK) {
+            throw new IllegalStateException("sort buffer is full: bytes=" + data.length());
         }
+        if (entryCount == order.length) {
+            order = Arrays.copyOf(order, 2 * entryCount);
+        }
+        order[entryCount++] = position;
+        data.writeLong(((long) keyLength << Integer.SIZE) | valueLength);
         data.writeBytes(array, offset, keyLength + valueLength);
-        keyLengths[entryCount] = keyLength;
-        order[entryCount] = entryCount;
-        offsets[++entryCount] = data.length();
+        data.reserve(-data.length() & (ALIGNMENT - 1));
     }
 
     public boolean isEmpty() {
@@ -63,23 +69,25 @@ public final class SortBuffer implements EntrySink {
             groupStackSize -= 3;
             sortGroup(groups[groupStackSize], groups[groupStackSize + 1], groups[groupStackSize + 2]);
         }
-        for (int i = 0; i < entryCount; i++) {
-            int entry = getEntryNumber(i);
-            int offset = offsets[entry];
-            sink.addEntry(data.array(), offset, keyLengths[entry], offsets[entry + 1] - offset - keyLengths[entry]);
-            meter.recordEntry(offsets[entry + 1] - offset);
+        long[] headers = new long[DRAIN_BATCH_SIZE];
+        for (int start = 0; start < entryCount; start += DRAIN_BATCH_SIZE) {
+            drainBatch(start, headers, sink, meter);
         }
         data.reset();
         entryCount = 0;
     }
 
-    private void growEntryArrays() {
-        if (entryCount > ENTRY_NUMBER_MASK) {
-            throw new IllegalStateException("sort buffer is full: entryCount=" + entryCount);
+    /** Reads all headers first, so that the cache misses of the entries overlap. */
+    private void drainBatch(int start, long[] headers, RunWriter sink, WorkMeter meter) throws IOException {
+        int count = Math.min(headers.length, entryCount - start);
+        for (int i = 0; i < count; i++) {
+            headers[i] = readHeader(getKeyOffset(order[start + i]));
         }
-        offsets = Arrays.copyOf(offsets, 2 * entryCount + 1);
-        keyLengths = Arrays.copyOf(keyLengths, 2 * entryCount);
-        order = Arrays.copyOf(order, 2 * entryCount);
+        for (int i = 0; i < count; i++) {
+            sink.addEntry(data.array(), getKeyOffset(order[start + i]), (int) (headers[i] >>> Integer.SIZE), (int)
+                    headers[i]);
+            meter.recordEntry((int) headers[i]);
+        }
     }
 
     private void pushGroup(int start, int end, int depth) {
@@ -103,7 +111,7 @@ public final class SortBuffer implements EntrySink {
         Arrays.sort(order, start, end);
         int tieStart = start;
         for (int i = start + 1; i <= end; i++) {
-            if (i == end || ((order[i] ^ order[tieStart]) & ~ENTRY_NUMBER_MASK) != 0) {
+            if (i == end || ((order[i] ^ order[tieStart]) & ~POSITION_MASK) != 0) {
                 pushGroup(tieStart, i, depth + DIGIT_BYTES);
                 tieStart = i;
             }
@@ -115,37 +123,46 @@ public final class SortBuffer implements EntrySink {
         byte[] array = data.array();
         int maxKeyLength = 0;
         for (int i = start; i < end; i++) {
-            int entry = getEntryNumber(i);
-            long prefix = KeyPrefix.readPrefix(array, offsets[entry] + depth, keyLengths[entry] - depth);
+            int keyOffset = getKeyOffset(order[i]);
+            int keyLength = getKeyLength(keyOffset);
+            long prefix = KeyPrefix.readPrefix(array, keyOffset + depth, keyLength - depth);
             // Inverting the sign bit makes signed order equal to unsigned order.
-            order[i] = ((prefix ^ Long.MIN_VALUE) & ~ENTRY_NUMBER_MASK) | entry;
-            maxKeyLength = Math.max(maxKeyLength, keyLengths[entry]);
+            order[i] = ((prefix ^ Long.MIN_VALUE) & ~POSITION_MASK) | (order[i] & POSITION_MASK);
+            maxKeyLength = Math.max(maxKeyLength, keyLength);
         }
         return maxKeyLength > depth;
     }
 
     private void sortByInsertion(int start, int end) {
         for (int i = start + 1; i < end; i++) {
-            int entry = getEntryNumber(i);
+            long entry = order[i];
             int index = i;
-            for (; index > start && compareKeys(getEntryNumber(index - 1), entry) > 0; index--) {
+            for (; index > start && compareKeys(getKeyOffset(order[index - 1]), getKeyOffset(entry)) > 0; index--) {
                 order[index] = order[index - 1];
             }
             order[index] = entry;
         }
     }
 
-    private int compareKeys(int left, int right) {
+    private int compareKeys(int leftOffset, int rightOffset) {
         return Arrays.compareUnsigned(
                 data.array(),
-                offsets[left],
-                offsets[left] + keyLengths[left],
+                leftOffset,
+                leftOffset + getKeyLength(leftOffset),
                 data.array(),
-                offsets[right],
-                offsets[right] + keyLengths[right]);
+                rightOffset,
+                rightOffset + getKeyLength(rightOffset));
     }
 
-    private int getEntryNumber(int orderIndex) {
-        return (int) order[orderIndex] & ENTRY_NUMBER_MASK;
+    private int getKeyLength(int keyOffset) {
+        return (int) (readHeader(keyOffset) >>> Integer.SIZE);
+    }
+
+    private long readHeader(int keyOffset) {
+        return KeyPrefix.readPrefix(data.array(), keyOffset - HEADER_BYTES, HEADER_BYTES);
+    }
+
+    private static int getKeyOffset(long entry) {
+        return ((int) entry & POSITION_MASK) * ALIGNMENT + HEADER_BYTES;
     }
 }

@@ -29,11 +29,7 @@ public final class FlushedFiles {
         }
     }
 
-    /**
-     * Opens a cursor that later compactions do not affect.
-     *
-     * @throws java.nio.file.NoSuchFileException if a compaction has replaced one of the files already
-     */
+    /** Opens a cursor. If a compaction has replaced one of the files, this method can throw {@link java.nio.file.NoSuchFileException}, and the cursor {@link java.io.EOFException}. */
     public EntryCursor openCursor(KeyRange range) throws IOException {
         List<LevelCursor> cursors = new ArrayList<>();
         try {
@@ -45,7 +41,7 @@ public final class FlushedFiles {
                     List<SstFile> files = new ArrayList<>();
                     cursors.add(new LevelCursor(files, range));
                     for (SstFileMetaData file : overlapping) {
-                        files.add(new SstFile(Path.of(file.path(), file.fileName())));
+                        files.add(new SstFile(Path.of(file.path(), file.fileName()), file.size()));
                     }
                 }
             }

@@ -9,6 +9,7 @@ import io.quorate.migration.sst.SstFormat.BlockHandle;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -32,21 +33,22 @@ final class SstFile implements Closeable {
     record Footer(BlockHandle metaIndex, @Nullable BlockHandle index) {}
 
     private final Path path;
+    private final long size;
     private final FileChannel channel;
     private ByteBuffer window = ByteBuffer.allocate(0);
     private final ByteWriter decompressed = new ByteWriter(0);
     private long windowOffset;
     private int checksumSalt;
 
-    /** Opens the file, which then stays readable if a compaction deletes it. */
-    SstFile(Path path) throws IOException {
+    SstFile(Path path, long size) throws IOException {
+        this.size = size;
         this.path = path;
         channel = FileChannel.open(path);
     }
 
     /** Must precede the first read of a block. */
     Footer readFooter() throws IOException {
-        long footerOffset = channel.size() - FOOTER_BYTES;
+        long footerOffset = size - FOOTER_BYTES;
         int start = loadWindow(footerOffset, FOOTER_BYTES);
         byte[] array = window.array();
         ByteReader tail = new ByteReader(array, start + FOOTER_VERSION_OFFSET, FOOTER_BYTES - FOOTER_VERSION_OFFSET);
@@ -128,7 +130,7 @@ final class SstFile implements Closeable {
             windowOffset = offset;
             while (window.position() < length) {
                 if (channel.read(window, offset + window.position()) < 0) {
-                    throw createError("the file ends before offset " + (offset + length));
+                    throw new EOFException("table file " + path + " ends before offset " + (offset + length));
                 }
             }
         }

@@ -1,6 +1,7 @@
 package io.quorate.node.migration;
 
 import io.quorate.migration.BuildReport;
+import io.quorate.migration.pacing.LatencyReading;
 import io.quorate.migration.shadow.ShadowProgress;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** A message between the migration services of a group. Any message may be lost. */
 sealed interface MigrationMessage {
     int FORMAT_VERSION = 1;
+    int RECONFIRM_TAG = 0;
+    int REPORT_TAG = 1;
+    int COMMIT_LATENCY_TAG = 2;
+
+    /** From the primary, for pacing. */
+    record CommitLatency(long epoch, LatencyReading reading) implements MigrationMessage {}
 
     /** From the primary: asks for an immediate report. */
     record Reconfirm(long epoch, long round) implements MigrationMessage {}
@@ -40,11 +47,20 @@ sealed interface MigrationMessage {
     default byte[] encode() {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(FORMAT_VERSION);
-        writer.writeBoolean(this instanceof Report);
+
         writer.writeVarLong(epoch());
         switch (this) {
-            case Reconfirm reconfirm -> writer.writeVarLong(reconfirm.round());
+            case Reconfirm reconfirm -> {
+                writer.writeByte(RECONFIRM_TAG);
+                writer.writeVarLong(reconfirm.round());
+            }
+            case CommitLatency(long _, LatencyReading reading) -> {
+                writer.writeByte(COMMIT_LATENCY_TAG);
+                writer.writeVarLong(reading.limitNanos());
+                writer.writeLong(Double.doubleToLongBits(reading.excessFraction()));
+            }
             case Report report -> {
+                writer.writeByte(REPORT_TAG);
                 writer.writeVarLong(report.incarnation());
                 writer.writeVarLong(report.confirmedRound());
                 writer.writeVarLong(report.appliedIndex());
@@ -59,17 +75,24 @@ sealed interface MigrationMessage {
     static MigrationMessage decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         reader.checkFormatVersion("migration message", FORMAT_VERSION);
-        if (!reader.readBoolean()) {
-            return new Reconfirm(reader.readVarLong(), reader.readVarLong());
-        }
-        return new Report(
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                Duration.ofMillis(reader.readVarLong()),
-                reader.readLong(),
-                reader.readList(() -> readBuild(reader)));
+        long epoch = reader.readVarLong();
+        int tag = reader.readByte();
+        return switch (tag) {
+            case RECONFIRM_TAG -> new Reconfirm(epoch, reader.readVarLong());
+            case COMMIT_LATENCY_TAG ->
+                new CommitLatency(
+                        epoch, new LatencyReading(reader.readVarLong(), Double.longBitsToDouble(reader.readLong())));
+            case REPORT_TAG ->
+                new Report(
+                        epoch,
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        Duration.ofMillis(reader.readVarLong()),
+                        reader.readLong(),
+                        reader.readList(() -> readBuild(reader)));
+            default -> throw new IllegalArgumentException("unknown migration message tag " + tag);
+        };
     }
 
     private static void writeBuild(BuildReport build, ByteWriter writer) {

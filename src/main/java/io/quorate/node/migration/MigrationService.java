@@ -67,7 +67,7 @@ public final class MigrationService implements AutoCloseable {
         builds = new LocalBuilds(
                 local.store(), local.applyExecutor(), local.pacer(), local.directory(), scheduler::requestStep);
         storedMigrations = StoredMigrations.register(local.store(), builds, this::queueChange);
-        reports = new ReportExchange(group.replica(), group.messenger(), builds);
+        reports = new ReportExchange(group.replica(), group.messenger(), builds, local.pacer());
         Supplier<Migrations> migrations = storedMigrations::getMigrations;
         EntryCommitter committer = new EntryCommitter(group.commitService(), writeGate);
         MigrationPlanner planner = new MigrationPlanner(local.store(), migrations, reports);

@@ -3,6 +3,8 @@ package io.quorate.node.migration;
 import io.quorate.migration.BuildReport;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.cutover.VoterState;
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.node.migration.MigrationMessage.CommitLatency;
 import io.quorate.node.migration.MigrationMessage.Reconfirm;
 import io.quorate.node.migration.MigrationMessage.Report;
 import io.quorate.node.peer.PeerMessenger;
@@ -38,10 +40,12 @@ final class ReportExchange {
     private final Replica replica;
     private final PeerMessenger messenger;
     private final LocalBuilds builds;
+    private final Pacer pacer;
     private final Map<NodeId, ReceivedReport> reports = new ConcurrentHashMap<>();
     private volatile Reconfirm lastReconfirm = new Reconfirm(0, 0);
 
-    ReportExchange(Replica replica, PeerMessenger messenger, LocalBuilds builds) {
+    ReportExchange(Replica replica, PeerMessenger messenger, LocalBuilds builds, Pacer pacer) {
+        this.pacer = pacer;
         this.replica = replica;
         this.messenger = messenger;
         this.builds = builds;
@@ -51,6 +55,7 @@ final class ReportExchange {
         try {
             switch (MigrationMessage.decode(bytes)) {
                 case Reconfirm reconfirm -> lastReconfirm = reconfirm;
+                case CommitLatency latency -> pacer.acceptCommitReading(latency.reading());
                 case Report report -> reports.put(sender, new ReceivedReport(report, System.nanoTime()));
             }
         } catch (RuntimeException e) {
@@ -78,13 +83,27 @@ final class ReportExchange {
                 availableDiskBytes,
                 buildReports);
         reports.put(self.id(), new ReceivedReport(report, System.nanoTime()));
-        if (!primary.equals(self.id())) {
+        if (primary.equals(self.id())) {
+            if (!buildReports.isEmpty()) {
+                shareCommitLatency(role.epoch());
+            }
+        } else {
             messenger.sendMessage(primary, report.encode());
         }
     }
 
     void requestReports(long epoch, long round) {
-        byte[] message = new Reconfirm(epoch, round).encode();
+        broadcastMessage(new Reconfirm(epoch, round).encode());
+    }
+
+    private void shareCommitLatency(long epoch) {
+        pacer.pollCommitReading(System.nanoTime()).ifPresent(reading -> {
+            pacer.acceptCommitReading(reading);
+            broadcastMessage(new CommitLatency(epoch, reading).encode());
+        });
+    }
+
+    private void broadcastMessage(byte[] message) {
         listVoters().stream()
                 .map(Member::id)
                 .filter(id -> !id.equals(replica.getNodeId()))

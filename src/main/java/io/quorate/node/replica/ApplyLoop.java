@@ -226,9 +226,11 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         if (!outcomes.isEmpty()) {
             outcomes.forEach(outcome -> outcome.commit().callback().complete(outcome.error()));
             long nowNanos = System.nanoTime();
-            outcomes.forEach(outcome ->
-                    latencyRecorder.accept(nowNanos - outcome.commit().appendNanos()));
-            pacer.recordCommitLatency(nowNanos - outcomes.getFirst().commit().appendNanos());
+            for (Outcome outcome : outcomes) {
+                long latencyNanos = nowNanos - outcome.commit().appendNanos();
+                latencyRecorder.accept(latencyNanos);
+                pacer.recordCommitLatency(latencyNanos, nowNanos);
+            }
             outcomes.clear();
         }
     }

@@ -1,0 +1,57 @@
+package io.quorate.migration.pacing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Drives a primary's and a replica's pacer in simulated time. */
+class PacerTest {
+    private static final long MILLISECOND = 1_000_000;
+
+    private final Pacer primary = new Pacer(8);
+    private final Pacer replica = new Pacer(8);
+    private long nowNanos = System.nanoTime();
+
+    @Test
+    void usesEveryWorkerWhileLatencyStaysAtItsBaseline() {
+        simulateCommits(primary, 20, false);
+        simulateCommits(primary, 20, true);
+
+        assertThat(replica.getBudget()).isEqualTo(8);
+        assertThat(replica.getThrottleReason()).isNull();
+    }
+
+    @Test
+    void slowsEveryNodeToTheFloorWhenCommitLatencyRises() {
+        simulateCommits(primary, 20, false);
+        simulateCommits(primary, 40, true);
+
+        assertThat(primary.getBudget()).isEqualTo(1);
+        assertThat(replica.getBudget()).isEqualTo(1);
+        assertThat(replica.getThrottleReason()).startsWith("commit_latency(p99>28.");
+    }
+
+    @Test
+    void keepsTheLimitAfterPromotion() {
+        simulateCommits(primary, 20, false);
+        simulateCommits(primary, 40, true);
+        simulateCommits(replica, 20, true);
+
+        assertThat(replica.getBudget()).isEqualTo(8);
+    }
+
+    private void simulateCommits(Pacer committer, long latencyMillis, boolean isBuilding) {
+        for (int step = 0; step < 10_000; step++) {
+            nowNanos += MILLISECOND;
+            committer.recordCommitLatency(latencyMillis * MILLISECOND, nowNanos);
+            if (isBuilding) {
+                committer.pollCommitReading(nowNanos).ifPresent(reading -> {
+                    primary.acceptCommitReading(reading);
+                    replica.acceptCommitReading(reading);
+                });
+                primary.chargeWork(MILLISECOND, nowNanos);
+                replica.chargeWork(MILLISECOND, nowNanos);
+            }
+        }
+    }
+}
