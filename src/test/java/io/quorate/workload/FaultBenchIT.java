@@ -85,6 +85,24 @@ class FaultBenchIT {
                 Promise.LINEARIZABLE_PRIMARY);
     }
 
+    @Test
+    void detectsPartiallyAppliedTransaction() throws IOException {
+        SeededDefect defect = new SeededDefect(
+                "io.quorate.store.Tables", "while (body.hasRemaining()) {", "if (body.hasRemaining()) {");
+
+        assertDetected(defect, Fault.PAUSE_REPLICA, Promise.ATOMIC_TRANSACTIONS);
+    }
+
+    @Test
+    void detectsReadsBeforeRestartedNodeHasCaughtUp() throws IOException {
+        SeededDefect defect = new SeededDefect(
+                "io.quorate.node.replica.ReplicationDriver",
+                "readBarrierIndex = Long.MAX_VALUE",
+                "readBarrierIndex = 0");
+
+        assertDetected(defect, Fault.OLD_DISK_IN_MAJORITY, Promise.MONOTONIC_REPLICA_READS);
+    }
+
     private void assertDetected(SeededDefect defect, Fault fault, Promise... violated) throws IOException {
         Path overlay = directory.resolve("overlay");
         defect.compileOverlay(overlay);

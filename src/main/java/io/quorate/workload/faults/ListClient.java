@@ -36,6 +36,8 @@ final class ListClient {
     private final RandomGenerator random;
     private final SqlSession session = new SqlSession(RESPONSE_TIMEOUT);
     private @Nullable Role role;
+    private List<Long> lastReadPair = List.of();
+    private int lastReadConnection;
 
     ListClient(SqlEndpoint node, ListKeys keys, HistoryRecorder recorder, RandomGenerator random) {
         this.node = node;
@@ -101,12 +103,16 @@ final class ListClient {
     }
 
     private void readPair() {
-        List<Long> pair = keys.choosePairToRead(random);
+        // The hot pairs move on while a node is down, so only a pair that it has shown reveals whether it went back.
+        boolean repeatsRead = !lastReadPair.isEmpty() && lastReadConnection != session.getConnectionCount();
+        List<Long> pair = repeatsRead ? lastReadPair : keys.choosePairToRead(random);
         long startNanos = Timing.getNanos();
         try {
             ListTable.Rows rows =
                     session.execute(node, () -> ListTable.readRows(session, pair.getFirst(), pair.getLast()));
             TimeRange time = TimeRange.endNow(startNanos);
+            lastReadPair = pair;
+            lastReadConnection = session.getConnectionCount();
             pair.forEach(key -> rows.lists().putIfAbsent(key, List.of()));
             boolean onPrimary = refreshRole().filter(Role::primary).isPresent();
             recorder.recordRead(

@@ -16,12 +16,11 @@ import org.HdrHistogram.Histogram;
  */
 public final class RequestSchedule {
     private static final long FAILURE_LATENCY_NANOS = Duration.ofHours(1).toNanos();
-    /** How far back a search for completions looks. Missing slower requests can only lengthen a reported gap. */
-    private static final long SEARCH_LATENCY_NANOS = Duration.ofMinutes(1).toNanos();
 
     private final long startNanos = Timing.getNanos();
     private final double requestsPerNano;
     private final AtomicLong nextRequest = new AtomicLong();
+    private final AtomicLong maxLatencyNanos = new AtomicLong();
     private final PagedLongArray completionNanos = new PagedLongArray();
 
     RequestSchedule(double requestsPerSecond) {
@@ -61,7 +60,7 @@ public final class RequestSchedule {
     /** Returns the completion times in {@code range}, unordered. */
     public LongStream streamCompletions(TimeRange range) {
         return IntStream.range(
-                        countRequestsBefore(range.startNanos() - SEARCH_LATENCY_NANOS),
+                        countRequestsBefore(range.startNanos() - maxLatencyNanos.get()),
                         countRequestsBefore(range.endNanos()))
                 .mapToLong(completionNanos::get)
                 .filter(nanos -> nanos != 0 && range.contains(nanos));
@@ -94,6 +93,10 @@ public final class RequestSchedule {
     }
 
     void recordCompletion(int request, long nanos) {
+        long latencyNanos = nanos - getScheduledNanos(request);
+        if (latencyNanos > maxLatencyNanos.get()) {
+            maxLatencyNanos.accumulateAndGet(latencyNanos, Math::max);
+        }
         completionNanos.set(request, nanos);
     }
 

@@ -47,12 +47,12 @@ public record TableLayout(List<ColumnModel> columns, List<String> primaryKey, Li
 
     /** Returns a query that reads only the entries of {@code index}. */
     public String formatIndexScan(Index index) {
-        return "SELECT %s FROM %s FORCE INDEX (%s) ORDER BY %s"
-                .formatted(
-                        joinNames(getEntryColumns(index), "", ", "),
-                        TABLE,
-                        index.name(),
-                        String.join(", ", index.columnNames()));
+        List<String> selected =
+                getEntryColumns(index).stream().map(ColumnModel::name).toList();
+        String order =
+                selected.containsAll(index.columnNames()) ? " ORDER BY " + String.join(", ", index.columnNames()) : "";
+        return "SELECT %s FROM %s FORCE INDEX (%s)%s"
+                .formatted(String.join(", ", selected), TABLE, index.name(), order);
     }
 
     public ColumnModel getColumn(String name) {
@@ -73,10 +73,12 @@ public record TableLayout(List<ColumnModel> columns, List<String> primaryKey, Li
         return primaryKey.stream().map(this::getColumn).toList();
     }
 
+    /** Leaves out indexed text, of which an entry holds only the collation key: selecting it would read the row. */
     List<ColumnModel> getEntryColumns(Index index) {
         return Stream.concat(index.columnNames().stream(), primaryKey.stream())
                 .distinct()
                 .map(this::getColumn)
+                .filter(column -> column.generator().type() != ValueType.TEXT || primaryKey.contains(column.name()))
                 .toList();
     }
 
