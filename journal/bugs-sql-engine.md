@@ -11,3 +11,6 @@
 | A write to a missing table got error 1146 without a majority's confirmation, so a deposed primary could give a stale answer | Review while writing `PendingImageTest` |
 | Committing a large transaction, and retiring its locks, ran on an event loop | Review |
 | A packet of short literals, or the entry of an oversized transaction, could exhaust the heap before its limit was checked | Review against the heap sizes |
+| After a commit was refused at the start of a switchover, its image stayed on a contended lock with no commit to wait for. A draining primary still confirms reads, so a statement could return the image, or acknowledge an `UPDATE` to the same value as a no-op | Independent review; `PendingImageTest.neverShowsImageOfRefusedCommit` |
+| `LOCK TABLES ... READ` blocked no writer, and a session could use tables that it had not locked | Independent comparison with MySQL |
+| `IF` and `CASE` lacked trailing zeros under `DISTINCT`, `GROUP BY` and `GROUP_CONCAT` | Independent comparison with MySQL |

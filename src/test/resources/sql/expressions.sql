@@ -146,3 +146,25 @@ SELECT COUNT(*), SUM(1), MAX(NULL)
 --> (1|1|NULL) [INT, DECIMAL, BINARY]
 SELECT $$
 --> error 1064
+SELECT ELT(2, 'a', 'b'), ELT(0, 'a'), ELT(3, 'a', 'b'), ELT(NULL, 'a'), ELT(1.6, NULL, 2.50), ELT('1', 'a', NULL) = 'A'
+--> (b|NULL|NULL|NULL|2.50|1) [TEXT, TEXT, TEXT, TEXT, TEXT, INT]
+SELECT CONV('ff', 16, 10), CONV(255, 10, 36), CONV(-1, 10, 16), CONV('', 10, 2), CONV(1, 1, 37), CONV(NULL, 2, 3)
+--> (255|73|FFFFFFFFFFFFFFFF|NULL|NULL|NULL) [TEXT, TEXT, TEXT, TEXT, TEXT, TEXT]
+SELECT CAST(CONV(LEFT(MD5('b'), 16), 16, 10) AS UNSIGNED)
+--> (10586660897460989932) [INT]
+SELECT CONV('1z', 10, 2)
+--> error 1235
+CREATE TABLE mixed (id INT PRIMARY KEY, n INT, d DECIMAL(10,2), a VARCHAR(5), b VARCHAR(5) COLLATE utf8mb4_unicode_ci, c VARCHAR(5) CHARSET latin1)
+--> ok 0
+INSERT INTO mixed VALUES (1, 1, 2.5, 'a', 'B', 'é'), (2, 2, 3, NULL, 'é', 'c')
+--> ok 2
+SELECT CONCAT(a, b), CONCAT_WS('#', id, c, a, b), CRC32(CONCAT_WS('#', a, b, c)), CONCAT(a, b) COLLATE utf8mb4_general_ci = 'ab' FROM mixed
+--> (aB|1#é#a#B|2965430086|1; NULL|2#c#é|4178034584|NULL) [TEXT, TEXT, INT, INT]
+SELECT CONCAT(a, b) = 'ab' FROM mixed
+--> error 1235
+SELECT DISTINCT IF(id = 1, 0, d) FROM mixed
+--> (0.00; 3.00) [DECIMAL]
+SELECT IF(n = 1, 0, 2.50) FROM mixed GROUP BY n
+--> (0.00; 2.50) [DECIMAL]
+SELECT GROUP_CONCAT(IF(id = 1, 0, d)), GROUP_CONCAT(d / 7) FROM mixed
+--> (0.00,3.00|0.357143,0.428571) [TEXT, TEXT]

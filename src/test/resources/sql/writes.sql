@@ -146,10 +146,24 @@ SET TRANSACTION ISOLATION LEVEL READ COMMITTED
 --> error 1568
 COMMIT
 --> ok 0
+CREATE TABLE second (id INT PRIMARY KEY)
+--> ok 0
 LOCK TABLES t READ LOCAL
 --> ok 0
 DELETE FROM t
 --> error 1099
+SELECT COUNT(*) FROM second
+--> error 1100
+SELECT COUNT(*) FROM t AS other
+--> error 1100
+SELECT COUNT(*) > 0 FROM information_schema.tables
+--> (1) [INT]
+LOCK TABLES t READ, second WRITE
+--> ok 0
+DELETE FROM t
+--> error 1099
+DELETE FROM second WHERE id = 0
+--> ok 0
 LOCK TABLES t WRITE
 --> ok 0
 DELETE FROM t WHERE id = 2
@@ -190,8 +204,6 @@ SET sql_mode = @saved, @@session.time_zone = '+02:00'
 --> ok 0
 SELECT id, required, changed, UNIX_TIMESTAMP(changed) FROM small WHERE changed = '2020-01-01 02:00'
 --> (0|0|2020-01-01 02:00:00.000|1577836800.000) [INT, INT, TIMESTAMP, DECIMAL]
-INSERT INTO t (n) SELECT 1
---> error 1235
 UPDATE t, small SET n = 1
 --> error 1235
 DELETE t FROM t JOIN small USING (id)

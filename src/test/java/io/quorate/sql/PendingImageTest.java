@@ -66,6 +66,19 @@ class PendingImageTest extends EngineTestBase {
     }
 
     @Test
+    void neverShowsImageOfRefusedCommit() {
+        third.executeAll("BEGIN");
+        log.pauseCommits();
+        var write = first.startStatement("UPDATE t SET n = 5 WHERE id = 1");
+        // This lock keeps the image in memory after the commit has failed.
+        var lock = third.startStatement("SELECT n FROM t WHERE id = 1 FOR SHARE");
+        log.beginSwitchover();
+        assertThat(List.of(write, lock)).extracting(EngineTestBase::getSummary).containsOnly("error 1290");
+        assertThat(second.execute("SELECT n FROM t WHERE id = 1 FOR SHARE")).isEqualTo("error 1290");
+        assertThat(third.execute("UPDATE t SET n = 5 WHERE id = 1")).isEqualTo("error 1290");
+    }
+
+    @Test
     void reusesUniqueKeyThatPendingDeleteFrees() {
         log.pauseCommits();
         var deletion = first.startStatement("DELETE FROM t WHERE id = 1");

@@ -16,6 +16,7 @@ class SessionTest extends EngineTestBase {
             READER; SELECT COUNT(*) FROM t; 2
             READER; DELETE FROM t; error 1142
             READER; SELECT * FROM t FOR SHARE; error 1142
+            READER; LOCK TABLES t READ; error 1142
             READER; LOCK TABLES t WRITE; error 1142
             WRITER; DELETE FROM t; ok 2
             WRITER; TRUNCATE t; error 1142

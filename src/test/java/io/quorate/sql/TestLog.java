@@ -20,6 +20,7 @@ public final class TestLog implements CommitService {
     private volatile long writableEpoch = 1;
     private volatile boolean majorityReachable = true;
     private boolean paused;
+    private boolean draining;
 
     TestLog(Store store) {
         this.store = store;
@@ -67,7 +68,15 @@ public final class TestLog implements CommitService {
         pendingEntries.clear();
     }
 
+    /** Refuses queued and new entries but still confirms reads, as a primary does when a switchover begins. */
+    synchronized void beginSwitchover() {
+        draining = true;
+        pendingEntries.forEach(entry -> entry.callback().complete(createWriteRefusal()));
+        pendingEntries.clear();
+    }
+
     public synchronized void startNextEpoch() {
+        draining = false;
         writableEpoch = currentEpoch + 1;
         currentEpoch = writableEpoch;
     }
@@ -96,7 +105,7 @@ public final class TestLog implements CommitService {
 
     @Override
     public synchronized void submit(long epoch, byte[] payload, Callback callback) {
-        if (epoch != writableEpoch) {
+        if (draining || epoch != writableEpoch) {
             callback.complete(createWriteRefusal());
             return;
         }

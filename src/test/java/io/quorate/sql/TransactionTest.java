@@ -111,6 +111,16 @@ class TransactionTest extends EngineTestBase {
     }
 
     @Test
+    void locksSourceRowsOfInsertWithQuery() {
+        first.executeAll("BEGIN", "UPDATE t SET n = 7 WHERE id = 1");
+        var waiting = second.startStatement("INSERT INTO t (n) SELECT n FROM t WHERE id = 1");
+        assertNoReply(waiting);
+        first.executeAll("COMMIT");
+        assertThat(getSummary(waiting)).isEqualTo("ok 1");
+        assertThat(second.execute("SELECT n FROM t WHERE id = 3")).isEqualTo("7");
+    }
+
+    @Test
     void killsLockWaitAndReleasesLocksOfKilledConnection() {
         first.executeAll("BEGIN", "DELETE FROM t");
         var waiting = second.startStatement("DELETE FROM t");
@@ -131,8 +141,32 @@ class TransactionTest extends EngineTestBase {
     }
 
     @Test
-    void readsOneSnapshotUnderTableReadLock() {
+    void excludesWritersUntilLastTableReadLockIsReleased() {
         first.executeAll("LOCK TABLES t READ");
+        third.executeAll("LOCK TABLES t READ");
+        var waiting = second.startStatement("DELETE FROM t");
+        first.executeAll("UNLOCK TABLES");
+        assertNoReply(waiting);
+        assertThat(third.execute("SELECT COUNT(*) FROM t")).isEqualTo("2");
+        third.executeAll("UNLOCK TABLES");
+        assertThat(getSummary(waiting)).isEqualTo("ok 2");
+    }
+
+    @Test
+    void grantsTableReadLockAfterOpenWriterCommits() {
+        first.executeAll("BEGIN", "DELETE FROM t");
+        var waiting = second.startStatement("LOCK TABLES t READ");
+        assertNoReply(waiting);
+        first.executeAll("COMMIT");
+        assertThat(getSummary(waiting)).isEqualTo("ok 0");
+        assertThat(second.execute("SELECT COUNT(*) FROM t")).isEqualTo("0");
+    }
+
+    @Test
+    void readsOneSnapshotUnderTableReadLockOnReplica() {
+        engine.stepDown();
+        first.executeAll("LOCK TABLES t READ");
+        log.startNextEpoch();
         second.executeAll("DELETE FROM t");
         assertThat(first.execute("SELECT COUNT(*) FROM t")).isEqualTo("2");
         first.executeAll("UNLOCK TABLES");

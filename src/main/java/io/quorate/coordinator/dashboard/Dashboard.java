@@ -21,13 +21,10 @@ import io.quorate.cluster.status.GroupReport;
 import io.quorate.coordinator.FleetMonitor;
 import io.quorate.coordinator.TrafficSample;
 import io.quorate.coordinator.rollout.RolloutService;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import io.quorate.platform.Resources;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the dashboard's files and its data. The groups are asked for events and migrations only while a browser is watching. */
@@ -127,10 +124,6 @@ public final class Dashboard {
     }
 
     private static WebResponse readResource(String name, String mediaType) {
-        try (InputStream input = Objects.requireNonNull(Dashboard.class.getResourceAsStream(name), name)) {
-            return new WebResponse(200, mediaType + "; charset=utf-8", input.readAllBytes());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return new WebResponse(200, mediaType + "; charset=utf-8", Resources.readResource(Dashboard.class, name));
     }
 }

@@ -3,6 +3,8 @@ package io.quorate.sql.expression;
 /** MySQL's precedence of an operand's collation, strongest first. */
 public enum Coercibility {
     EXPLICIT,
+    /** The concatenation of columns with conflicting collations, which cannot be compared. */
+    NONE,
     IMPLICIT,
     SYSCONST,
     COERCIBLE,

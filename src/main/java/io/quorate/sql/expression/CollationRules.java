@@ -1,5 +1,6 @@
 package io.quorate.sql.expression;
 
+import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
@@ -8,18 +9,23 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** MySQL's rules for the collation of an operation on several strings. */
 public final class CollationRules {
     /** Operations that return a string without comparing any, for which MySQL has a result without a collation. */
     private static final Set<String> NON_COMPARING_OPERATIONS =
-            Set.of("CONCAT", "CONCAT_WS", "GROUP_CONCAT", "IF", "IFNULL", "COALESCE", "CASE", "SIMPLE CASE");
+            Set.of("CONCAT", "CONCAT_WS", "GROUP_CONCAT", "IF", "IFNULL", "COALESCE", "CASE", "SIMPLE CASE", "ELT");
 
     private CollationRules() {}
 
     /** Returns the collation in which {@code operation} combines {@code operands}. */
     public static Collation mergeCollations(
             List<Expression> operands, Collation connectionCollation, String operation) {
+        if (!NON_COMPARING_OPERATIONS.contains(operation)
+                && operands.stream().anyMatch(operand -> operand.coercibility() == Coercibility.NONE)) {
+            throw SqlException.unsupported(operation + " of a concatenation of different collations without COLLATE");
+        }
         return operands.stream()
                 .filter(operand -> Types.isStringLike(operand.type()) && !operand.isNullLiteral())
                 .map(operand -> operand.coercibility() == Coercibility.HEXADECIMAL
@@ -30,6 +36,28 @@ public final class CollationRules {
                         .orElseThrow(() -> createConflictError(first, second, operands.size(), operation)))
                 .map(operand -> operand.type().collation())
                 .orElse(connectionCollation);
+    }
+
+    /** Gives concatenated columns with different case-insensitive utf8mb4 collations the binary one, as MySQL does. */
+    static List<Expression> resolveConflicts(List<Expression> operands) {
+        Predicate<Expression> isCandidate = operand -> operand.coercibility() == Coercibility.IMPLICIT
+                && operand.type().collation().getCharacterSet() == CharacterSet.UTF8MB4;
+        List<Collation> collations = operands.stream()
+                .filter(operand -> operand.coercibility() == Coercibility.IMPLICIT)
+                .takeWhile(operand -> operand.type().collation() != Collation.BINARY)
+                .filter(isCandidate)
+                .map(operand -> operand.type().collation())
+                .takeWhile(Collation::isCaseInsensitive)
+                .distinct()
+                .toList();
+        return collations.size() < 2
+                ? operands
+                : operands.stream()
+                        .map(operand -> isCandidate.test(operand)
+                                ? Conversions.toStringOf(operand, Collation.UTF8MB4_BIN)
+                                        .withCoercibility(Coercibility.NONE)
+                                : operand)
+                        .toList();
     }
 
     private static Optional<Expression> selectStrongerOperand(Expression first, Expression second) {

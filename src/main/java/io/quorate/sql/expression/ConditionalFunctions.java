@@ -21,6 +21,7 @@ final class ConditionalFunctions {
         registry.define("IFNULL", 2, ConditionalFunctions::bindCoalesce);
         registry.define("COALESCE", 1, FunctionRegistry.UNLIMITED, ConditionalFunctions::bindCoalesce);
         registry.define("ANY_VALUE", 1, ConditionalFunctions::bindCoalesce);
+        registry.define("ELT", 2, FunctionRegistry.UNLIMITED, ConditionalFunctions::bindElement);
         registry.define("NULLIF", 2, ConditionalFunctions::bindNullIf);
         registry.define("GREATEST", 2, FunctionRegistry.UNLIMITED, call -> bindExtremum(call, 1));
         registry.define("LEAST", 2, FunctionRegistry.UNLIMITED, call -> bindExtremum(call, -1));
@@ -123,6 +124,25 @@ final class ConditionalFunctions {
                                 || alternative.getKind().isInteger())
                         && !(alternative.evaluator() instanceof Evaluator.ConvertedString));
         return type.kind().isString() && !keepsNumericValues ? new Evaluator.ConvertedString(evaluator) : evaluator;
+    }
+
+    private static Expression bindElement(FunctionCall call) {
+        Expression position = Conversions.toInteger(call.getArgument(0));
+        List<Expression> alternatives =
+                call.arguments().subList(1, call.arguments().size());
+        ColumnType type = Types.createStringType(
+                alternatives.stream()
+                        .mapToLong(alternative -> Types.getTextLength(alternative.type()))
+                        .max()
+                        .orElseThrow(),
+                call.mergeCollations(alternatives));
+        List<Expression> strings = convertAll(alternatives, type);
+        Evaluator selection = (row, context) ->
+                position.evaluate(row, context) instanceof Long number && number >= 1 && number <= strings.size()
+                        ? strings.get(number.intValue() - 1).evaluate(row, context)
+                        : null;
+        return Expression.deriveFrom(
+                Stream.concat(Stream.of(position), alternatives.stream()).toList(), type, selection);
     }
 
     private static Expression bindNullIf(FunctionCall call) {

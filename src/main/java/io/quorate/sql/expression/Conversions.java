@@ -278,6 +278,11 @@ public final class Conversions {
         if (operand.evaluator() instanceof Evaluator.VariableScale variableScale) {
             return operand.withEvaluator(new Evaluator.VariableScale(variableScale.output(), variableScale.output()));
         }
+        return toDeclaredScale(operand);
+    }
+
+    /** Gives a decimal exactly the scale of its type, as storing it in a column does. */
+    public static Expression toDeclaredScale(Expression operand) {
         int scale = operand.type().scale();
         return operand.getKind() == TypeKind.DECIMAL
                 ? operand.mapValue(

@@ -64,6 +64,7 @@ final class EncodingFunctions {
                                         Long.toHexString(arguments.getBits(0)).toUpperCase(Locale.ROOT),
                                 INTEGER)
                         : bindEncoder(call, HEX.withUpperCase()::formatHex));
+        registry.define("CONV", 3, EncodingFunctions::bindRadixConversion);
         registry.define("UNHEX", 1, call -> call.bindFunction(BYTE_STRING, EncodingFunctions::parseHex, BYTES));
         registry.define(
                 "TO_BASE64",
@@ -100,6 +101,36 @@ final class EncodingFunctions {
     private static Expression bindEncoder(FunctionCall call, Function<byte[], String> encoder) {
         return call.bindStringFunction(arguments -> encoder.apply(arguments.getBytes(0)), BYTES)
                 .withCoercibility(Coercibility.COERCIBLE);
+    }
+
+    private static Expression bindRadixConversion(FunctionCall call) {
+        if (call.getArgument(0).coercibility() == Coercibility.HEXADECIMAL) {
+            throw SqlException.unsupported("CONV of a hexadecimal or bit literal");
+        }
+        return call.bindStringFunction(EncodingFunctions::convertRadix, BYTES, INTEGER)
+                .withCoercibility(Coercibility.COERCIBLE);
+    }
+
+    private static @Nullable Object convertRadix(Arguments arguments) {
+        String digits = arguments.getString(0);
+        int sourceRadix = arguments.getInt(1);
+        int targetRadix = arguments.getInt(2);
+        if (Math.min(sourceRadix, targetRadix) < 0) {
+            throw SqlException.unsupported("CONV with a negative base");
+        }
+        if (digits.isEmpty()
+                || Math.min(sourceRadix, targetRadix) < Character.MIN_RADIX
+                || Math.max(sourceRadix, targetRadix) > Character.MAX_RADIX) {
+            return null;
+        }
+        try {
+            long value = digits.startsWith("-")
+                    ? Long.parseLong(digits, sourceRadix)
+                    : Long.parseUnsignedLong(digits, sourceRadix);
+            return Long.toUnsignedString(value, targetRadix).toUpperCase(Locale.ROOT);
+        } catch (NumberFormatException invalidDigits) {
+            throw SqlException.unsupported("CONV of a string that is not a 64-bit number in base " + sourceRadix);
+        }
     }
 
     private static @Nullable Object parseHex(Arguments arguments) {

@@ -80,6 +80,10 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
         return Types.getTemporalScale(getArgument(index).type());
     }
 
+    FunctionCall resolveCollationConflicts() {
+        return new FunctionCall(syntax, CollationRules.resolveConflicts(arguments), binding);
+    }
+
     Collation mergeCollations(List<Expression> operands) {
         return CollationRules.mergeCollations(selectCollationSources(operands), getConnectionCollation(), getName());
     }

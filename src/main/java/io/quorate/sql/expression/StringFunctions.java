@@ -32,8 +32,13 @@ final class StringFunctions {
                 "CONCAT",
                 1,
                 FunctionRegistry.UNLIMITED,
-                call -> call.bindStringFunction(StringFunctions::concatenateArguments, STRING));
-        registry.define("CONCAT_WS", 2, FunctionRegistry.UNLIMITED, StringFunctions::bindConcatenationWithSeparator);
+                call -> call.resolveCollationConflicts()
+                        .bindStringFunction(StringFunctions::concatenateArguments, STRING));
+        registry.define(
+                "CONCAT_WS",
+                2,
+                FunctionRegistry.UNLIMITED,
+                call -> bindConcatenationWithSeparator(call.resolveCollationConflicts()));
         registry.define("UPPER,UCASE", 1, call -> bindCaseMapping(call, Character::toUpperCase));
         registry.define("LOWER,LCASE", 1, call -> bindCaseMapping(call, Character::toLowerCase));
         registry.define(

@@ -8,6 +8,7 @@ import com.alibaba.druid.sql.ast.SQLStatement;
 import com.alibaba.druid.sql.ast.expr.SQLBinaryOpExpr;
 import com.alibaba.druid.sql.ast.statement.SQLInsertStatement;
 import com.alibaba.druid.sql.ast.statement.SQLReplaceStatement;
+import com.alibaba.druid.sql.ast.statement.SQLSelect;
 import com.alibaba.druid.sql.ast.statement.SQLSelectStatement;
 import com.alibaba.druid.sql.dialect.mysql.ast.statement.MySqlDeleteStatement;
 import com.alibaba.druid.sql.dialect.mysql.ast.statement.MySqlInsertStatement;
@@ -40,8 +41,8 @@ final class DataStatementParser {
 
     static Statement.DataStatement parseStatement(TokenCursor cursor) {
         Token first = cursor.peekToken(0);
-        Statement.Locking locking = first.hasText("SELECT") ? removeLockingClause(cursor) : null;
         List<Token> tokens = cursor.readUntil("AS", "SELECT");
+        Statement.Locking locking = cursor.peekToken(0).hasText("SELECT") ? removeLockingClause(cursor) : null;
         String rowAlias = first.hasText("INSERT") && cursor.acceptKeywords("AS") ? cursor.readIdentifier() : null;
         if (rowAlias != null && cursor.peekToken(0).hasText("(")) {
             throw SqlException.unsupported("column aliases for the inserted row");
@@ -64,9 +65,7 @@ final class DataStatementParser {
                 return new Statement.Locking(exclusive, Statement.LockWait.SKIP_LOCKED);
             }
         }
-        return cursor.removeSuffix("LOCK", "IN", "SHARE", "MODE")
-                ? new Statement.Locking(false, Statement.LockWait.WAIT)
-                : null;
+        return cursor.removeSuffix("LOCK", "IN", "SHARE", "MODE") ? Statement.Locking.FOR_SHARE : null;
     }
 
     private Statement.DataStatement translateStatement(
@@ -78,6 +77,7 @@ final class DataStatementParser {
                         queries.translateTable(insert.getTableSource()),
                         translateColumns(insert.getColumns()),
                         translateRows(insert.getValuesList(), insert.getQuery()),
+                        translateQuery(insert.getQuery(), locking),
                         insert.isIgnore(),
                         false,
                         rowAlias,
@@ -90,6 +90,11 @@ final class DataStatementParser {
                         queries.translateTable(replace.getTableSource()),
                         translateColumns(replace.getColumns()),
                         translateRows(replace.getValuesList(), replace.getQuery()),
+                        translateQuery(
+                                replace.getQuery() == null
+                                        ? null
+                                        : replace.getQuery().getSubQuery(),
+                                locking),
                         false,
                         true,
                         null,
@@ -133,15 +138,19 @@ final class DataStatementParser {
     }
 
     private List<List<Node>> translateRows(List<SQLInsertStatement.ValuesClause> rows, @Nullable SQLObject query) {
-        if (query != null) {
-            throw SqlException.unsupported("INSERT ... SELECT");
-        }
-        if (rows.isEmpty()) {
+        if (rows.isEmpty() == (query == null)) {
             throw input.createSyntaxError();
         }
         return rows.stream()
                 .map(row -> expressions.translateAll(row.getValues()))
                 .toList();
+    }
+
+    /** The query of an INSERT takes shared locks unless it has a locking clause. */
+    private Statement.@Nullable Select translateQuery(@Nullable SQLSelect query, Statement.@Nullable Locking locking) {
+        return query == null
+                ? null
+                : queries.translateSelect(query, locking == null ? Statement.Locking.FOR_SHARE : locking);
     }
 
     private Statement.Assignment translateAssignment(SQLExpr column, SQLExpr value) {

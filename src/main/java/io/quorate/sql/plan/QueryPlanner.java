@@ -17,6 +17,7 @@ import io.quorate.sql.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,11 @@ public final class QueryPlanner {
 
     private final Ordering ordering;
 
-    private QueryPlanner(Statement.Select query, Scope scope, @Nullable TableLayout table) {
+    private QueryPlanner(
+            Statement.Select query,
+            Scope scope,
+            @Nullable TableLayout table,
+            UnaryOperator<Expression> outputConversion) {
         this.query = query;
         this.scope = scope;
         selectList = SelectList.expandItems(query.items(), scope);
@@ -44,8 +49,9 @@ public final class QueryPlanner {
                 .map(key -> selectList.resolveKey(key, false, "group statement"))
                 .toList();
         aggregation = new Aggregation(scope, groupBy);
+
         outputs = selectList.listExpressions().stream()
-                .map(node -> bindOutput(node, aggregation))
+                .map(node -> bindOutput(node, aggregation, outputConversion))
                 .toList();
         Node havingNode = query.having() == null
                 ? null
@@ -66,20 +72,38 @@ public final class QueryPlanner {
     }
 
     public static QueryPlan planQuery(Statement.Select query, PlanningContext planning) {
+        return planQuery(query, planning, Conversions::toOutput);
+    }
+
+    private static QueryPlan planQuery(
+            Statement.Select query, PlanningContext planning, UnaryOperator<Expression> outputConversion) {
         if (!(query.from() instanceof TableSource.Named source)
                 || planning.metadata().isSystemDatabase(planning.resolveDatabase(source))) {
-            return planNestedQuery(query, planning, null);
+            return planRelationQuery(query, planning, null, outputConversion);
         }
         TableLayout table = planning.resolveUserTable(source);
-        return new QueryPlanner(query, Scope.ofTable(planning, table, source.alias()), table)
+        return new QueryPlanner(query, Scope.ofTable(planning, table, source.alias()), table, outputConversion)
                 .planTableQuery(table, source);
+    }
+
+    /** Plans the query of an INSERT, whose decimals keep all their digits until they are stored. */
+    public static QueryPlan planInsertSource(Statement.Select query, PlanningContext planning) {
+        return planQuery(query, planning, UnaryOperator.identity());
     }
 
     /** Plans a query that must not read a user table. */
     static QueryPlan planNestedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
+        return planRelationQuery(query, planning, outerScope, Conversions::toOutput);
+    }
+
+    private static QueryPlan planRelationQuery(
+            Statement.Select query,
+            PlanningContext planning,
+            @Nullable Scope outerScope,
+            UnaryOperator<Expression> outputConversion) {
         Relation relation = Relation.planSource(query.from(), planning, outerScope);
         Scope scope = new Scope(planning, relation.entries(), outerScope);
-        QueryPlanner planner = new QueryPlanner(query, scope, null);
+        QueryPlanner planner = new QueryPlanner(query, scope, null, outputConversion);
         return planner.assemblePlan(
                 relation.rows()
                         .filterRows(scope.createBinder("where clause")
@@ -88,9 +112,9 @@ public final class QueryPlanner {
                 null);
     }
 
-    private static Expression bindOutput(Node node, Aggregation aggregation) {
+    private static Expression bindOutput(Node node, Aggregation aggregation, UnaryOperator<Expression> conversion) {
         Expression expression = aggregation.createBinder("field list").bindNode(node);
-        return node instanceof Node.ColumnName ? expression : Conversions.toOutput(expression);
+        return node instanceof Node.ColumnName ? expression : conversion.apply(expression);
     }
 
     private Expression bindSortColumn(Node node) {
@@ -201,7 +225,10 @@ public final class QueryPlanner {
     private QueryPlan assemblePlan(RowSource input, boolean inputOrdered, Plan.@Nullable Access access) {
         RowSource rows = aggregation.isGrouped() ? aggregation.groupRows(input, inputOrdered) : input;
         rows = having == null ? rows : rows.filterRows(having);
-        List<Expression> expressions = needsSort(inputOrdered) ? projection : outputs;
+        List<Expression> expressions = new ArrayList<>(needsSort(inputOrdered) ? projection : outputs);
+        IntStream.range(0, outputs.size())
+                .filter(index -> isMaterialized(selectList.items().get(index).expression(), inputOrdered))
+                .forEach(index -> expressions.set(index, Conversions.toDeclaredScale(outputs.get(index))));
         rows = expressions.size() == outputs.size() && selectsWholeRow() ? rows : rows.projectRows(expressions);
         rows = query.distinct()
                 ? rows.removeDuplicates(outputs.stream().map(Expression::type).toList())
@@ -214,6 +241,15 @@ public final class QueryPlanner {
                 limit.applyTo(rows),
                 outputs,
                 access);
+    }
+
+    /** Returns whether MySQL passes an output through a temporary table, whose columns have a fixed scale. */
+    private boolean isMaterialized(Node output, boolean inputOrdered) {
+        return output.containsNode(Node.ColumnName.class::isInstance)
+                && (query.distinct()
+                        || (!query.groupBy().isEmpty()
+                                && !inputOrdered
+                                && !output.containsNode(Node.Aggregate.class::isInstance)));
     }
 
     private boolean selectsWholeRow() {

@@ -6,14 +6,19 @@ import io.quorate.sql.UpdateResult;
 import io.quorate.sql.plan.Plan;
 import io.quorate.sql.plan.QueryPlan;
 import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.write.WritePlan;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a query or a write in the session's transaction, and decides what its reply must wait for. */
 record DataStatementExecutor(StatementRunner runner, Execution execution) {
     Outcome executeStatement(Statement.DataStatement statement) {
         SqlSession session = execution.session;
+        if (session.transactions.holdsTableLocks()) {
+            checkTableLocks(statement);
+        }
         if (statement instanceof Statement.Select select && (select.locking() == null || select.from() == null)) {
             if (select.from() != null) {
                 session.transactions.checkEpoch();
@@ -29,6 +34,32 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         session.transactions.checkWritable();
         long epoch = session.requireWritableEpoch();
         return executeWithLocks(statement, epoch);
+    }
+
+    private void checkTableLocks(Statement.DataStatement statement) {
+        switch (statement) {
+            case Statement.Select select ->
+                checkTableLock(
+                        select.from(),
+                        select.locking() != null && select.locking().exclusive());
+            case Statement.Update update -> checkTableLock(update.table(), true);
+            case Statement.Delete delete -> checkTableLock(delete.table(), true);
+            case Statement.Insert insert -> {
+                checkTableLock(insert.table(), true);
+                if (insert.query() != null) {
+                    checkTableLocks(insert.query());
+                }
+            }
+        }
+    }
+
+    private void checkTableLock(@Nullable TableSource source, boolean exclusive) {
+        if (source instanceof TableSource.Named table) {
+            String database = table.database() != null ? table.database() : execution.getDatabase();
+            if (database != null && !execution.session.services.metadata.isSystemDatabase(database)) {
+                execution.session.transactions.checkTableLock(database, table, exclusive);
+            }
+        }
     }
 
     private void runQuery(Statement.Select select, QueryPlan plan) {

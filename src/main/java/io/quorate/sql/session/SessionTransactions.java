@@ -9,12 +9,13 @@ import io.quorate.sql.TableHold;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.transaction.TransactionManager;
 import io.quorate.store.SessionResult;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
@@ -32,13 +33,14 @@ final class SessionTransactions {
     private final Executor eventLoop;
     private final Executor workers;
     private final List<Savepoint> savepoints = new ArrayList<>();
-    private final List<TableHold> tableLocks = new ArrayList<>();
+    private final List<TableHold> tableHolds = new ArrayList<>();
+    private List<TableLock> tableLocks = List.of();
     private @Nullable Transaction transaction;
 
     /** Whether the transaction continues after the current statement. */
     private boolean multiStatement;
 
-    /** The snapshot that stands for the read locks of LOCK TABLES. */
+    /** The snapshot that stands for FLUSH TABLES WITH READ LOCK, or for read locks on a replica. */
     private @Nullable Transaction lockedSnapshot;
 
     private @Nullable Boolean nextRepeatableRead;
@@ -61,7 +63,7 @@ final class SessionTransactions {
 
     boolean hasState() {
         return multiStatement
-                || holdsWriteLocks()
+                || holdsTableLocks()
                 || lockedSnapshot != null
                 || nextRepeatableRead != null
                 || nextReadOnly != null;
@@ -94,8 +96,22 @@ final class SessionTransactions {
         return transaction;
     }
 
+    /** Under LOCK TABLES, throws unless {@code source} is locked in a sufficient mode. */
+    void checkTableLock(String database, TableSource.Named source, boolean exclusive) {
+        TableLock lock = tableLocks.stream()
+                .filter(candidate -> candidate.coversTable(database, source))
+                .findFirst()
+                .orElseThrow(() -> new SqlException(
+                        ErrorCode.TABLE_NOT_LOCKED, "Table '" + source.alias() + "' was not locked with LOCK TABLES"));
+        if (exclusive && !lock.exclusive()) {
+            throw new SqlException(
+                    ErrorCode.TABLE_NOT_LOCKED_FOR_WRITE,
+                    "Table '" + source.alias() + "' was locked with a READ lock and can't be updated");
+        }
+    }
+
     void checkWritable() {
-        if (lockedSnapshot != null) {
+        if (lockedSnapshot != null || (holdsTableLocks() && tableLocks.stream().noneMatch(TableLock::exclusive))) {
             throw new SqlException(
                     ErrorCode.TABLE_NOT_LOCKED_FOR_WRITE,
                     "Tables were locked with a READ lock and can't be updated; run UNLOCK TABLES");
@@ -177,31 +193,41 @@ final class SessionTransactions {
     }
 
     /** Makes the session read one snapshot until {@link #unlockTables}, without blocking any writer. */
-    void lockSnapshot() {
+    void lockSnapshot(List<TableLock> locks) {
         unlockTables();
+        tableLocks = locks;
         lockedSnapshot = new Transaction(manager, this, true, true);
         lockedSnapshot.openSnapshot();
     }
 
     /** Excludes other writers from the tables. Locking in the order of their ids avoids deadlocks. */
-    void lockTables(SortedSet<Long> tableIds, ExecutionControl control) {
+    void lockTables(List<TableLock> locks, ExecutionControl control) {
         unlockTables();
+        tableLocks = locks;
         try {
-            tableIds.forEach(tableId -> tableLocks.add(manager.getGate()
-                    .lockTable(tableId, this, control, state.getSettings().getLockWaitTimeout())));
+            locks.stream()
+                    .sorted(Comparator.comparingLong(lock -> lock.table().id()))
+                    .forEach(lock -> tableHolds.add(manager.getGate()
+                            .lockTable(
+                                    lock.table().id(),
+                                    this,
+                                    !lock.exclusive(),
+                                    control,
+                                    state.getSettings().getLockWaitTimeout())));
         } catch (SqlException | Suspension e) {
             unlockTables();
             throw e;
         }
     }
 
-    boolean holdsWriteLocks() {
+    boolean holdsTableLocks() {
         return !tableLocks.isEmpty();
     }
 
     void unlockTables() {
-        tableLocks.forEach(TableHold::close);
-        tableLocks.clear();
+        tableHolds.forEach(TableHold::close);
+        tableHolds.clear();
+        tableLocks = List.of();
         if (lockedSnapshot != null) {
             lockedSnapshot.rollback();
             lockedSnapshot = null;

@@ -161,6 +161,13 @@ final class SqlSession implements Session {
         return epoch;
     }
 
+    /** Returns whether this node is a replica, or stands in for one at a router's read address. */
+    boolean isReplicaSession() {
+        return requiredEpoch == ANY_EPOCH
+                ? services.commitService.getWritableEpoch() == CommitService.NO_EPOCH
+                : requiredEpoch == CommitService.NO_EPOCH;
+    }
+
     long requireWritableEpoch() {
         long epoch = services.commitService.getWritableEpoch();
         if (epoch == CommitService.NO_EPOCH) {

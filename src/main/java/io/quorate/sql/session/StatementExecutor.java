@@ -16,9 +16,6 @@ import io.quorate.sql.transaction.Transaction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -147,20 +144,21 @@ final class StatementExecutor {
         execution.commitImplicitly();
         runner.confirmRead();
         PlanningContext planning = execution.createPlanningContext(session.services.store.getCatalog());
-        SortedSet<Long> tableIds = Stream.concat(lock.readTables().stream(), lock.writeTables().stream())
-                .map(table -> planning.resolveUserTable(table).getDefinition().id())
-                .collect(Collectors.toCollection(TreeSet::new));
-        if (lock.writeTables().isEmpty()) {
-            transactions.lockSnapshot();
+        List<TableLock> locks = Stream.concat(
+                        lock.readTables().stream().map(table -> TableLock.of(table, false, planning)),
+                        lock.writeTables().stream().map(table -> TableLock.of(table, true, planning)))
+                .toList();
+        if (lock.writeTables().isEmpty() && session.isReplicaSession()) {
+            transactions.lockSnapshot(locks);
         } else {
-            session.checkRole(Role.WRITER, "LOCK TABLES WRITE");
+            session.checkRole(Role.WRITER, "LOCK TABLES on the primary");
             session.requireWritableEpoch();
-            transactions.lockTables(tableIds, execution.control);
+            transactions.lockTables(locks, execution.control);
         }
     }
 
     private void unlockTables() {
-        if (transactions.holdsWriteLocks()) {
+        if (transactions.holdsTableLocks()) {
             execution.commitImplicitly();
         }
         transactions.unlockTables();
@@ -170,7 +168,7 @@ final class StatementExecutor {
         execution.commitImplicitly();
         if (readLock) {
             runner.confirmRead();
-            transactions.lockSnapshot();
+            transactions.lockSnapshot(List.of());
         }
     }
 

@@ -1,5 +1,8 @@
 package io.quorate.sql.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.platform.Resources;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
@@ -31,6 +34,12 @@ final class SystemVariables {
             "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION";
     private static final long MAX_TIMEOUT_SECONDS = 31_536_000;
     private static final Map<String, Definition> DEFINITIONS = new HashMap<>();
+
+    /** The names that SHOW VARIABLES lists on MySQL 8.4. */
+    private static final Set<String> MYSQL_NAMES =
+            Set.of(new String(Resources.readResource(SystemVariables.class, "mysql-variables.txt"), UTF_8)
+                    .strip()
+                    .split("\\s+", -1));
 
     /** Returns the canonical form of an assigned value, or throws {@code SqlException}. */
     @FunctionalInterface
@@ -66,6 +75,7 @@ final class SystemVariables {
         define(1024L, createIntegerParser(4, Long.MAX_VALUE), "group_concat_max_len");
         define(50L, createIntegerParser(1, 1L << 30), "innodb_lock_wait_timeout");
         define(0L, createIntegerParser(0, (1L << 32) - 1), "max_execution_time");
+        define(28_800L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "wait_timeout");
     }
 
     /** These control features that do not exist here or that are only hints, so no value changes a result. */
@@ -77,7 +87,7 @@ final class SystemVariables {
                 (name, value) -> Text.of(getText(name, value)),
                 "session_track_system_variables");
         define(86_400L, createIntegerParser(0, MAX_TIMEOUT_SECONDS), "information_schema_stats_expiry");
-        define(28_800L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "wait_timeout", "interactive_timeout");
+        define(28_800L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "interactive_timeout");
         define(30L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "net_read_timeout");
         define(60L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "net_write_timeout");
         define(MAX_TIMEOUT_SECONDS, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "lock_wait_timeout");
@@ -160,7 +170,9 @@ final class SystemVariables {
     private static Definition getDefinition(String name) {
         Definition definition = DEFINITIONS.get(name);
         if (definition == null) {
-            throw new SqlException(ErrorCode.UNKNOWN_SYSTEM_VARIABLE, "Unknown system variable '" + name + "'");
+            throw MYSQL_NAMES.contains(name)
+                    ? SqlException.unsupported("system variable " + name)
+                    : new SqlException(ErrorCode.UNKNOWN_SYSTEM_VARIABLE, "Unknown system variable '" + name + "'");
         }
         return definition;
     }

@@ -22,12 +22,14 @@ public sealed interface Statement {
      * INSERT or REPLACE.
      *
      * @param columns empty for all columns
+     * @param query the source of the rows if {@code rows} is empty
      * @param rowAlias the name by which {@code onDuplicate} refers to the new row
      */
     record Insert(
             TableSource.Named table,
             List<Node.ColumnName> columns,
             List<List<Node>> rows,
+            @Nullable Select query,
             boolean ignore,
             boolean replace,
             @Nullable String rowAlias,
@@ -96,6 +98,7 @@ public sealed interface Statement {
     /** FOR UPDATE or FOR SHARE. */
     record Locking(boolean exclusive, LockWait lockWait) {
         public static final Locking FOR_UPDATE = new Locking(true, LockWait.WAIT);
+        public static final Locking FOR_SHARE = new Locking(false, LockWait.WAIT);
     }
 
     /** The action on a row that another transaction has locked. */

@@ -228,8 +228,11 @@ public final class Transaction {
     private void finishCommit(CompletableFuture<@Nullable Void> commit, @Nullable SqlException error) {
         synchronized (this) {
             tables.forEach(TableWrites::leaveGate);
-            for (KeyLock lock : locks) {
-                requireNonNull(epochState).locks().finishCommit(lock, commit);
+            // A failed commit stays pending until its epoch's locks are discarded, so every reader of its images fails.
+            if (error == null) {
+                for (KeyLock lock : locks) {
+                    requireNonNull(epochState).locks().finishCommit(lock, commit);
+                }
             }
         }
         ExecutionControl.completeFuture(commit, error);

@@ -63,13 +63,17 @@ public final class WriteGate {
         /** The session of LOCK TABLES, which may still write, or null for a schema change. */
         private final @Nullable Object owner;
 
+        /** Whether other sessions may take shared holds of the table too. */
+        private final boolean shared;
+
         private final Set<Writer> earlierWriters;
         private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
         private final CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
 
-        Hold(long tableId, @Nullable Object owner) {
+        Hold(long tableId, @Nullable Object owner, boolean shared) {
             this.tableId = tableId;
             this.owner = owner;
+            this.shared = shared;
             earlierWriters = writers.stream()
                     .filter(writer -> writer.tableId == tableId)
                     .collect(Collectors.toCollection(HashSet::new));
@@ -116,15 +120,16 @@ public final class WriteGate {
 
     /** Holds new writers of a table, and aborts the open transactions that have not begun to commit after 10 ms. */
     public TableHold holdWrites(long tableId) {
-        Hold hold = addHold(tableId, null);
+        Hold hold = addHold(tableId, null, false);
         AFTER_GRACE_PERIOD.execute(hold::abortOpenWriters);
         return hold;
     }
 
-    /** Makes {@code session} the only writer of a table, after waiting for the others. */
-    public TableHold lockTable(long tableId, Object session, ExecutionControl control, Duration timeout) {
+    /** Waits for the writers of a table, and excludes those of other sessions. Only shared locks can coexist. */
+    public TableHold lockTable(
+            long tableId, Object session, boolean shared, ExecutionControl control, Duration timeout) {
         control.requireWorker();
-        Hold hold = admitSession(tableId, session, control, timeout, () -> addHold(tableId, session));
+        Hold hold = admitSession(tableId, session, shared, control, timeout, () -> addHold(tableId, session, shared));
         try {
             awaitCompletion(hold.drained, control, timeout);
             return hold;
@@ -135,7 +140,7 @@ public final class WriteGate {
     }
 
     Writer enterTable(long tableId, Object session, ExecutionControl control, Duration timeout) {
-        return admitSession(tableId, session, control, timeout, () -> {
+        return admitSession(tableId, session, false, control, timeout, () -> {
             Writer writer = new Writer(tableId);
             writers.add(writer);
             return writer;
@@ -144,11 +149,18 @@ public final class WriteGate {
 
     /** Runs {@code admission} atomically with finding that no hold excludes {@code session}. */
     private <T> T admitSession(
-            long tableId, Object session, ExecutionControl control, Duration timeout, Supplier<T> admission) {
+            long tableId,
+            Object session,
+            boolean shared,
+            ExecutionControl control,
+            Duration timeout,
+            Supplier<T> admission) {
         Hold blocker = null;
         synchronized (this) {
             for (Hold hold : holds) {
-                blocker = hold.tableId == tableId && !session.equals(hold.owner) ? hold : blocker;
+                if (hold.tableId == tableId && !session.equals(hold.owner) && !(shared && hold.shared)) {
+                    blocker = hold;
+                }
             }
             if (blocker == null) {
                 return admission.get();
@@ -166,8 +178,8 @@ public final class WriteGate {
         }
     }
 
-    private synchronized Hold addHold(long tableId, @Nullable Object owner) {
-        Hold hold = new Hold(tableId, owner);
+    private synchronized Hold addHold(long tableId, @Nullable Object owner, boolean shared) {
+        Hold hold = new Hold(tableId, owner, shared);
         holds = Stream.concat(holds.stream(), Stream.of(hold)).toList();
         return hold;
     }

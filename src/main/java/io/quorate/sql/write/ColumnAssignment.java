@@ -65,7 +65,7 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
     }
 
     /** Applies the conversions that depend on the type of the expression, which its values do not carry. */
-    private static Expression convertSource(Expression source, ColumnType target) {
+    static Expression convertSource(Expression source, ColumnType target) {
         if (target.kind().isNumeric() && source.coercibility() == Coercibility.HEXADECIMAL) {
             return Conversions.toNumber(source);
         }

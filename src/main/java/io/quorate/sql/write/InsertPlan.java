@@ -5,9 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.UpdateResult;
+import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ExpressionBinder;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.plan.PlanningContext;
+import io.quorate.sql.plan.QueryPlan;
+import io.quorate.sql.plan.QueryPlanner;
 import io.quorate.sql.plan.Scope;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
@@ -26,12 +30,14 @@ import org.jspecify.annotations.Nullable;
  * The plan of an INSERT or a REPLACE.
  *
  * @param positions the columns that each row of values assigns
+ * @param query the source of the rows of INSERT ... SELECT
  */
 public record InsertPlan(
         TableLayout table,
         int[] positions,
         int[] omittedPositions,
         List<List<ColumnAssignment>> rows,
+        @Nullable QueryPlan query,
         List<ColumnAssignment> onDuplicate,
         boolean ignore,
         boolean replace)
@@ -53,24 +59,57 @@ public record InsertPlan(
                     .mapToObj(index -> ColumnAssignment.bindValue(scope, positions[index], values.get(index), binder))
                     .toList());
         }
+        QueryPlan query = statement.query() == null ? null : planQuery(statement.query(), planning, scope, positions);
+        return new InsertPlan(
+                table,
+                positions,
+                omittedPositions,
+                rows,
+                query,
+                bindOnDuplicate(statement, planning, table, columns),
+                statement.ignore(),
+                statement.replace());
+    }
+
+    private static QueryPlan planQuery(
+            Statement.Select query, PlanningContext planning, Scope targets, int[] positions) {
+        QueryPlan plan = QueryPlanner.planInsertSource(query, planning);
+        checkValueCount(plan.outputs().size(), positions.length, 0);
+        List<Expression> values = IntStream.range(0, positions.length)
+                .mapToObj(index -> ColumnAssignment.convertSource(
+                        plan.outputs().get(index).withEvaluator(new Evaluator.ColumnValue(index)),
+                        targets.bindColumn(positions[index]).type()))
+                .toList();
+        return new QueryPlan(plan.columns(), plan.rows().projectRows(values), values, plan.access());
+    }
+
+    private static List<ColumnAssignment> bindOnDuplicate(
+            Statement.Insert statement, PlanningContext planning, TableLayout table, List<Scope.Entry> columns) {
         Stream<Scope.Entry> insertedRow = columns.stream()
                 .map(entry -> new Scope.Entry(
                         null,
                         requireNonNullElse(statement.rowAlias(), ""),
                         entry.column(),
                         statement.rowAlias() == null));
-        Scope duplicateScope =
+        Scope sources =
                 new Scope(planning, Stream.concat(columns.stream(), insertedRow).toList(), null);
-        List<ColumnAssignment> onDuplicate = ColumnAssignment.bindAll(
-                statement.onDuplicate(), scope, ColumnAssignment.createBinder(duplicateScope, table, true));
-        return new InsertPlan(
-                table, positions, omittedPositions, rows, onDuplicate, statement.ignore(), statement.replace());
+        try {
+            return ColumnAssignment.bindAll(
+                    statement.onDuplicate(),
+                    new Scope(planning, columns, null),
+                    ColumnAssignment.createBinder(sources, table, true));
+        } catch (SqlException e) {
+            throw statement.query() != null && e.getCode() == ErrorCode.UNKNOWN_COLUMN
+                    ? SqlException.unsupported("columns of other tables in ON DUPLICATE KEY UPDATE; use VALUES()")
+                    : e;
+        }
     }
 
     private static int[] resolvePositions(Statement.Insert statement, TableLayout table, Scope scope) {
         if (statement.columns().isEmpty()) {
-            return IntStream.range(0, statement.rows().getFirst().isEmpty() ? 0 : table.getColumnCount())
-                    .toArray();
+            boolean hasNoValues =
+                    statement.query() == null && statement.rows().getFirst().isEmpty();
+            return IntStream.range(0, hasNoValues ? 0 : table.getColumnCount()).toArray();
         }
         Set<Integer> positions = new LinkedHashSet<>();
         for (Node.ColumnName column : statement.columns()) {
@@ -91,17 +130,22 @@ public record InsertPlan(
 
     @Override
     public @Nullable Access getAccess() {
-        return null;
+        return query == null ? null : query.access();
     }
 
     @Override
     public UpdateResult executeWrite(ExecutionContext context) {
+        // Passing the write gate can restart the statement, so it precedes the query, which can have side effects.
+        TableWrites writes = context.openWrites(table);
+        // The query ends before the first write, so it never reads an inserted row.
+        List<@Nullable Object[]> valueRows =
+                query == null ? context.getAdditionalRows() : query.rows().collectRows(context, Long.MAX_VALUE);
         int rowCount = rows.size();
-        for (@Nullable Object[] values : context.getAdditionalRows()) {
+        for (@Nullable Object[] values : valueRows) {
             checkValueCount(values.length, positions.length, rowCount++);
         }
         // Moving to a worker before the first row leaves no gap in the AUTO_INCREMENT values.
         context.recordWork(rowCount * table.getIndexCount() * TableWrites.LOOKUP_WORK);
-        return new Insertion(this, context, rowCount).insertRows();
+        return new Insertion(this, writes, context, rowCount).insertRows(valueRows);
     }
 }

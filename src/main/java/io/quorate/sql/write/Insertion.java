@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of an {@link InsertPlan}. */
 final class Insertion {
+    private static final int MAX_QUERY_RESERVATION_SIZE = 65_535;
+
     private final InsertPlan plan;
     private final TableLayout table;
     private final ExecutionContext context;
@@ -35,6 +37,7 @@ final class Insertion {
     private long nextReservedId;
 
     private long reservedIdEnd;
+    private int reservationSize;
 
     /** The value generated for the current row, or 0. */
     private long generatedId;
@@ -44,17 +47,18 @@ final class Insertion {
     private long affectedRowCount;
     private long duplicateCount;
 
-    Insertion(InsertPlan plan, ExecutionContext context, int rowCount) {
+    Insertion(InsertPlan plan, TableWrites writes, ExecutionContext context, int rowCount) {
         this.plan = plan;
         this.table = plan.table();
         this.context = context;
         this.rowCount = rowCount;
-        writes = context.openWrites(table);
+        this.writes = writes;
         editor = new RowEditor(writes, context, plan.ignore());
         counterPosition = table.getAutoIncrementPosition();
     }
 
-    UpdateResult insertRows() {
+    /** Inserts the plan's rows of expressions, and then {@code valueRows}. */
+    UpdateResult insertRows(List<@Nullable Object[]> valueRows) {
         @Nullable Object[] defaults = createDefaultRow();
         int rowIndex = 0;
         for (List<ColumnAssignment> assignments : plan.rows()) {
@@ -67,7 +71,7 @@ final class Insertion {
             }
             insertRow(row, rowIndex++);
         }
-        for (@Nullable Object[] values : context.getAdditionalRows()) {
+        for (@Nullable Object[] values : valueRows) {
             @Nullable Object[] row = defaults.clone();
             for (int i = 0; i < values.length; i++) {
                 row[plan.positions()[i]] = coerceValue(values[i], plan.positions()[i]);
@@ -112,9 +116,13 @@ final class Insertion {
             return null;
         }
         // NULL in a NOT NULL column of a single row is an error even outside strict mode.
-        return value == null && rowCount == 1 && !plan.ignore()
+        return value == null && isSingleRow() && !plan.ignore()
                 ? Coercion.coerce(null, table.getColumn(position), context.getTimeZone(), 1)
                 : editor.coerceValue(value, position);
+    }
+
+    private boolean isSingleRow() {
+        return rowCount == 1 && plan.query() == null;
     }
 
     private void insertRow(@Nullable Object[] row, int rowIndex) {
@@ -175,12 +183,16 @@ final class Insertion {
         }
     }
 
-    /** Like MySQL, reserves a value for every row at once, so that the values of one statement are consecutive. */
+    /** Like MySQL, reserves consecutive values for all rows of VALUES, and 1, 2, 4 and so on for those of a query. */
     private long generateId(int rowIndex) {
         if (Long.compareUnsigned(nextReservedId, reservedIdEnd) >= 0) {
-            int count = reservedIdEnd == 0 ? rowCount : rowCount - rowIndex;
-            nextReservedId = writes.getAutoIncrementCounter().reserveValues(count);
-            reservedIdEnd = nextReservedId + count;
+            if (plan.query() != null) {
+                reservationSize = Math.clamp(2L * reservationSize, 1, MAX_QUERY_RESERVATION_SIZE);
+            } else {
+                reservationSize = reservationSize == 0 ? rowCount : rowCount - rowIndex;
+            }
+            nextReservedId = writes.getAutoIncrementCounter().reserveValues(reservationSize);
+            reservedIdEnd = nextReservedId + reservationSize;
         }
         ColumnType type = table.getColumn(counterPosition).type();
         long maxValue = type.kind() == TypeKind.BIGINT && type.unsigned() ? -1 : type.getMaxUnscaledValue();
@@ -218,7 +230,7 @@ final class Insertion {
         return new UpdateResult(
                 affectedRowCount,
                 insertId,
-                rowCount == 1
+                isSingleRow()
                         ? ""
                         : "Records: " + rowCount + "  Duplicates: " + duplicateCount + "  Warnings: "
                                 + context.getWarningCount());
