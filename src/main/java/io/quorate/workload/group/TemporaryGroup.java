@@ -2,6 +2,8 @@ package io.quorate.workload.group;
 
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.OperationException;
+import io.quorate.cluster.Parallel;
+import io.quorate.cluster.ProcessConfig;
 import io.quorate.cluster.local.LaunchOptions;
 import io.quorate.cluster.local.LocalCluster;
 import io.quorate.cluster.local.LocalProcess;
@@ -14,8 +16,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Five local node processes in a temporary directory. Closing the group, or the JVM's exit, removes all of it. */
@@ -61,21 +65,27 @@ public final class TemporaryGroup implements TargetGroup {
 
     /** Returns when the group is writable. */
     public static TemporaryGroup startGroup(Options options) {
-        TemporaryGroup group;
+        // The hook waits for the launch, which could otherwise create files or processes after the cleanup.
+        CompletableFuture<Optional<TemporaryGroup>> launched = new CompletableFuture<>();
+        Thread hook = new Thread(() -> launched.join().ifPresent(TemporaryGroup::close));
+        Runtime.getRuntime().addShutdownHook(hook);
+        TemporaryGroup group = null;
         try {
-            group = new TemporaryGroup(
-                    Files.createTempDirectory(Files.createDirectories(options.parentDirectory()), "quorate-"), options);
-        } catch (IOException e) {
-            throw OperationException.ofFailure("cannot create a directory in " + options.parentDirectory(), e);
-        }
-        Runtime.getRuntime().addShutdownHook(new Thread(group::close));
-        try {
+            try {
+                group = new TemporaryGroup(createDirectory(options.parentDirectory()), options);
+                group.launchProcesses();
+            } finally {
+                launched.complete(Optional.ofNullable(group));
+            }
+            if (hook.getState() != Thread.State.NEW) {
+                throw OperationException.ofFailure("interrupted while starting the group");
+            }
             group.cluster.startAll(START_TIMEOUT);
+            return group;
         } catch (RuntimeException e) {
-            group.close();
+            launched.join().ifPresent(TemporaryGroup::close);
             throw e;
         }
-        return group;
     }
 
     public LocalCluster getCluster() {
@@ -123,6 +133,19 @@ public final class TemporaryGroup implements TargetGroup {
             cluster.destroy();
             ports.close();
         }
+    }
+
+    private static Path createDirectory(Path parent) {
+        try {
+            return Files.createTempDirectory(Files.createDirectories(parent), "quorate-");
+        } catch (IOException e) {
+            throw OperationException.ofFailure("cannot create a directory in " + parent, e);
+        }
+    }
+
+    private void launchProcesses() {
+        List<ProcessConfig> processes = cluster.getConfig().listProcesses();
+        Parallel.runAll(processes, processes.size(), process -> cluster.startProcess(process.id(), START_TIMEOUT));
     }
 
     private void appendLogs(Path directory) {
