@@ -1,5 +1,6 @@
 package io.quorate.log;
 
+import io.quorate.platform.Directories;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -16,7 +17,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,11 +48,9 @@ final class SegmentPool implements AutoCloseable {
     }
 
     static List<Path> listFiles(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.list(directory)) {
-            return paths.filter(path -> path.toString().endsWith(FILE_SUFFIX))
-                    .sorted()
-                    .toList();
-        }
+        return Directories.listChildren(directory).stream()
+                .filter(path -> path.toString().endsWith(FILE_SUFFIX))
+                .toList();
     }
 
     /** Returns a prewritten file, or an empty one if none is ready. */

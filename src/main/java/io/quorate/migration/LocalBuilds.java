@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -193,8 +192,10 @@ public final class LocalBuilds implements AutoCloseable {
     }
 
     private void deleteDirectoriesExcept(List<Path> retained) {
-        try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
-            paths.filter(path -> !retained.contains(path)).forEach(Directories::deleteRecursively);
+        try {
+            Directories.listChildren(Files.createDirectories(directory)).stream()
+                    .filter(path -> !retained.contains(path))
+                    .forEach(Directories::deleteRecursively);
         } catch (IOException e) {
             // The node can serve without this directory; only its builds fail.
             LOG.warn("cannot clean the migration directory {}: {}", directory, e.toString());

@@ -6,20 +6,41 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 
-/** Directory operations. Failures are thrown as {@link UncheckedIOException}. */
+/** Directory operations. Methods that declare no {@link IOException} throw {@link UncheckedIOException}. */
 public final class Directories {
     private Directories() {}
+
+    /** Returns the files and directories in {@code directory}, sorted by name. */
+    public static List<Path> listChildren(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.sorted().toList();
+        }
+    }
+
+    /** Returns {@code root} and its contents, each directory before its children. */
+    public static List<Path> listRecursively(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            return paths.toList();
+        }
+    }
+
+    /** Copies {@code source} and its contents to {@code target}, which must not exist, without fsync. */
+    public static void copyRecursively(Path source, Path target) throws IOException {
+        for (Path path : listRecursively(source)) {
+            Files.copy(path, target.resolve(source.relativize(path)));
+        }
+    }
 
     /** Deletes {@code root} and its contents, if it exists. Symbolic links are not followed. */
     public static void deleteRecursively(Path root) {
         if (Files.notExists(root, LinkOption.NOFOLLOW_LINKS)) {
             return;
         }
-        try (Stream<Path> paths = Files.walk(root)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        try {
+            for (Path path : listRecursively(root).reversed()) {
                 Files.deleteIfExists(path);
             }
         } catch (IOException e) {

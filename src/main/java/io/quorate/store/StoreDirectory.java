@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The directory of a store. It holds one RocksDB directory for each generation, and the highest one is current, so
@@ -52,12 +51,11 @@ final class StoreDirectory {
     }
 
     private List<Long> listGenerations() throws IOException {
-        try (Stream<Path> paths = Files.list(root)) {
-            return paths.map(path -> path.getFileName().toString())
-                    .filter(name -> name.matches(GENERATION_PREFIX + "\\d+"))
-                    .map(name -> Long.parseLong(name.substring(GENERATION_PREFIX.length())))
-                    .toList();
-        }
+        return Directories.listChildren(root).stream()
+                .map(path -> path.getFileName().toString())
+                .filter(name -> name.matches(GENERATION_PREFIX + "\\d+"))
+                .map(name -> Long.parseLong(name.substring(GENERATION_PREFIX.length())))
+                .toList();
     }
 
     private Path resolveGeneration(long number) {

@@ -76,12 +76,12 @@ class DiskFaultIT {
     @ValueSource(booleans = {false, true})
     void oldDiskCannotElectLogWithoutAcknowledgedWrites(boolean witnessDeleted) throws Exception {
         CLUSTER.getProcess(faultyNode).kill();
-        copyDirectory(getDataDirectory(), temporaryDirectory.resolve("image"));
+        Directories.copyRecursively(getDataDirectory(), temporaryDirectory.resolve("image"));
         CLUSTER.startProcess(faultyNode);
         commitOnThreeNodesAndKillAll();
 
         Directories.deleteRecursively(getDataDirectory());
-        copyDirectory(temporaryDirectory.resolve("image"), getDataDirectory());
+        Directories.copyRecursively(temporaryDirectory.resolve("image"), getDataDirectory());
         if (witnessDeleted) {
             Directories.deleteRecursively(CLUSTER.getCluster().getWitnessDirectory(faultyNode));
         }
@@ -250,13 +250,5 @@ class DiskFaultIT {
 
     private String readNodeLog() throws IOException {
         return Files.readString(CLUSTER.getProcess(faultyNode).getLogFile());
-    }
-
-    private static void copyDirectory(Path source, Path target) throws IOException {
-        try (Stream<Path> paths = Files.walk(source)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, target.resolve(source.relativize(path)));
-            }
-        }
     }
 }

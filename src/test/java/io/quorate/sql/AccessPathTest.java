@@ -53,12 +53,13 @@ class AccessPathTest extends EngineTestBase {
         for (int round = 0; round < 600; round++) {
             first.executeAll(generateWrite(random));
             String direction = random.nextBoolean() ? " DESC" : "";
-            String order = Stream.of(pickOne(random, COLUMNS), pickOne(random, COLUMNS), "a", "b")
+            String order = Stream.of(
+                            selectRandomElement(random, COLUMNS), selectRandomElement(random, COLUMNS), "a", "b")
                     .map(column -> column + direction)
                     .collect(Collectors.joining(", "));
-            String prefix = "SELECT " + pickOne(random, List.of("*", "a, b")) + " FROM k ";
+            String prefix = "SELECT " + selectRandomElement(random, List.of("*", "a, b")) + " FROM k ";
             String suffix = " WHERE " + generatePredicate(random, 2) + " ORDER BY " + order
-                    + pickOne(random, List.of("", " LIMIT 3", " LIMIT 1, 2 FOR UPDATE"));
+                    + selectRandomElement(random, List.of("", " LIMIT 3", " LIMIT 1, 2 FOR UPDATE"));
             String expected = first.execute(prefix + "USE INDEX ()" + suffix);
             assertThat(expected).as(suffix).doesNotStartWith("error");
             nonEmptyCount += expected.isEmpty() ? 0 : 1;
@@ -102,8 +103,8 @@ class AccessPathTest extends EngineTestBase {
             return "(" + generatePredicate(random, depth - 1) + (random.nextBoolean() ? " AND " : " OR ")
                     + generatePredicate(random, depth - 1) + ")";
         }
-        String column = pickOne(random, COLUMNS);
-        String form = pickOne(
+        String column = selectRandomElement(random, COLUMNS);
+        String form = selectRandomElement(
                 random,
                 List.of(
                         "= %s",
@@ -120,10 +121,10 @@ class AccessPathTest extends EngineTestBase {
     }
 
     private static String generateValue(Random random, String column) {
-        return pickOne(random, "abd".contains(column) ? NUMBERS : STRINGS);
+        return selectRandomElement(random, "abd".contains(column) ? NUMBERS : STRINGS);
     }
 
-    private static String pickOne(Random random, List<String> choices) {
+    private static String selectRandomElement(Random random, List<String> choices) {
         return choices.get(random.nextInt(choices.size()));
     }
 }

@@ -3,6 +3,7 @@ package io.quorate.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.platform.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,9 +32,7 @@ class RecordedStatementTest {
     private record Exchange(String statement, String reply) {}
 
     static List<Path> listScripts() throws IOException {
-        try (Stream<Path> scripts = Files.list(SCRIPT_DIRECTORY)) {
-            return scripts.sorted().toList();
-        }
+        return Directories.listChildren(SCRIPT_DIRECTORY);
     }
 
     @ParameterizedTest

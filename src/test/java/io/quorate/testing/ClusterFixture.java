@@ -49,7 +49,6 @@ public final class ClusterFixture
 
     private int routerCount;
     private int coordinatorCount;
-    private MemoryProfile memoryProfile = MemoryProfile.SMALL;
     private boolean sharedByClass;
     private PortReservation ports;
     private LocalCluster cluster;
@@ -65,11 +64,6 @@ public final class ClusterFixture
 
     public ClusterFixture withCoordinators(int count) {
         coordinatorCount = count;
-        return this;
-    }
-
-    public ClusterFixture withMemoryProfile(MemoryProfile profile) {
-        memoryProfile = profile;
         return this;
     }
 
@@ -223,7 +217,8 @@ public final class ClusterFixture
     }
 
     private LocalTopology createTopology(int totalGroupCount) {
-        return new LocalTopology(totalGroupCount, routerCount, coordinatorCount, memoryProfile, ports.getLayout());
+        return new LocalTopology(
+                totalGroupCount, routerCount, coordinatorCount, MemoryProfile.SMALL, ports.getLayout());
     }
 
     private void printLogsAfterFailure(ExtensionContext context) {

@@ -3,6 +3,7 @@ package io.quorate.node.backup;
 import io.quorate.cluster.AtomicFiles;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.Json;
+import io.quorate.platform.Directories;
 import io.quorate.store.StoreCheckpoint;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -100,11 +101,9 @@ public record BackupManifest(
     }
 
     static List<TableFile> describeFiles(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.list(directory)) {
-            return paths.sorted().toList().parallelStream()
-                    .map(BackupManifest::describeFile)
-                    .toList();
-        }
+        return Directories.listChildren(directory).parallelStream()
+                .map(BackupManifest::describeFile)
+                .toList();
     }
 
     private static TableFile describeFile(Path file) {

@@ -29,7 +29,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves checkpoints of the store to peers, one for each peer. Its state is confined to its own thread. */
@@ -101,15 +100,14 @@ public final class SnapshotServer implements AutoCloseable {
         Path checkpointDirectory =
                 Files.createDirectories(directory).resolve(HexFormat.of().toHexDigits(snapshotId));
         long appliedIndex = store.createCheckpoint(checkpointDirectory).readAppliedIndex();
-        try (Stream<Path> paths = Files.list(checkpointDirectory)) {
-            List<SnapshotFile> files = paths.sorted()
-                    .map(Path::toFile)
-                    .map(file -> new SnapshotFile(file.getName(), file.length()))
-                    .toList();
-            Manifest manifest = new Manifest(snapshotId, appliedIndex, files);
-            retainSnapshot(peer, manifest, checkpointDirectory);
-            return manifest;
-        }
+
+        List<SnapshotFile> files = Directories.listChildren(checkpointDirectory).stream()
+                .map(Path::toFile)
+                .map(file -> new SnapshotFile(file.getName(), file.length()))
+                .toList();
+        Manifest manifest = new Manifest(snapshotId, appliedIndex, files);
+        retainSnapshot(peer, manifest, checkpointDirectory);
+        return manifest;
     }
 
     private SnapshotMessage readChunk(NodeId peer, Read request) throws IOException {

@@ -83,11 +83,11 @@ public final class WritePathWarmUp {
                 }),
                 openClient(
                         "UPDATE scratch.items SET price = ?, content = ?, version = version + 1 WHERE id = ?",
-                        round -> new Object[] {createPrice(round), createContent(round), pickId(round)}),
+                        round -> new Object[] {createPrice(round), createContent(round), selectId(round)}),
                 openClient(
                         "UPDATE scratch.items SET owner_id = ?, changed_at = ?, code = ?, version = version + 1 WHERE id = ?",
-                        round -> new Object[] {round, createTime(-round), Text.of("New-" + round), pickId(round)}),
-                openClient("SELECT * FROM scratch.items WHERE id = ?", round -> new Object[] {pickId(round)}),
+                        round -> new Object[] {round, createTime(-round), Text.of("New-" + round), selectId(round)}),
+                openClient("SELECT * FROM scratch.items WHERE id = ?", round -> new Object[] {selectId(round)}),
                 openClient("DELETE FROM scratch.items WHERE id = ?", round -> new Object[] {round / 2}));
         for (long round = 1; round <= ROUND_COUNT; round++) {
             runRound(clients, round);
@@ -95,7 +95,7 @@ public final class WritePathWarmUp {
     }
 
     /** Picks among few rows, so that some statements find the pending image of another. */
-    private static long pickId(long round) {
+    private static long selectId(long round) {
         return round - ThreadLocalRandom.current().nextInt(8);
     }
 

@@ -123,7 +123,7 @@ final class CandidateRole implements RoleHandler {
     private RoleHandler abandonCandidacy() {
         node.recordFailedCandidacy();
         if (rejections.isEmpty()) {
-            node.deprioritize();
+            node.lowerNominationPriority();
         }
         return ReplicaRole.startProbing(node, cause);
     }

@@ -118,7 +118,7 @@ final class NodeContext {
     }
 
     /** Lets other nodes be nominated first, after this one failed as candidate or primary. */
-    void deprioritize() {
+    void lowerNominationPriority() {
         deprioritizedUntilMillis = nowMillis + 2L * settings.stallTimeoutMillis() + 4 * getFenceTimeoutMillis();
     }
 

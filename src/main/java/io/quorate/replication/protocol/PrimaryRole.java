@@ -113,13 +113,13 @@ final class PrimaryRole implements RoleHandler {
         }
         String failure = findFailure(durableIndex);
         if (failure != null) {
-            node.deprioritize();
+            node.lowerNominationPriority();
             return ReplicaRole.startProbing(node, failure);
         }
         replicas.flush(rounds.poll(node.nowMillis, node.settings.heartbeatIntervalMillis()));
         if (switchover != null && switchover.isDue(node, replicas)) {
             node.send(switchover.target(), new Nominate(true));
-            return ReplicaRole.waitForLeader(node, switchover.target(), cause);
+            return ReplicaRole.waitForPrimary(node, switchover.target(), cause);
         }
         return this;
     }

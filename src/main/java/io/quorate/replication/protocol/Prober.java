@@ -25,16 +25,16 @@ final class Prober {
     private record TimedReply(ProbeReply reply, long epoch, long receiveMillis) {}
 
     private final NodeContext node;
-    private final @Nullable NodeId lostLeader;
+    private final @Nullable NodeId lostPrimary;
     private final Map<NodeId, TimedReply> replies = new TreeMap<>();
     private long token;
     private long startMillis;
     private long nextProbeMillis;
     private long graceDeadlineMillis = NO_DEADLINE;
 
-    Prober(NodeContext node, @Nullable NodeId lostLeader) {
+    Prober(NodeContext node, @Nullable NodeId lostPrimary) {
         this.node = node;
-        this.lostLeader = lostLeader;
+        this.lostPrimary = lostPrimary;
         restartAt(node.nowMillis);
     }
 
@@ -91,7 +91,7 @@ final class Prober {
         return node.getMembership().members().stream()
                 .filter(Member::voter)
                 .map(Member::id)
-                .anyMatch(id -> !reporters.contains(id) && !id.equals(lostLeader) && !node.downPeers.contains(id));
+                .anyMatch(id -> !reporters.contains(id) && !id.equals(lostPrimary) && !node.downPeers.contains(id));
     }
 
     private Map<NodeId, NodeReport> collectReports(Predicate<ProbeReply> filter) {

@@ -16,7 +16,7 @@ final class ReplicaRole implements RoleHandler {
     private final NodeContext node;
 
     /** The primary of this epoch, or the node that is expected to become primary. */
-    private @Nullable NodeId leader;
+    private @Nullable NodeId expectedPrimary;
 
     private long lastContactMillis;
     private @Nullable AppendReceiver receiver;
@@ -27,21 +27,21 @@ final class ReplicaRole implements RoleHandler {
 
     private String cause;
 
-    private ReplicaRole(NodeContext node, @Nullable NodeId leader, String cause) {
+    private ReplicaRole(NodeContext node, @Nullable NodeId expectedPrimary, String cause) {
         this.node = node;
-        this.leader = leader;
+        this.expectedPrimary = expectedPrimary;
         this.cause = cause;
         lastContactMillis = node.nowMillis;
     }
 
     static ReplicaRole startProbing(NodeContext node, String cause) {
         ReplicaRole role = new ReplicaRole(node, null, cause);
-        role.loseLeader(cause);
+        role.handlePrimaryLoss(cause);
         return role;
     }
 
-    static ReplicaRole waitForLeader(NodeContext node, NodeId leader, String cause) {
-        return new ReplicaRole(node, leader, cause);
+    static ReplicaRole waitForPrimary(NodeContext node, NodeId expectedPrimary, String cause) {
+        return new ReplicaRole(node, expectedPrimary, cause);
     }
 
     static ReplicaRole promiseTo(NodeContext node, NodeId candidate, long token) {
@@ -55,7 +55,8 @@ final class ReplicaRole implements RoleHandler {
         boolean current = envelope.epoch() >= node.getEpoch();
         switch (envelope.message()) {
             case FromPrimary message -> followPrimary(sender).onMessage(message);
-            case Probe _ when current && sender.equals(leader) -> loseLeader(sender + " stepped down or restarted");
+            case Probe _
+            when current && sender.equals(expectedPrimary) -> handlePrimaryLoss(sender + " stepped down or restarted");
             case ProbeReply reply when prober != null -> prober.onReply(sender, envelope.epoch(), reply);
             case Probe _ when prober != null -> prober.onPeerProbing(sender);
             case TailRequest request when promise != null -> promise.onTailRequest(request);
@@ -76,16 +77,16 @@ final class ReplicaRole implements RoleHandler {
         if (receiver == null) {
             receiver = new AppendReceiver(node, primary);
         }
-        leader = primary;
+        expectedPrimary = primary;
         lastContactMillis = node.nowMillis;
         promise = null;
         prober = null;
         return receiver;
     }
 
-    private void loseLeader(String reason) {
+    private void handlePrimaryLoss(String reason) {
         if (prober == null) {
-            prober = new Prober(node, leader);
+            prober = new Prober(node, expectedPrimary);
             cause = reason;
         }
     }
@@ -102,10 +103,11 @@ final class ReplicaRole implements RoleHandler {
         if (promise != null) {
             promise.flushReplies();
         }
-        if (prober == null && node.downPeers.contains(leader)) {
-            loseLeader(leader + " refuses connections");
+        if (prober == null && node.downPeers.contains(expectedPrimary)) {
+            handlePrimaryLoss(expectedPrimary + " refuses connections");
         } else if (prober == null && node.nowMillis >= getDeadlineMillis()) {
-            loseLeader("no message from %s for %d ms".formatted(leader, node.nowMillis - lastContactMillis));
+            handlePrimaryLoss(
+                    "no message from %s for %d ms".formatted(expectedPrimary, node.nowMillis - lastContactMillis));
         }
         Nomination nomination = prober == null ? null : prober.poll();
         if (nomination == null) {
@@ -142,7 +144,8 @@ final class ReplicaRole implements RoleHandler {
 
     @Override
     public RoleState getState() {
-        return new RoleState(Role.REPLICA, node.getEpoch(), receiver != null && prober == null ? leader : null);
+        return new RoleState(
+                Role.REPLICA, node.getEpoch(), receiver != null && prober == null ? expectedPrimary : null);
     }
 
     @Override

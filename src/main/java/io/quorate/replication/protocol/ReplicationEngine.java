@@ -158,7 +158,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
     private void onPrimaryMessage(NodeId primary, Envelope envelope) {
         if (envelope.epoch() > node.getEpoch() || role instanceof CandidateRole) {
             node.enterEpoch(envelope.epoch());
-            transitionTo(ReplicaRole.waitForLeader(node, primary, primary + " started epoch " + envelope.epoch()));
+            transitionTo(ReplicaRole.waitForPrimary(node, primary, primary + " started epoch " + envelope.epoch()));
         } else if (role instanceof PrimaryRole) {
             throw new IllegalStateException(
                     "epoch=%d has two primaries: %s and %s".formatted(envelope.epoch(), node.id, primary));

@@ -73,14 +73,4 @@ public final class RowCodec {
         }
         return values;
     }
-
-    public @Nullable Object decodeColumn(byte[] row, int offset, int length, int position) {
-        Column column = columns[position];
-        int end = offset + length;
-        int fieldOffset = offset;
-        for (int id = 0; id < column.id() && fieldOffset < end; id++) {
-            fieldOffset = Fields.skipField(row, fieldOffset);
-        }
-        return fieldOffset < end ? ValueCodec.readValue(column.type(), row, fieldOffset) : column.initialValue();
-    }
 }

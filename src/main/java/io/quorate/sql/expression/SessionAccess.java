@@ -34,7 +34,7 @@ public interface SessionAccess {
 
     boolean acquireNamedLock(String name, Duration timeout);
 
-    /** Returns null if nobody holds the lock, and otherwise whether this session did. */
+    /** Returns null if no session holds the lock, and otherwise whether this session did. */
     @Nullable
     Boolean releaseNamedLock(String name);
 

@@ -38,7 +38,7 @@ final class NamedLocks {
         }
     }
 
-    /** Returns null if nobody holds the lock, and otherwise whether {@code session} did. */
+    /** Returns null if no session holds the lock, and otherwise whether {@code session} did. */
     synchronized @Nullable Boolean releaseLock(String name, SqlSession session) {
         Holding holding = locks.get(name);
         if (holding == null) {

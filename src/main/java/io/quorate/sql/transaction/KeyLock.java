@@ -2,6 +2,7 @@ package io.quorate.sql.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -30,7 +31,7 @@ final class KeyLock {
         @Override
         public int hashCode() {
             // Arrays.hashCode maps consecutive integer keys to few distinct values.
-            return com.dynatrace.hash4j.hashing.Hashing.komihash5_0().hashBytesToInt(bytes) + (int) keyspaceId;
+            return Hashing.komihash5_0().hashBytesToInt(bytes) + (int) keyspaceId;
         }
     }
 

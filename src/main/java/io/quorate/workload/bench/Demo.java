@@ -46,7 +46,7 @@ public final class Demo {
     private static final int MIN_BACKFILL_SECONDS = 15;
 
     public record Verdict(String promise, boolean kept, String evidence, List<String> violations) {
-        static Verdict judge(String promise, String evidence, Findings.Summary... violations) {
+        static Verdict ofViolations(String promise, String evidence, Findings.Summary... violations) {
             Check check = Check.requireNone(promise, violations);
             return new Verdict(promise, check.passed(), evidence, check.examples());
         }
@@ -229,29 +229,29 @@ public final class Demo {
         LoadFindings.Summary clients = correctness.clients();
         TableVerifier.Result table = correctness.table();
         return List.of(
-                Verdict.judge(
+                Verdict.ofViolations(
                         "P1 An acknowledged write survives.",
                         "%,d acknowledged writes and %,d with an unknown outcome were compared with every node's rows."
                                 .formatted(writeCount, clients.unknownWrites().count()),
                         table.lostOrRepeatedWrites(),
                         clients.lostRows()),
-                Verdict.judge(
+                Verdict.ofViolations(
                         "P2 A deposed primary refuses writes.",
                         "A write was sent to the former primary after its restart.",
                         deposedPrimaryWrites.summarize()),
-                Verdict.judge(
+                Verdict.ofViolations(
                         "P3 Every read sees the old or the new layout, and no node goes back.",
                         "The layout and values of %,d reads were checked.".formatted(readCount),
                         clients.failedReads(),
                         clients.wrongLayouts(),
                         clients.wrongRows()),
-                Verdict.judge(
+                Verdict.ofViolations(
                         "P4 A migration finishes with every row exactly once, through a crash and a failover.",
                         "%,d rows and their index entries were compared on %d nodes."
                                 .formatted(table.rowCount(), table.nodes().size()),
                         table.differences(),
                         table.lostOrRepeatedWrites()),
-                Verdict.judge(
+                Verdict.ofViolations(
                         "P5 Without a majority, writes and promotions are refused.",
                         "A write and a failover were requested with two of five nodes running.",
                         minorityWrites.summarize()));

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Injects faults into the nodes of one group of a local cluster. Thread-safe. */
 public final class FaultInjector {
@@ -83,9 +82,7 @@ public final class FaultInjector {
             // A thread that is inside a system call may still rename or delete a file after SIGSTOP has been sent.
             Timing.sleep(Duration.ofMillis(100));
             Directories.deleteRecursively(copy);
-            for (Path path : listTree(source)) {
-                Files.copy(path, copy.resolve(source.relativize(path)));
-            }
+            Directories.copyRecursively(source, copy);
         } catch (IOException e) {
             throw OperationException.ofFailure("cannot copy " + source, e);
         } finally {
@@ -119,7 +116,7 @@ public final class FaultInjector {
     public void damageLog(String nodeId, RandomGenerator random) {
         killNode(nodeId);
         try {
-            for (Path path : listTree(getDataDirectory(nodeId))) {
+            for (Path path : Directories.listRecursively(getDataDirectory(nodeId))) {
                 if (path.toString().endsWith(".segment") && Files.size(path) > 0) {
                     invertByte(path, random.nextLong(Math.min(Files.size(path), DAMAGED_PREFIX_BYTES)));
                 }
@@ -140,12 +137,6 @@ public final class FaultInjector {
             int value = file.read();
             file.seek(offset);
             file.write(~value);
-        }
-    }
-
-    private static List<Path> listTree(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            return paths.toList();
         }
     }
 

@@ -35,10 +35,6 @@ public final class TableWorkload implements AutoCloseable {
         return new TableWorkload(model, new GroupMonitor(loadEndpoints, model, settings.getProbeInterval()));
     }
 
-    public TableModel getModel() {
-        return model;
-    }
-
     public GroupMonitor getMonitor() {
         return monitor;
     }

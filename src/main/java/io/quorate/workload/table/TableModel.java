@@ -16,14 +16,12 @@ public final class TableModel {
     private static final int ROW_NUMBER_LENGTH = 8;
 
     private final long seed;
-    private final TableChange change;
     private final TableLayout sourceLayout;
     private final TableLayout targetLayout;
     private final WriteLedger ledger;
 
     public TableModel(TableShape shape, TableChange change, int rowCount, long seed) {
         this.seed = ValueGenerator.mixBits(seed);
-        this.change = change;
         this.sourceLayout = shape.createLayout(rowCount);
         this.targetLayout = change.applyTo(sourceLayout);
         this.ledger = new WriteLedger(rowCount);
@@ -31,10 +29,6 @@ public final class TableModel {
 
     public long getSeed() {
         return seed;
-    }
-
-    public TableChange getChange() {
-        return change;
     }
 
     public TableLayout getSourceLayout() {

@@ -1,6 +1,6 @@
 package io.quorate.cli.recovery;
 
-import static io.quorate.cli.recovery.SampleTable.GROUP;
+import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.testing.ClusterFixture;
@@ -35,7 +35,7 @@ class BackupIT {
 
     @Test
     void restoresRowsAndRunningMigrationUnderNewIdentityAndRefusesDamagedBackup() throws Exception {
-        SampleTable table = new SampleTable(cluster);
+        RecoveryFixture table = new RecoveryFixture(cluster);
         cluster.runCommand(
                         "migration",
                         "start",

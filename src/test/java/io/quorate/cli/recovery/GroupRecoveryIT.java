@@ -1,6 +1,6 @@
 package io.quorate.cli.recovery;
 
-import static io.quorate.cli.recovery.SampleTable.GROUP;
+import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.admin.NodeStatus;
@@ -20,7 +20,7 @@ class GroupRecoveryIT {
 
     @Test
     void recoversFromOneSurvivorAndExcludesTheOldMembersUntilTheyAreErased() throws Exception {
-        SampleTable table = new SampleTable(cluster);
+        RecoveryFixture table = new RecoveryFixture(cluster);
         table.assertCompleteOnEveryMember();
         String survivor = cluster.listReplicas(GROUP).getFirst();
         List<String> oldMembers =

@@ -1,6 +1,6 @@
 package io.quorate.cli.recovery;
 
-import static io.quorate.cli.recovery.SampleTable.GROUP;
+import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.GroupConfig;
@@ -49,7 +49,7 @@ class MembershipIT {
 
     @Test
     void replacesRunningPrimaryUnderWritesWhileNodesAndRouterKeepTheOldClusterFile() throws Exception {
-        SampleTable table = new SampleTable(cluster);
+        RecoveryFixture table = new RecoveryFixture(cluster);
         String oldId = cluster.waitForPrimary(GROUP);
         assertThat(cluster.runCommand("node", "replace", oldId)
                         .assertExitCode(3)
@@ -80,7 +80,7 @@ class MembershipIT {
 
     @Test
     void movesDeadNodeToNewAddressAndRefusesRemovalThatCostsTheMajority() throws Exception {
-        SampleTable table = new SampleTable(cluster);
+        RecoveryFixture table = new RecoveryFixture(cluster);
         List<String> replicas = cluster.listReplicas(GROUP);
         String movedId = replicas.getFirst();
         cluster.getProcess(movedId).kill();

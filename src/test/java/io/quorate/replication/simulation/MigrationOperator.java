@@ -48,7 +48,7 @@ final class MigrationOperator {
         }
         Migration migration = scheduler.drawElement(layout.migrations());
         switch (scheduler.random.nextInt(8)) {
-            case 0 -> primary.migrationAgent.rollBack(migration, "cancelled");
+            case 0 -> primary.migrationDriver.rollBack(migration, "cancelled");
             case 1 ->
                 primary.clients.submitWrite(
                         new MigrationEntry.Retry(migration.getId(), migration.attempt(), Instant.EPOCH).encode());

@@ -27,7 +27,7 @@ final class NodeProcess implements ReplicationListener {
     final SimulatedStorage storage;
     final SimulatedStore store;
     final SimulatedApplier applier;
-    final MigrationAgent migrationAgent;
+    final SimulatedMigrationDriver migrationDriver;
     final ClientRequests clients;
     final ReplicationProtocol protocol;
     RoleState roleState = new RoleState(Role.REPLICA, 0, null);
@@ -47,7 +47,7 @@ final class NodeProcess implements ReplicationListener {
         scheduler = group.scheduler;
         storage = new SimulatedStorage(scheduler, machine, this);
         store = new SimulatedStore(group, machine);
-        migrationAgent = new MigrationAgent(group, this);
+        migrationDriver = new SimulatedMigrationDriver(group, this);
         applier = new SimulatedApplier(group, this);
         clients = new ClientRequests(group.checker, this);
         LogImage log = machine.durableLog;
@@ -101,7 +101,7 @@ final class NodeProcess implements ReplicationListener {
         if (paused || machine.process != this) {
             return;
         }
-        migrationAgent.poll();
+        migrationDriver.poll();
         Readiness applyReadiness = store.isBlocked() ? Readiness.DELAYED : Readiness.READY;
         protocol.setReadiness(machine.getDiskFault() == Machine.DiskFault.FULL ? Readiness.UNABLE : applyReadiness);
         long delayMicros = 1000L * protocol.poll(scheduler.getNowMillis() + machine.clockOffsetMillis);
@@ -153,7 +153,7 @@ final class NodeProcess implements ReplicationListener {
             clients.abandonUncommitted();
         }
         roleState = state;
-        migrationAgent.onRoleChanged();
+        migrationDriver.onRoleChanged();
         group.roleChangeListener.accept(machine);
     }
 

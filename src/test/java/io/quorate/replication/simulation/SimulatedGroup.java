@@ -121,7 +121,7 @@ final class SimulatedGroup {
     /** Submits a payload that no other write has, unless a cut-over holds writes. */
     void submitWrite(Machine machine, WriteKind kind) {
         machine.execute(process -> {
-            if (!process.migrationAgent.isHoldingWrites()) {
+            if (!process.migrationDriver.isHoldingWrites()) {
                 process.clients.submitWrite(kind.createPayload(++writeCount));
             }
         });

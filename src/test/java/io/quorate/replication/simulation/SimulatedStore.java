@@ -121,7 +121,7 @@ final class SimulatedStore implements MigrationEnvironment {
         resumeBuild(stage.buildId());
     }
 
-    /** {@link MigrationAgent} reads the controls at each step. */
+    /** {@link SimulatedMigrationDriver} reads the controls at each step. */
     @Override
     public void setControls(Stage.Running stage, Controls controls) {}
 

@@ -25,7 +25,9 @@ class RowCodecTest {
 
         assertThat(codec.decodeRow(output.array(), Integer.BYTES, length)).isEqualTo(row);
         for (int position = 0; position < row.length; position++) {
-            assertThat(codec.decodeColumn(output.array(), Integer.BYTES, length, position))
+            boolean[] selected = new boolean[row.length];
+            selected[position] = true;
+            assertThat(codec.decodeColumns(output.array(), Integer.BYTES, length, selected)[position])
                     .isEqualTo(row[position]);
         }
     }

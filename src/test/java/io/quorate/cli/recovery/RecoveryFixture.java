@@ -17,13 +17,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A table of consecutive ids, and the process steps that the recovery tests share. */
-final class SampleTable {
+final class RecoveryFixture {
     static final String GROUP = "g1";
 
     private final ClusterFixture cluster;
     private int rowCount;
 
-    SampleTable(ClusterFixture cluster) throws SQLException {
+    RecoveryFixture(ClusterFixture cluster) throws SQLException {
         this.cluster = cluster;
         cluster.executeSql(
                 GROUP,

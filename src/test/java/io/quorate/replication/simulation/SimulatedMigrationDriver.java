@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * Replaces the threads of {@code node.migration} in one process: advances the build, reports it and, on the primary,
  * executes the decisions of the production {@link CutOverDecider}.
  */
-final class MigrationAgent {
+final class SimulatedMigrationDriver {
     private static final int STEP_INTERVAL_MILLIS = 50;
     private static final int REPORT_TIMEOUT_MILLIS = 500;
 
@@ -48,7 +48,7 @@ final class MigrationAgent {
     /** The decided cut-over, while writes are held and the pending ones are applied. */
     private MigrationEntry.CutOver heldCutOver;
 
-    MigrationAgent(SimulatedGroup group, NodeProcess process) {
+    SimulatedMigrationDriver(SimulatedGroup group, NodeProcess process) {
         this.group = group;
         this.process = process;
         machine = process.machine;
@@ -115,17 +115,17 @@ final class MigrationAgent {
             BuildReport build = machine.build.createReport(layout.hasConflict());
             sendMessage(
                     role.primary(),
-                    agent -> agent.reports.put(
+                    driver -> driver.reports.put(
                             machine.id, new Report(self.incarnation(), round, build, group.scheduler.getNowMillis())));
         }
     }
 
-    private void sendMessage(NodeId recipient, Consumer<MigrationAgent> delivery) {
+    private void sendMessage(NodeId recipient, Consumer<SimulatedMigrationDriver> delivery) {
         if (recipient.equals(machine.id)) {
             delivery.accept(this);
         } else {
             group.network.send(
-                    machine, group.getMachine(recipient), false, peer -> delivery.accept(peer.migrationAgent));
+                    machine, group.getMachine(recipient), false, peer -> delivery.accept(peer.migrationDriver));
         }
     }
 
@@ -148,7 +148,7 @@ final class MigrationAgent {
                 states, migration.controls(), Duration.ZERO, 1000 * group.scheduler.getNowMicros())) {
             case Decision.Wait _ -> {}
             case Decision.Reconfirm(long number) ->
-                voters.forEach(voter -> sendMessage(voter.id(), agent -> agent.lastRound = new Round(epoch, number)));
+                voters.forEach(voter -> sendMessage(voter.id(), driver -> driver.lastRound = new Round(epoch, number)));
             case Decision.Rollback(String reason) -> rollBack(migration, reason);
             case Decision.Switchover(String target) ->
                 process.protocol.requestSwitchover(epoch, new NodeId(target), _ -> {});
