@@ -15,6 +15,10 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutorChooserFactory;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 
 /** Selects Netty's epoll transport where it is available, and NIO elsewhere. */
 public final class NettyTransport {
@@ -22,9 +26,18 @@ public final class NettyTransport {
 
     /** Creates {@code threadCount} event loops on daemon threads. */
     public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
+        return createEventLoopGroup(threadName, threadCount, () -> threadCount);
+    }
+
+    /** Creates event loops of which only the first {@code activeCount} get new channels. An unused one has no thread. */
+    public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount, IntSupplier activeCount) {
+        AtomicInteger channelCounter = new AtomicInteger();
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
-                new DefaultThreadFactory(threadName, true),
+                new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, true)),
+                (EventExecutorChooserFactory) loops -> () -> loops[
+                        Math.floorMod(
+                                channelCounter.getAndIncrement(), Math.min(activeCount.getAsInt(), loops.length))],
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 

@@ -17,6 +17,7 @@ final class LogScan {
 
     private final FileOpener opener;
     private final List<Path> unusedFiles;
+    private final List<Path> tornFiles = new ArrayList<>();
     private final List<Segment> segments = new ArrayList<>();
     private final List<LogEntry> controlEntries = new ArrayList<>();
     private long highestSequence;
@@ -34,6 +35,7 @@ final class LogScan {
         unusedFiles = new ArrayList<>(SegmentPool.listFiles(directory));
         lastIndex = baseIndex;
         List<FoundSegment> chain = findChain(baseIndex);
+        unusedFiles.removeAll(tornFiles);
         for (int position = 0; position < chain.size() && damage == null; position++) {
             FoundSegment found = chain.get(position);
             segments.add(found.segment());
@@ -58,6 +60,8 @@ final class LogScan {
                     Segment segment = new Segment(path, stored.salt(), header);
                     segmentsBySequence.put(header.sequence(), new FoundSegment(segment, header, stored.endOffset()));
                     highestSequence = Math.max(highestSequence, header.sequence());
+                } else if (reader.readSalt(0) != 0) {
+                    tornFiles.add(path);
                 }
             }
         }
@@ -86,7 +90,7 @@ final class LogScan {
             while (lastIndex + 1 < nextFirstIndex) {
                 SegmentReader.StoredFrame stored = reader.readFrame(endOffset, segment.getSalt());
                 if (stored == null && nextFirstIndex == Long.MAX_VALUE) {
-                    classifyTail(segment, reader.findHighestSyncedOffset(endOffset, segment.getSalt()));
+                    classifyTail(segment, reader);
                     return;
                 }
                 if (stored == null || !(stored.frame() instanceof Frame.Entries(List<LogEntry> entries))) {
@@ -117,13 +121,16 @@ final class LogScan {
     }
 
     /** An invalid frame is damage if a later frame states that it was fsynced, and a torn tail otherwise. */
-    private void classifyTail(Segment segment, long highestSyncedOffset) {
+    private void classifyTail(Segment segment, SegmentReader reader) throws IOException {
+        long highestSyncedOffset = reader.findHighestSyncedOffset(endOffset, segment.getSalt());
         if (highestSyncedOffset > endOffset) {
             damage = "invalid frame at offset=%d, below fsynced offset=%d: path=%s"
                     .formatted(endOffset, highestSyncedOffset, segment.getPath());
         }
-        // Appending before a valid frame of a torn tail could make that frame part of the log again.
-        appendable = highestSyncedOffset < 0 && segment.getPath().toFile().length() >= endOffset;
+        // Writing over a torn tail could make one of its frames part of the log again.
+        appendable = highestSyncedOffset < 0
+                && reader.readSalt(endOffset) != segment.getSalt()
+                && segment.getPath().toFile().length() >= endOffset;
     }
 
     List<Segment> getSegments() {
@@ -132,6 +139,11 @@ final class LogScan {
 
     List<Path> getUnusedFiles() {
         return unusedFiles;
+    }
+
+    /** Returns the files with an invalid header. They must not be reused: a second torn write could complete it. */
+    List<Path> getTornFiles() {
+        return tornFiles;
     }
 
     List<LogEntry> getControlEntries() {

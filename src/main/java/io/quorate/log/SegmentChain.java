@@ -49,6 +49,7 @@ final class SegmentChain implements Closeable {
             pool.prewriteFile(0);
             writer = createSegment();
         }
+        scan.getTornFiles().forEach(SegmentPool::deleteFile);
         scan.getUnusedFiles().forEach(pool::releaseFile);
         pool.prepareFile(0);
     }

@@ -115,7 +115,7 @@ final class SegmentPool implements AutoCloseable {
         return opener.openFile(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
-    private static void deleteFile(Path path) {
+    static void deleteFile(Path path) {
         try {
             Files.deleteIfExists(path);
         } catch (IOException e) {

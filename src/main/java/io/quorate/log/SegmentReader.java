@@ -35,7 +35,7 @@ final class SegmentReader implements Closeable {
     /** Returns the frame at offset 0, whatever its salt, or null if it is invalid. */
     @Nullable
     StoredFrame readFirstFrame() throws IOException {
-        return fileBytes < FrameCodec.PREFIX_BYTES ? null : readFrame(0, readLong(FrameCodec.SALT_OFFSET));
+        return readFrame(0, readSalt(0));
     }
 
     /** Returns the frame at {@code offset}, or null if no valid frame with {@code salt} starts there. */
@@ -98,6 +98,11 @@ final class SegmentReader implements Closeable {
             copiedBytes += count;
         }
         return ByteBuffer.wrap(bytes);
+    }
+
+    /** Returns the salt field of the frame at {@code offset}, valid or not, or 0 beyond the end of the file. */
+    long readSalt(long offset) throws IOException {
+        return offset + FrameCodec.PREFIX_BYTES > fileBytes ? 0 : readLong(offset + FrameCodec.SALT_OFFSET);
     }
 
     private long readLong(long offset) throws IOException {

@@ -7,9 +7,9 @@ import io.quorate.cluster.security.Credentials;
 /** What a node is started with. */
 public record NodeOptions(
         NodeConfig config, Credentials credentials, MemoryProfile memoryProfile, boolean faultInjectionEnabled) {
-    /** Few busy event loops need fewer wake-ups for each statement than many idle ones. */
+
     int getSqlThreadCount() {
-        return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+        return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
     }
 
     DataDirectory getDataDirectory() {

@@ -8,9 +8,11 @@ import io.quorate.replication.LogEntry;
 import io.quorate.replication.TrustState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -102,6 +104,30 @@ class DiskFaultTest {
         flipBit(segment, findFirstEntryOffset(segment));
         Files.delete(root.resolve("witness"));
         assertRestart(DiskCondition.DAMAGED, TrustState.STALE);
+    }
+
+    @Test
+    void tornHeaderIsNotCompletedBySecondTornWrite() throws Exception {
+        Map<Path, byte[]> image = readImage();
+        try (LogHarness harness = openLog(0)) {
+            harness.log.truncateAfter(ENTRY_COUNT / 2);
+            assertThat(harness.syncChanges()).isTrue();
+        }
+        Path segment = listSegments().getLast();
+        byte[] content = Files.readAllBytes(segment);
+        int sectorBytes = 512;
+        System.arraycopy(content, 0, image.get(segment), 0, sectorBytes);
+        restoreImage(image);
+        Files.delete(root.resolve("witness"));
+        assertRestart(DiskCondition.NO_WITNESS, TrustState.UNVERIFIED);
+
+        // The next header in that file lists the same control entries, and loses only its first sector.
+        try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            channel.write(ByteBuffer.wrap(content).position(sectorBytes), sectorBytes);
+        }
+        try (LogHarness harness = openLog(0)) {
+            assertThat(harness.readRecoveredEntries()).isEqualTo(expectedEntries);
+        }
     }
 
     @Test

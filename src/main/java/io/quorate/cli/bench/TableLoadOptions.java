@@ -40,7 +40,7 @@ final class TableLoadOptions {
     @Option(
             names = "--write-connections",
             paramLabel = "N",
-            description = "Default: 250 at the default rate, and scaled with it.")
+            description = "Default: 600 at the default rate, and scaled with it.")
     private int writeConnectionCount;
 
     @Option(

@@ -38,9 +38,9 @@ public final class JvmOptions {
             "-XX:ParallelGCThreads=4",
             "-XX:+UseTransparentHugePages");
 
-    /** Each arena grows in one step, because smaller steps are too short for huge pages. */
+    /** Arenas grow in steps large enough for huge pages, and are few because each keeps its own peak size. */
     private static final String STANDARD_NODE_MALLOC =
-            "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.arena_max=8";
+            "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.arena_max=2:glibc.malloc.tcache_count=64";
 
     private static final List<String> SMALL_NODE = List.of(
             "-XX:+UseSerialGC",

@@ -113,8 +113,10 @@ final class ApplyFeeder {
         if (available.isEmpty()) {
             return false;
         }
-        List<LogEntry> entries =
-                available.subList(0, (int) Math.min(available.size(), commitTime.lastIndex() - queuedIndex));
+        int maxCount = pendingCommits.isEmpty()
+                ? available.size()
+                : Math.min(available.size(), ApplyLoop.MAX_COMMITS_PER_WRITE);
+        List<LogEntry> entries = available.subList(0, (int) Math.min(maxCount, commitTime.lastIndex() - queuedIndex));
         queuedIndex += entries.size();
         Queue<PendingCommit> commits = new ArrayDeque<>(Math.min(pendingCommits.size(), entries.size()));
         while (!pendingCommits.isEmpty() && pendingCommits.getFirst().index() <= queuedIndex) {

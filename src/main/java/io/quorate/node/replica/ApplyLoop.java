@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The apply thread: writes committed entries to the store, completes their commits, and runs tasks between batches. */
 public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
+    /** Answering a large batch in parts lets its first clients send their next writes while the rest is applied. */
+    static final int MAX_COMMITS_PER_WRITE = 48;
+
     private static final int MAX_WRITE_BYTES = 256 << 10;
     private static final long BLOCKED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -169,7 +172,10 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         long index = previousIndex;
         long byteCount = 0;
         for (CommittedBatch batch = oldest;
-                batch != null && byteCount < MAX_WRITE_BYTES && isDue(batch, dueNanos);
+                batch != null
+                        && byteCount < MAX_WRITE_BYTES
+                        && outcomes.size() < MAX_COMMITS_PER_WRITE
+                        && isDue(batch, dueNanos);
                 batch = batches.peek()) {
             index = applyBatch(batch, index);
             blocked = index < batch.getLastIndex();

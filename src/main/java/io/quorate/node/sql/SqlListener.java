@@ -28,6 +28,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Serves the MySQL protocol to clients and routers, on event loops of its own. */
 public final class SqlListener implements AutoCloseable {
+    private static final int FEW_CONNECTIONS_LIMIT = 48;
+    private static final int FEW_CONNECTIONS_LOOP_COUNT = 3;
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
 
     /** The parts of the node that execute what the listener receives. */
@@ -60,7 +62,13 @@ public final class SqlListener implements AutoCloseable {
                 new ConcurrentHashMap<>());
         publisher = new NodeStatePublisher(backend);
         routerVerifier = PasswordVerifier.fromPassword(credentials.adminToken());
-        eventLoops = NettyTransport.createEventLoopGroup("sql", eventLoopCount);
+        // Few busy event loops need fewer wake-ups for each statement than many idle ones.
+        eventLoops = NettyTransport.createEventLoopGroup(
+                "sql",
+                eventLoopCount,
+                () -> limits.getConnectionCount() < FEW_CONNECTIONS_LIMIT
+                        ? FEW_CONNECTIONS_LOOP_COUNT
+                        : eventLoopCount);
         lastWritableEpoch = backend.commits().getWritableEpoch();
         backend.accounts().addListener(openLogins::closeRevokedLogins);
         backend.replica().addStateListener(this::handleStateChange);

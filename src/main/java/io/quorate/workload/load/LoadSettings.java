@@ -23,7 +23,9 @@ public record LoadSettings(
     public static final LoadSettings PEAK =
             new LoadSettings(PEAK_WRITES_PER_SECOND, PEAK_READS_PER_SECOND, 0, 0, WriteMix.STANDARD, 1, false);
 
-    private static final int PEAK_WRITE_CONNECTION_COUNT = 250;
+    /** Enough to offer the peak rate at a mean latency of 20 ms. With fewer, requests queue in the client first. */
+    private static final int PEAK_WRITE_CONNECTION_COUNT = 600;
+
     private static final int PEAK_READ_CONNECTION_COUNT = 100;
     private static final int MIN_CONNECTION_COUNT = 5;
     private static final int MAX_CONNECTION_COUNT = 1000;
