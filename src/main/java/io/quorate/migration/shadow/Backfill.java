@@ -18,13 +18,11 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,38 +65,10 @@ final class Backfill {
     }
 
     /** Returns the segments in source key order. */
-    List<Segment> scanTable(@Nullable SharedScan sharedScan) throws IOException {
-        if (sharedScan != null) {
-            return scanWithPeers(sharedScan);
-        }
+    List<Segment> scanTable() throws IOException {
 
         List<KeyRange> ranges = context.planRanges("scan", context.keyspaces().source(), null);
         return context.workers().runAll(ranges, (number, range) -> scanRange(number, range, ranges.size())).stream()
-                .flatMap(List::stream)
-                .toList();
-    }
-
-    private List<Segment> scanWithPeers(SharedScan shared) throws IOException {
-        List<KeyRange> ranges = shared.planRanges();
-        List<Integer> order = IntStream.range(0, ranges.size())
-                .boxed()
-                .sorted(Comparator.comparing(number -> !shared.isOwnRange(number)))
-                .toList();
-        List<List<Segment>> results = context.workers().runAll(order, (_, number) -> {
-            KeyRange range = ranges.get(number);
-            boolean isNew = !context.tasks().isCompleted(SharedScan.getSegmentPrefix(number) + 0);
-            if (isNew) {
-                shared.importRange(number, range);
-            }
-            List<Segment> segments = scanRange(number, range, ranges.size());
-            if (isNew && shared.isOwnRange(number)) {
-                shared.exportRange(number, range);
-            }
-            return segments;
-        });
-        shared.logSummary(ranges.size());
-        return IntStream.range(0, ranges.size())
-                .mapToObj(number -> results.get(order.indexOf(number)))
                 .flatMap(List::stream)
                 .toList();
     }

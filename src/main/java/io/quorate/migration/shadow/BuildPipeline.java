@@ -39,9 +39,8 @@ final class BuildPipeline implements AutoCloseable {
 
     /** Builds the shadow table and keeps it ready. Ends only with an exception, on cancellation or failure. */
     void run() throws IOException {
-        SharedScan sharedScan = SharedScan.open(context);
         // Until the start of capture is durable, a crash discards the work.
-        List<Backfill.Segment> segments = new Backfill(context, startFlush()).scanTable(sharedScan);
+        List<Backfill.Segment> segments = new Backfill(context, startFlush()).scanTable();
         context.progress().startPhase(Phase.MERGE);
         new RunMerge(context).loadSegments(segments);
         context.progress().startPhase(Phase.CATCH_UP);

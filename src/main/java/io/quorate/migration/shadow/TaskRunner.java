@@ -8,7 +8,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Runs each named task of a build once, across restarts. Thread-safe. */
@@ -55,14 +54,6 @@ final class TaskRunner implements Closeable {
 
     boolean isCompleted(String name) {
         return manifest.findResult(name) != null;
-    }
-
-    byte[] getResult(String name) {
-        return Objects.requireNonNull(manifest.findResult(name));
-    }
-
-    void recordResult(String name, byte[] result) throws IOException {
-        manifest.recordResult(name, result, environment.store().getAppliedIndex());
     }
 
     List<ByteReader> listResults(String namePrefix) {
