@@ -111,8 +111,9 @@ public record Comparison(Domain domain, Collation collation) {
 
     private static Object checkTimeConstant(Object number, EvaluationContext context) {
         Duration time = Temporals.toTime(number, context.getTimeZone());
-        if (time == null || time.abs().compareTo(Temporals.MAX_TIME) > 0) {
-            throw SqlException.unsupported("comparing a time with the number " + number + ", which is not a time");
+        if (time == null || time.toNanosPart() != 0 || time.abs().compareTo(Temporals.MAX_TIME) > 0) {
+            throw SqlException.unsupported(
+                    "comparing a time with the number " + number + ", which is not a time in whole seconds");
         }
         return number;
     }

@@ -5,6 +5,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -119,11 +120,13 @@ final class ConditionalFunctions {
 
     private static Evaluator markMixedAlternatives(
             List<Expression> alternatives, ColumnType type, Evaluator evaluator) {
+        Predicate<TypeKind> keepsNumericValue = kind -> type.kind().isString()
+                ? kind.isString() || kind.isInteger()
+                : kind == type.kind() || (kind != TypeKind.DATE && kind != TypeKind.TIME);
         boolean keepsNumericValues = alternatives.stream()
-                .allMatch(alternative -> (alternative.getKind().isString()
-                                || alternative.getKind().isInteger())
-                        && !(alternative.evaluator() instanceof Evaluator.ConvertedString));
-        return type.kind().isString() && !keepsNumericValues ? new Evaluator.ConvertedString(evaluator) : evaluator;
+                .allMatch(alternative -> keepsNumericValue.test(alternative.getKind())
+                        && !(alternative.evaluator() instanceof Evaluator.Converted));
+        return keepsNumericValues ? evaluator : new Evaluator.Converted(evaluator);
     }
 
     private static Expression bindElement(FunctionCall call) {
@@ -154,8 +157,7 @@ final class ConditionalFunctions {
                 })
                 .withNullable(true);
         return operand.getKind().isTemporal()
-                ? Conversions.toStringOf(result, call.getConnectionCollation())
-                        .mapEvaluator(Evaluator.ConvertedString::new)
+                ? Conversions.toStringOf(result, call.getConnectionCollation()).mapEvaluator(Evaluator.Converted::new)
                 : result;
     }
 

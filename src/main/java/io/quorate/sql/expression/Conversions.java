@@ -56,6 +56,9 @@ public final class Conversions {
         if (type.kind().isNumeric()) {
             return operand;
         }
+        if (operand.evaluator() instanceof Evaluator.Converted) {
+            throw SqlException.unsupported("using as a number a value that was implicitly converted to " + type.kind());
+        }
         if (operand.coercibility() == Coercibility.HEXADECIMAL) {
             return operand.mapValue(
                     ColumnType.BIGINT_UNSIGNED,
@@ -70,9 +73,7 @@ public final class Conversions {
                     });
         }
         refuseJson(operand, "JSON values as numbers");
-        if (operand.evaluator() instanceof Evaluator.ConvertedString) {
-            throw SqlException.unsupported("using as a number a value that was implicitly converted to a string");
-        }
+
         return operand.mapValue(
                         ColumnType.DOUBLE,
                         (value, context) -> value instanceof EnumValue member
@@ -313,7 +314,7 @@ public final class Conversions {
     private static boolean isNumericString(Expression operand) {
         return operand.getKind().isString()
                 && operand.coercibility() != Coercibility.HEXADECIMAL
-                && !(operand.evaluator() instanceof Evaluator.ConvertedString);
+                && !(operand.evaluator() instanceof Evaluator.Converted);
     }
 
     private static BigDecimal parseNumber(Object value, String typeName, EvaluationContext context) {

@@ -36,8 +36,8 @@ public interface Evaluator {
         }
     }
 
-    /** Returns as strings values of other types, whose original values MySQL would use in a numeric context. */
-    record ConvertedString(@Override Evaluator delegate) implements Delegating {}
+    /** Returns values that were converted from other types, whose original values MySQL would use in a numeric context. */
+    record Converted(@Override Evaluator delegate) implements Delegating {}
 
     /** Selects among decimals; {@code output} shows the selected one with its own scale instead of the common one. */
     record VariableScale(@Override Evaluator delegate, Evaluator output) implements Delegating {}

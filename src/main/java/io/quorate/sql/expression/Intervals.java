@@ -135,7 +135,7 @@ final class Intervals {
         }
         if (!operandType.kind().isTemporal()) {
             return call.bindStringFunction(arguments -> addToString(arguments, fields, sign), BYTES, amountType, BYTES)
-                    .mapEvaluator(Evaluator.ConvertedString::new);
+                    .mapEvaluator(Evaluator.Converted::new);
         }
         Expression sum = call.bindFunction(
                 ColumnType.of(TypeKind.DATETIME, 0, scale),

@@ -195,7 +195,8 @@ final class NumericFunctions {
                 literalDigits instanceof Long count ? Math.clamp(count, 0, operandType.scale()) : operandType.scale();
         ColumnType type = operandType.kind().isInteger()
                 ? ColumnType.BIGINT.withUnsigned(operandType.unsigned())
-                : Types.createDecimalType(Types.getIntegerDigits(operandType) + 1, scale);
+                : Types.createDecimalType(
+                        Types.getIntegerDigits(operandType) + (mode == RoundingMode.DOWN ? 0 : 1), scale);
         return call.bindFunction(
                 type,
                 arguments -> Arithmetic.fitExactResult(
