@@ -6,8 +6,6 @@ package io.quorate.mysql;
  * @param nextSequenceId the sequence id with which the response starts
  */
 public record Packet(byte[] payload, int nextSequenceId) {
-    /** The value of max_allowed_packet: the limit on the payload of one request. */
-    public static final int MAX_PAYLOAD_BYTES = 64 << 20;
 
     static final int HEADER_BYTES = 4;
 

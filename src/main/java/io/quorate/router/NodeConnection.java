@@ -24,9 +24,11 @@ import io.quorate.mysql.auth.LoginRequest;
 import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.server.ConnectionInitializer;
+import io.quorate.schema.ServerProperties;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.NotYetConnectedException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -38,7 +40,7 @@ import org.slf4j.LoggerFactory;
 final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
     private static final int LOGIN_TIMEOUT_SECONDS = 5;
-    private static final int MAX_MESSAGE_BYTES = 2 * Packet.MAX_PAYLOAD_BYTES;
+    private static final int MAX_MESSAGE_BYTES = 2 * ServerProperties.MAX_PACKET_BYTES;
     private static final Logger LOG = LoggerFactory.getLogger(NodeConnection.class);
 
     /** Called on the event loop, never from within {@link #open} and never after {@link #close}. */
@@ -139,7 +141,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+        if (!(cause instanceof IOException
+                || cause instanceof NotYetConnectedException
+                || cause instanceof DecoderException)) {
             LOG.warn("closing connection: node={}", route.nodeId(), cause);
         }
         failConnection(cause);

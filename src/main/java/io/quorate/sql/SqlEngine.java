@@ -5,7 +5,6 @@ import io.quorate.store.Store;
 
 /** The SQL layer of one node. Thread-safe. */
 public final class SqlEngine implements AutoCloseable {
-    public static final String SERVER_VERSION = "8.4.0-Quorate";
 
     private final EngineServices services;
 

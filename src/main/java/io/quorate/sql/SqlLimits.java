@@ -8,7 +8,7 @@ public final class SqlLimits {
     public static final int MAX_TOKEN_COUNT = (int) (500_000 * HEAP_FACTOR);
     public static final int MAX_LITERAL_COUNT = (int) (2_000_000 * HEAP_FACTOR);
     public static final int MAX_PARAMETER_COUNT = 65_535;
-    public static final int MAX_PACKET_BYTES = 64 << 20;
+
     public static final int MAX_ROW_BYTES = 16 << 20;
     public static final int MAX_STRING_BYTES = MAX_ROW_BYTES;
 

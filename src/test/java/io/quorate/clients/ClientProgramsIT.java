@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.Address;
 import io.quorate.cluster.security.Credentials;
-import io.quorate.mysql.auth.Greeting;
+import io.quorate.schema.ServerProperties;
 import io.quorate.testing.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,7 +116,7 @@ class ClientProgramsIT {
                 .contains(
                         "id\tname\tstock\n1\tcaffè; latte\t7\n2\tNULL\t7\n",
                         "Tables_in_shop\nitems\n",
-                        Greeting.SERVER_VERSION,
+                        ServerProperties.VERSION,
                         "Uptime:",
                         "ERROR 1054 (42S22)");
     }

@@ -11,6 +11,7 @@ import io.quorate.cluster.security.Credentials;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.SocketClient;
 import io.quorate.mysql.TestPackets;
+import io.quorate.schema.ServerProperties;
 import io.quorate.testing.ClusterFixture;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -59,7 +60,7 @@ class OverloadIT {
             assertThat(queryString(connection, "SELECT REPEAT('x', 9000000), REPEAT('y', 9000000)")
                             .length())
                     .isEqualTo(9_000_000);
-            assertThatThrownBy(() -> executeSql(connection, "SELECT 1" + " ".repeat(Packet.MAX_PAYLOAD_BYTES)))
+            assertThatThrownBy(() -> executeSql(connection, "SELECT 1" + " ".repeat(ServerProperties.MAX_PACKET_BYTES)))
                     .hasMessageContaining("limit=");
         }
     }

@@ -1,5 +1,6 @@
 package io.quorate.mysql.auth;
 
+import io.quorate.schema.ServerProperties;
 import io.quorate.mysql.Capabilities;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketWriter;
@@ -16,7 +17,6 @@ import java.util.Base64;
  * private certificate authority by default; a client that prefers caching_sha2_password says so in its response.
  */
 public record Greeting(int connectionId, byte[] nonce) {
-    public static final String SERVER_VERSION = "8.4.0-Quorate";
 
     private static final int PROTOCOL_VERSION = 10;
     private static final int NONCE_BYTES = 20;
@@ -45,7 +45,7 @@ public record Greeting(int connectionId, byte[] nonce) {
     public void write(PacketWriter out) {
         out.beginPacket()
                 .writeByte(PROTOCOL_VERSION)
-                .writeTerminatedString(SERVER_VERSION)
+                .writeTerminatedString(ServerProperties.VERSION)
                 .writeInt(connectionId);
         out.writeBytes(Arrays.copyOf(nonce, NONCE_PREFIX_BYTES)).writeByte(0);
         out.writeShort(Capabilities.SUPPORTED).writeByte(Collation.DEFAULT.getId());

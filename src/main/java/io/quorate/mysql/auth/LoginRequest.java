@@ -6,6 +6,7 @@ import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.PayloadReader;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
 
 /** The content of a handshake response or of COM_CHANGE_USER. {@code database} may be empty. */
@@ -73,7 +74,7 @@ public record LoginRequest(
     }
 
     private PacketWriter writeFixedFields(PacketWriter out, int flags) {
-        out.beginPacket().writeInt(flags).writeInt(Packet.MAX_PAYLOAD_BYTES);
+        out.beginPacket().writeInt(flags).writeInt(ServerProperties.MAX_PACKET_BYTES);
         return out.writeByte(collationId).writeBytes(new byte[RESERVED_BYTES]);
     }
 

@@ -21,6 +21,7 @@ import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.LoginRequest;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -318,7 +319,8 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     private void reserveMemory(int payloadBytes) {
-        PacketAssembler.checkLimit(payloadBytes, authenticated ? Packet.MAX_PAYLOAD_BYTES : SMALL_PACKET_BYTES);
+        PacketAssembler.checkLimit(
+                payloadBytes, authenticated ? ServerProperties.MAX_PACKET_BYTES : SMALL_PACKET_BYTES);
         int additionalBytes = computeReservation(payloadBytes) - incompletePacketReservation;
         limits.getRequestMemory().reserveMemory(additionalBytes);
         reservedBytes += additionalBytes;

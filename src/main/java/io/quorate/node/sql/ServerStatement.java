@@ -2,7 +2,6 @@ package io.quorate.node.sql;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketAssembler;
 import io.quorate.mysql.PayloadReader;
 import io.quorate.mysql.server.MemoryPool;
@@ -12,6 +11,7 @@ import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.PreparedStatement;
 import io.quorate.sql.ResultColumn;
@@ -120,7 +120,7 @@ final class ServerStatement {
     /** Takes the part of COM_STMT_SEND_LONG_DATA that follows the statement id. */
     void appendLongData(byte[] body) {
         try {
-            PacketAssembler.checkLimit(longDataBytes + body.length, Packet.MAX_PAYLOAD_BYTES);
+            PacketAssembler.checkLimit(longDataBytes + body.length, ServerProperties.MAX_PACKET_BYTES);
             owner.memory().reserveMemory(body.length);
             longDataBytes += body.length;
             PayloadReader reader = new PayloadReader(body);

@@ -6,11 +6,10 @@ import io.quorate.platform.Resources;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
-import io.quorate.sql.SqlEngine;
-import io.quorate.sql.SqlLimits;
 import io.quorate.sql.expression.Arithmetic;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.TemporalFunctions;
@@ -118,7 +117,7 @@ final class SystemVariables {
         Parser readOnly = (name, _) -> {
             throw new SqlException(ErrorCode.READ_ONLY_VARIABLE, "Variable '" + name + "' is a read only variable");
         };
-        define(SqlEngine.SERVER_VERSION, readOnly, "version");
+        define(ServerProperties.VERSION, readOnly, "version");
         define("Quorate", readOnly, "version_comment");
         define("", readOnly, "license", "init_connect", "gtid_executed", "gtid_purged");
         define("OFF", readOnly, "gtid_mode");
@@ -128,7 +127,7 @@ final class SystemVariables {
         define("utf8mb3", readOnly, "character_set_system");
         define(false, readOnly, "read_only", "super_read_only", "innodb_read_only", "performance_schema", "log_bin");
         define(0L, readOnly, "lower_case_table_names", "quorate_epoch", "warning_count");
-        define((long) SqlLimits.MAX_PACKET_BYTES, readOnly, "max_allowed_packet");
+        define((long) ServerProperties.MAX_PACKET_BYTES, readOnly, "max_allowed_packet");
         define(16_384L, readOnly, "net_buffer_length");
     }
 

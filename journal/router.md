@@ -1,0 +1,45 @@
+# Router: exactly-once statements across failovers
+
+## Problem
+
+A response can be lost after its statement has committed. The router must then learn the outcome, and make sure that the
+lost attempt cannot commit later. It must also rebuild the client's session on another node.
+
+## Fencing the lost attempt
+
+The starting design logged a fence entry for the (session, sequence), after which apply would reject the original. We
+did not build it, because of a counterexample. Row locks are released when an entry gets its log index, and the next
+writer builds on its pending row image. If the original is appended just after the fence and rejected at apply, that next
+entry still holds the rejected change in its full row image. Apply would also need a lookup for every write.
+
+The fence is instead made of three rules, with no log entry:
+
+1. A router connection runs statements in one epoch only. A request that sat in a socket while the node was deposed and
+   promoted again is refused.
+2. A primary has applied every earlier epoch, and a majority confirms it before it looks up the result.
+3. Within one epoch, a new attachment of a session closes the previous one, and waits until that one's commit is resolved.
+
+`RelaySessionTest` has a test for each rule. Two cases needed more than one result for each session:
+
+- A multi-statement query commits several times. The router requests its statements one by one, each with its own
+  sequence. That costs a round trip for each statement, which is small beside its commit.
+- `BEGIN`, DDL and `SET autocommit = 1` commit the open transaction first. Without a record of that commit, a lost
+  response would be reported as a rollback. Sequences therefore advance by two, and the implicit commit has the odd one.
+
+An `ALTER TABLE` takes its migration id from the session and sequence, so its retry attaches to the same migration.
+
+## What the router understands
+
+A conventional proxy parses result sets to find their end, and tracks `SET`, `USE` and prepared statements itself. That
+repeats the node's logic, and cannot follow `SET @a = @a + 1`. Here the node frames each response and appends the changes
+to the session's state as opaque entries. The router classifies only `KILL`, and has no accounts: it forwards the client's
+password proof. The conventional design was not built.
+
+Nodes push their role to routers, so no polling interval adds to a failover. In the logs of three consecutive kills, the
+router had the new primary 8, 1 and 1 ms after its promotion.
+
+## Named locks
+
+Replicating them would make `GET_LOCK` a commit, and would need leases to free the locks of dead routers. They stay in the
+primary's memory instead. Routers restore them at once, and a new primary grants no other lock for 2 s. A session that
+cannot restore its lock is closed. No replicated data depends on that timer.
