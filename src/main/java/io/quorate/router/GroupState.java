@@ -53,11 +53,11 @@ final class GroupState {
         committedIndexHistory[getHistoryIndex()] = committedIndex;
         tick++;
         reports.values().removeIf(report -> tick - report.receivedTick() > SILENCE_TIMEOUT_TICKS);
-if (reports.isEmpty() && tick - lastPrimaryTick > SILENCE_TIMEOUT_TICKS) {
-// A group that was stopped entirely may return from a backup, with a lower epoch and log index.
-highestEpoch = 0;
-committedIndex = 0;
-}
+        if (reports.isEmpty() && tick - lastPrimaryTick > SILENCE_TIMEOUT_TICKS) {
+            // A group that was stopped entirely may return from a backup, with a lower epoch and log index.
+            highestEpoch = 0;
+            committedIndex = 0;
+        }
     }
 
     long getCommittedIndex() {

@@ -48,17 +48,17 @@ class GroupStateTest {
     }
 
     @Test
-void followsGroupThatReturnsFromBackup() {
-sendReport("a1", 9, 900);
-runTicks(GroupState.NO_MAJORITY_TIMEOUT_TICKS, () -> {});
-Route primary = sendReport("a1", 1, 10);
-Route replica = sendReport("b1", 0, 10);
-assertThat(state.findPrimary()).isEqualTo(primary);
-assertThat(state.createTable(MEMBER_COUNT).replicas()).containsExactly(replica);
-}
+    void followsGroupThatReturnsFromBackup() {
+        sendReport("a1", 9, 900);
+        runTicks(GroupState.NO_MAJORITY_TIMEOUT_TICKS, () -> {});
+        Route primary = sendReport("a1", 1, 10);
+        Route replica = sendReport("b1", 0, 10);
+        assertThat(state.findPrimary()).isEqualTo(primary);
+        assertThat(state.createTable(MEMBER_COUNT).replicas()).containsExactly(replica);
+    }
 
-@Test
-void dropsSilentReplica() {
+    @Test
+    void dropsSilentReplica() {
         Route silent = sendReport("a1", 0, 0);
         RoutingTable table = runTicks(GroupState.SILENCE_TIMEOUT_TICKS + 1, () -> sendReport("b1", 0, 0));
         assertThat(table.replicas()).extracting(Route::nodeId).containsExactly("b1");

@@ -1,12 +1,12 @@
 package io.quorate.mysql.auth;
 
-import io.quorate.schema.ServerProperties;
 import io.quorate.mysql.Capabilities;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.PayloadReader;
 import io.quorate.mysql.ServerStatus;
 import io.quorate.schema.Collation;
+import io.quorate.schema.ServerProperties;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Arrays;
