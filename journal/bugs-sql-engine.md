@@ -14,3 +14,4 @@
 | After a commit was refused at the start of a switchover, its image stayed on a contended lock with no commit to wait for. A draining primary still confirms reads, so a statement could return the image, or acknowledge an `UPDATE` to the same value as a no-op | Independent review; `PendingImageTest.neverShowsImageOfRefusedCommit` |
 | `LOCK TABLES ... READ` blocked no writer, and a session could use tables that it had not locked | Independent comparison with MySQL |
 | `IF` and `CASE` lacked trailing zeros under `DISTINCT`, `GROUP BY` and `GROUP_CONCAT` | Independent comparison with MySQL |
+| `mysqldump` 8.4 failed, because it calls `JSON_EXTRACT` on `COLUMN_STATISTICS` | `MysqldumpIT` with the 8.4 client |
