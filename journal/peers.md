@@ -20,10 +20,11 @@ cores reserved for load tests. Each figure is one run, from submission until thr
 | InnoDB | idle | 31.1 s (14.4 s on the primary) | 32,100 |
 | Quorate, an early build, `bench main-job --no-faults`, directly afterwards | idle | 4.85 s, with verification | 206,000 |
 | gh-ost | 3,000 writes/s and 3,000 reads/s | stopped after 25 s, at 4% | 1,600 |
-| InnoDB | the same for about 55 s, then idle | 107 s (69 s on the primary) | 9,400 |
+| InnoDB | the same for about 75 s, then idle | 107 s (69 s on the primary) | 9,400 |
 
-MySQL did not hold that load: it completed about 2,300 writes/s under gh-ost, and 600 to 1,200 in the last 28 s of load
-during the rebuild, which started with the backlog that gh-ost left.
+MySQL did not hold that load: it completed about 2,300 writes/s under gh-ost, and about 1,100 during the rebuild,
+with none for the last 12 s of load. The rebuild started with the backlog that gh-ost left, and the load was not measured
+without a migration, so the two loaded rows are rough.
 
 ## Failover of etcd 3.4.16
 
