@@ -33,6 +33,9 @@ public interface ReplicationProtocol {
     /** Reports that there is no connection to {@code peer} and that an attempt to connect was refused. */
     void onPeerDown(NodeId peer);
 
+    /** Reports that {@code peer} sends or accepts part of a large message, which delays heartbeats and their replies. */
+    void onTransferProgress(NodeId peer);
+
     /** Completes {@link LogStorage#requestSync}. */
     void onSynced(long sequence);
 

@@ -35,6 +35,7 @@ public final class JvmOptions {
             "-Xmx1g",
             "-Xmn320m",
             "-XX:MaxTenuringThreshold=1",
+            "-XX:MetaspaceSize=128m",
             "-XX:ParallelGCThreads=4",
             "-XX:+UseTransparentHugePages");
 

@@ -29,7 +29,7 @@ record TlsMaterial(String identity, String authorities) {
                 Files.readString(credentials.getAuthorityFile()));
     }
 
-    /** Netty's PEM reader would load Bouncy Castle, which costs each process 0.7 s and 20 MiB. */
+    /** Netty's PEM reader would load Bouncy Castle, which costs each process 20 MiB. */
     PrivateKey parsePrivateKey() throws GeneralSecurityException {
         Matcher matcher = PRIVATE_KEY.matcher(identity);
         if (!matcher.find()) {

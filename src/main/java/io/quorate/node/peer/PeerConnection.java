@@ -1,6 +1,7 @@
 package io.quorate.node.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -49,6 +50,9 @@ final class PeerConnection extends ByteToMessageDecoder {
         /** {@code body} is valid only during the call. */
         void onFrame(PeerConnection connection, byte type, ByteBuf body);
 
+        /** Part of a large frame has been sent or received. */
+        default void onTransferProgress(PeerConnection connection) {}
+
         /** Called for established connections only. */
         default void onClosed(PeerConnection connection) {}
     }
@@ -57,6 +61,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     record Target(NodeId peer, String service) {}
 
     private final Channel channel;
+    private final FrameWriter writer;
     private final String group;
     private final @Nullable Target target;
     private final Function<String, @Nullable Listener> listenersByService;
@@ -64,7 +69,8 @@ final class PeerConnection extends ByteToMessageDecoder {
     private @Nullable NodeId peer;
     private int silentCheckCount;
     private boolean writtenSinceCheck;
-    private boolean flushNeeded;
+    /** The received part of a large frame, from its type byte on. It is allocated once, at its final size. */
+    private @Nullable ByteBuf partialFrame;
 
     /** {@code target} is null on the accepting side. */
     PeerConnection(
@@ -76,6 +82,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         this.group = group;
         this.target = target;
         this.listenersByService = listenersByService;
+        writer = new FrameWriter(channel, this::reportProgress);
     }
 
     NodeId getPeer() {
@@ -83,27 +90,26 @@ final class PeerConnection extends ByteToMessageDecoder {
     }
 
     boolean isWritable() {
-        return channel.isWritable();
+        return writer.isWritable();
     }
 
     void writeFrame(byte type, int bodyBytes, Consumer<ByteBuffer> bodyWriter) {
         ByteBuf frame = channel.alloc().directBuffer(PREFIX_BYTES + bodyBytes);
         bodyWriter.accept(frame.writeInt(bodyBytes).writeByte(type).nioBuffer(PREFIX_BYTES, bodyBytes));
-        var _ = channel.write(frame.writerIndex(PREFIX_BYTES + bodyBytes));
+        writer.writeFrame(frame.writerIndex(PREFIX_BYTES + bodyBytes));
         writtenSinceCheck = true;
-        flushNeeded = true;
     }
 
+    /** Writes and flushes a frame without copying {@code body}, which must not change afterwards. */
     void sendFrame(byte type, byte[] body) {
-        writeFrame(type, body.length, output -> output.put(body));
+        writer.writeFrame(Unpooled.wrappedBuffer(
+                ByteBuffer.allocate(PREFIX_BYTES).putInt(body.length).put(type).array(), body));
+        writtenSinceCheck = true;
         flushFrames();
     }
 
     void flushFrames() {
-        if (flushNeeded) {
-            flushNeeded = false;
-            channel.flush();
-        }
+        writer.flushFrames();
     }
 
     void close() {
@@ -148,6 +154,10 @@ final class PeerConnection extends ByteToMessageDecoder {
         if (!channel.isOpen()) {
             input.skipBytes(input.readableBytes());
         }
+        if (partialFrame != null) {
+            continueLargeFrame(partialFrame, input);
+            return;
+        }
         if (input.readableBytes() < PREFIX_BYTES) {
             return;
         }
@@ -158,6 +168,25 @@ final class PeerConnection extends ByteToMessageDecoder {
         }
         if (input.readableBytes() >= PREFIX_BYTES + bodyBytes) {
             handleFrame(input.skipBytes(Integer.BYTES).readByte(), input.readSlice(bodyBytes));
+        } else if (bodyBytes > FrameWriter.SLICE_BYTES) {
+            partialFrame =
+                    Unpooled.wrappedBuffer(new byte[1 + bodyBytes]).clear().writeBytes(input.skipBytes(Integer.BYTES));
+        }
+    }
+
+    private void continueLargeFrame(ByteBuf frame, ByteBuf input) {
+        frame.writeBytes(input, Math.min(input.readableBytes(), frame.writableBytes()));
+        if (frame.isWritable()) {
+            reportProgress();
+        } else {
+            partialFrame = null;
+            handleFrame(frame.readByte(), frame);
+        }
+    }
+
+    private void reportProgress() {
+        if (listener != null) {
+            listener.onTransferProgress(this);
         }
     }
 

@@ -10,6 +10,9 @@ public interface PeerListener {
     /** Messages now take another connection, and earlier ones may have been lost. */
     void onPeerConnected(NodeId peer);
 
+    /** Part of a large message has been sent to or received from {@code peer}. */
+    void onTransferProgress(NodeId peer);
+
     /** There is no connection to {@code peer}, and its host has refused a new one. */
     void onPeerDown(NodeId peer);
 }

@@ -9,8 +9,10 @@ import io.quorate.replication.Transport;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.MessageCodec;
 import java.net.ConnectException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,9 @@ public final class PeerTransport implements Transport, PeerMessenger {
     private final PeerListener listener;
     private final Map<NodeId, Link> links = new LinkedHashMap<>();
     private final PeerConnection.Listener connectionListener = new ConnectionListener();
+    /** Lets all recipients of a large message share one encoding of it. */
+    private final Map<Envelope, byte[]> largeMessages = new HashMap<>();
+
     private Set<NodeId> peers = Set.of();
     private volatile BiConsumer<NodeId, byte[]> messageHandler = (_, _) -> {};
 
@@ -51,15 +56,24 @@ public final class PeerTransport implements Transport, PeerMessenger {
     @Override
     public void send(NodeId recipient, Envelope envelope) {
         PeerConnection connection = findWritableConnection(recipient);
-        if (connection != null) {
+        if (connection == null) {
+            return;
+        }
+        int bodyBytes = MessageCodec.getEncodedSize(envelope);
+        if (bodyBytes <= FrameWriter.SLICE_BYTES) {
             connection.writeFrame(
-                    PeerConnection.PROTOCOL_FRAME,
-                    MessageCodec.getEncodedSize(envelope),
-                    output -> MessageCodec.encode(envelope, output));
+                    PeerConnection.PROTOCOL_FRAME, bodyBytes, output -> MessageCodec.encode(envelope, output));
+        } else {
+            connection.sendFrame(PeerConnection.PROTOCOL_FRAME, largeMessages.computeIfAbsent(envelope, _ -> {
+                ByteBuffer body = ByteBuffer.allocate(bodyBytes);
+                MessageCodec.encode(envelope, body);
+                return body.array();
+            }));
         }
     }
 
     public void flushMessages() {
+        largeMessages.clear();
         for (Link link : links.values()) {
             link.connections.forEach(PeerConnection::flushFrames);
         }
@@ -108,6 +122,13 @@ public final class PeerTransport implements Transport, PeerMessenger {
                 listener.onMessage(connection.getPeer(), MessageCodec.decode(body.nioBuffer()));
             } else {
                 messageHandler.accept(connection.getPeer(), ByteBufUtil.getBytes(body));
+            }
+        }
+
+        @Override
+        public void onTransferProgress(PeerConnection connection) {
+            if (!network.isBlocked(connection.getPeer())) {
+                listener.onTransferProgress(connection.getPeer());
             }
         }
 

@@ -205,6 +205,11 @@ public final class ReplicationDriver implements AutoCloseable {
         }
 
         @Override
+        public void onTransferProgress(NodeId peer) {
+            executor.runInput(() -> protocol.onTransferProgress(peer));
+        }
+
+        @Override
         public void onPeerDown(NodeId peer) {
             executor.runInput(() -> protocol.onPeerDown(peer));
         }

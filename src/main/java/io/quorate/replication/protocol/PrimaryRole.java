@@ -94,6 +94,13 @@ final class PrimaryRole implements RoleHandler {
     }
 
     @Override
+    public void onTransferProgress(NodeId peer) {
+        replicas.getStreams().stream()
+                .filter(stream -> stream.getId().equals(peer))
+                .forEach(ReplicaStream::recordContact);
+    }
+
+    @Override
     public RoleHandler poll() {
         long durableIndex =
                 replicas.findSufficientValue(0, log.getSyncs().getDurableIndex(), ReplicaRun::getCountedIndex);

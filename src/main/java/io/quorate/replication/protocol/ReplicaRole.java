@@ -96,6 +96,13 @@ final class ReplicaRole implements RoleHandler {
     }
 
     @Override
+    public void onTransferProgress(NodeId peer) {
+        if (peer.equals(expectedPrimary)) {
+            lastContactMillis = node.nowMillis;
+        }
+    }
+
+    @Override
     public RoleHandler poll() {
         if (receiver != null) {
             receiver.poll();

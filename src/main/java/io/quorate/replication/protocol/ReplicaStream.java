@@ -122,6 +122,10 @@ final class ReplicaStream {
         return due ? lastSendMillis + COMMIT_NOTICE_DELAY_MILLIS : Long.MAX_VALUE;
     }
 
+    void recordContact() {
+        lastContactMillis = node.nowMillis;
+    }
+
     boolean isReachable() {
         return node.nowMillis - lastContactMillis <= 2L * node.settings.primaryTimeoutMillis()
                 && !node.downPeers.contains(id);

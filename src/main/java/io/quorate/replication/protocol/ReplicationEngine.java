@@ -203,6 +203,11 @@ public final class ReplicationEngine implements ReplicationProtocol {
     }
 
     @Override
+    public void onTransferProgress(NodeId peer) {
+        role.onTransferProgress(peer);
+    }
+
+    @Override
     public void onPeerDown(NodeId peer) {
         node.downPeers.add(peer);
     }

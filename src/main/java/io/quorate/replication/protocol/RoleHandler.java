@@ -16,6 +16,9 @@ sealed interface RoleHandler permits ReplicaRole, CandidateRole, PrimaryRole {
 
     RoleHandler poll();
 
+    /** Postpones the timeout for {@code peer}'s silence. */
+    default void onTransferProgress(NodeId peer) {}
+
     /** Returns the time of the next timer that must not wait for a heartbeat interval. */
     long getDeadlineMillis();
 

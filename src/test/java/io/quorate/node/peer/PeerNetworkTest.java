@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -80,10 +81,7 @@ class PeerNetworkTest {
     void reportsStoppedPeerAsDownAndReconnectsAfterItsRestart() throws InterruptedException {
         var _ = new PeerTransport(server, new EventQueue());
         EventQueue events = new EventQueue();
-        PeerNetwork client = fixture.startNetwork(CLIENT);
-        PeerTransport transport = new PeerTransport(client, events);
-        client.getEventLoop().execute(() -> transport.setPeers(Map.of(SERVER, fixture.getAddress(SERVER))));
-        assertThat(events.connectedPeers.take()).isEqualTo(SERVER);
+        PeerTransport transport = connectClient(events);
         assertThat(events.downPeers).isEmpty();
 
         fixture.stopNetwork(SERVER);
@@ -95,6 +93,24 @@ class PeerNetworkTest {
         assertThat(events.connectedPeers.take()).isEqualTo(SERVER);
         transport.sendMessage(SERVER, new byte[] {7});
         assertThat(received.join()).containsExactly(7);
+    }
+
+    @Test
+    void reportsProgressOfLargeMessageAndKeepsOrder() throws InterruptedException {
+        EventQueue serverEvents = new EventQueue();
+        EventQueue clientEvents = new EventQueue();
+        BlockingQueue<byte[]> received = new LinkedBlockingQueue<>();
+        new PeerTransport(server, serverEvents).setMessageHandler((_, message) -> received.add(message));
+        PeerTransport transport = connectClient(clientEvents);
+        byte[] largeMessage = new byte[8 << 20];
+        new Random(1).nextBytes(largeMessage);
+
+        transport.sendMessage(SERVER, largeMessage);
+        transport.sendMessage(SERVER, new byte[] {7});
+        assertThat(Arrays.mismatch(received.take(), largeMessage)).isEqualTo(-1);
+        assertThat(received.take()).containsExactly(7);
+        assertThat(serverEvents.progressCount).hasPositiveValue();
+        assertThat(clientEvents.progressCount).hasPositiveValue();
     }
 
     @Test
@@ -116,6 +132,14 @@ class PeerNetworkTest {
         }
     }
 
+    private PeerTransport connectClient(EventQueue events) throws InterruptedException {
+        PeerNetwork client = fixture.startNetwork(CLIENT);
+        PeerTransport transport = new PeerTransport(client, events);
+        client.getEventLoop().execute(() -> transport.setPeers(Map.of(SERVER, fixture.getAddress(SERVER))));
+        assertThat(events.connectedPeers.take()).isEqualTo(SERVER);
+        return transport;
+    }
+
     private static int countDeliveredFrames(byte[] stream) {
         AtomicInteger frameCount = new AtomicInteger();
         PeerConnection.Listener listener = (_, _, _) -> frameCount.incrementAndGet();
@@ -134,6 +158,7 @@ class PeerNetworkTest {
 
     private static final class EventQueue implements PeerListener {
         final BlockingQueue<NodeId> connectedPeers = new LinkedBlockingQueue<>();
+        final AtomicInteger progressCount = new AtomicInteger();
         final BlockingQueue<NodeId> downPeers = new LinkedBlockingQueue<>();
 
         @Override
@@ -142,6 +167,11 @@ class PeerNetworkTest {
         @Override
         public void onPeerConnected(NodeId peer) {
             connectedPeers.add(peer);
+        }
+
+        @Override
+        public void onTransferProgress(NodeId peer) {
+            progressCount.incrementAndGet();
         }
 
         @Override
