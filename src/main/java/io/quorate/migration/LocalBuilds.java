@@ -3,10 +3,7 @@ package io.quorate.migration;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.shadow.Conflict;
 import io.quorate.migration.shadow.ShadowBuilder;
-import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.platform.Directories;
-import io.quorate.schema.ErrorCode;
-import io.quorate.schema.SqlException;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.Batch;
 import io.quorate.store.KeyspaceName;
@@ -22,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +37,6 @@ public final class LocalBuilds implements AutoCloseable {
     private final Pacer pacer;
     private final Path directory;
     private final Runnable changeListener;
-    private final Map<Long, LogCopy> copies = new ConcurrentHashMap<>();
     private final Map<Long, LocalBuild> builds = new ConcurrentHashMap<>();
     // These delete their data in the background.
     private final List<ShadowBuilder> endedBuilders = new ArrayList<>();
@@ -56,12 +51,7 @@ public final class LocalBuilds implements AutoCloseable {
     }
 
     public List<BuildReport> listReports() {
-        return Stream.concat(
-                        builds.values().stream().map(LocalBuild::createReport),
-                        copies.entrySet().stream()
-                                .map(copy -> new BuildReport(
-                                        copy.getKey(), copy.getValue().getProgress(), null)))
-                .toList();
+        return builds.values().stream().map(LocalBuild::createReport).toList();
     }
 
     public Optional<BlockedCutOver> findBlockedCutOver() {
@@ -73,10 +63,6 @@ public final class LocalBuilds implements AutoCloseable {
 
     /** Completes with whether the shadow table is verified and has no conflict at the current applied index. */
     public CompletableFuture<Boolean> confirmReady(Stage.Running stage) {
-        LogCopy copy = copies.get(stage.buildId());
-        if (copy != null) {
-            return CompletableFuture.completedFuture(copy.confirmReady());
-        }
         return stage.plan().getMethod() == MigrationPlan.Method.METADATA
                 ? CompletableFuture.completedFuture(true)
                 : applyExecutor.submit(
@@ -156,25 +142,8 @@ public final class LocalBuilds implements AutoCloseable {
         deleteDirectoriesExcept(List.of());
     }
 
-    /** Rejects the chunks of an ended migration, which stops their producer. */
-    void applyChunk(CopyChunk chunk, Batch batch) {
-        Optional.ofNullable(copies.get(chunk.buildId()))
-                .orElseThrow(() -> new SqlException(ErrorCode.QUERY_INTERRUPTED, "the migration has ended"))
-                .applyChunk(chunk, batch);
-    }
-
     void openBuild(Migration migration, Stage.Running stage) {
-        if (stage.plan().getMethod() == MigrationPlan.Method.REWRITE) {
-            copies.put(
-                    stage.buildId(),
-                    new LogCopy(
-                            store,
-                            new ShadowPlan(
-                                    stage.buildId(),
-                                    stage.plan().source(),
-                                    stage.plan().target(),
-                                    migration.spec().zone())));
-        } else if (stage.plan().getMethod() != MigrationPlan.Method.METADATA) {
+        if (stage.plan().getMethod() != MigrationPlan.Method.METADATA) {
             Path buildDirectory = resolveDirectory(stage.buildId());
             LocalBuild build = new LocalBuild(
                     migration,
@@ -191,9 +160,6 @@ public final class LocalBuilds implements AutoCloseable {
 
     /** Returns whether the committed cut-over at {@code index} can be applied now. */
     boolean prepareCutOver(Stage.Running stage, long index) {
-        if (copies.containsKey(stage.buildId())) {
-            return true;
-        }
         LocalBuild build = findBuild(stage).orElseThrow();
         if (build.confirmReady()) {
             return true;
@@ -203,13 +169,11 @@ public final class LocalBuilds implements AutoCloseable {
     }
 
     void finishBuild(Stage.Running stage, Batch batch) {
-        Optional.ofNullable(copies.remove(stage.buildId())).ifPresent(LogCopy::stopCapture);
         findBuild(stage).ifPresent(build -> endBuilder(build, builder -> builder.finishCutOver(batch)));
         builds.remove(stage.buildId());
     }
 
     void discardBuild(Stage.Running stage, Batch batch) {
-        Optional.ofNullable(copies.remove(stage.buildId())).ifPresent(copy -> copy.discard(batch));
         findBuild(stage).ifPresent(build -> endBuilder(build, builder -> builder.discard(batch)));
         builds.remove(stage.buildId());
     }

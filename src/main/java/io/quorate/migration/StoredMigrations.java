@@ -36,16 +36,6 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
         StoredMigrations stored = new StoredMigrations(store, builds, listener);
         store.getApplier().setTableGuard(tableId -> stored.stateMachine.checkTableIsNotMigrating(tableId));
         store.getApplier().registerHandler(PayloadKind.MIGRATION, stored);
-        store.getApplier().registerHandler(PayloadKind.COPY, new EntryHandler() {
-            @Override
-            public void loadState() {}
-
-            @Override
-            public ApplyResult applyEntry(long index, ByteReader body, Batch batch) {
-                builds.applyChunk(CopyChunk.decode(body), batch);
-                return ApplyResult.APPLIED;
-            }
-        });
         return stored;
     }
 

@@ -47,11 +47,6 @@ public final class Applier {
         getTables().setCaptureHook(tableId, hook);
     }
 
-    /** Returns the index of the entry that is being applied, or is applied next. */
-    public long getNextIndex() {
-        return appliedIndex + 1;
-    }
-
     /** Returns the unwritten batch. */
     public Batch getBatch() {
         return batch;
@@ -72,7 +67,7 @@ public final class Applier {
             result = switch (kind) {
                 case WRITE -> applyWrite(index, body);
                 case CATALOG -> applyCatalogEntry(index, CatalogEntry.decode(body));
-                case MIGRATION, ACCOUNT, COPY ->
+                case MIGRATION, ACCOUNT ->
                     requireNonNull(handlers.get(kind), () -> "no handler for payload kind " + kind)
                             .applyEntry(index, body, batch);
             };

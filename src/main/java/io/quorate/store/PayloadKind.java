@@ -9,8 +9,7 @@ public enum PayloadKind {
     WRITE(1),
     CATALOG(2),
     MIGRATION(3),
-    ACCOUNT(4),
-    COPY(5);
+    ACCOUNT(4);
 
     private static final int FORMAT_VERSION = 1;
     private static final List<PayloadKind> KINDS = List.of(values());

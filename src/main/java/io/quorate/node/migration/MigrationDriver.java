@@ -13,7 +13,6 @@ import io.quorate.node.replica.Replica;
 import io.quorate.replication.NodeId;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import io.quorate.store.Store;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -37,7 +36,6 @@ final class MigrationDriver {
 
     /** What the drivers of one node share. {@code stepRequester} schedules the next {@link #advanceMigration}. */
     record Services(
-            Store store,
             Replica replica,
             MigrationPlanner planner,
             EntryCommitter committer,
@@ -48,7 +46,6 @@ final class MigrationDriver {
     private final Services services;
     private final long epoch;
     private final CutOverDecider decider;
-    private boolean copyStarted;
     private long nextConflictCheckNanos = System.nanoTime();
     private volatile long nextOperationNanos = System.nanoTime();
     private volatile boolean operationInFlight;
@@ -98,19 +95,6 @@ final class MigrationDriver {
     }
 
     private void advanceBuild(Migration migration, Stage.Running running) {
-        if (!copyStarted && running.plan().getMethod() == MigrationPlan.Method.REWRITE) {
-            copyStarted = true;
-            Thread.ofPlatform()
-                    .name("chunk-producer")
-                    .daemon()
-                    .start(new ChunkProducer(
-                            services.store(),
-                            services.committer(),
-                            services.reports(),
-                            epoch,
-                            running,
-                            migration.spec().zone()));
-        }
         long nowNanos = System.nanoTime();
         if (services.reports()
                 .findLocalBuild(running.buildId())

@@ -73,7 +73,7 @@ public final class MigrationService implements AutoCloseable {
         MigrationPlanner planner = new MigrationPlanner(local.store(), migrations, reports);
         MigrationSubmitter submitter = new MigrationSubmitter(migrations, planner, committer);
         drivers = new MigrationDrivers(new MigrationDriver.Services(
-                local.store(), group.replica(), planner, committer, reports, builds, scheduler::requestStep));
+                group.replica(), planner, committer, reports, builds, scheduler::requestStep));
         MigrationDescriber describer = new MigrationDescriber(group.name(), migrations, reports, drivers);
         endpoints = new MigrationEndpoints(group.commitService(), migrations, planner, committer, submitter, describer);
         dryRunner = new DryRunner(group.name(), local, planner);
