@@ -10,6 +10,7 @@ Seeds refer to the simulator as it was when the bug was found.
 | `quorate failover` succeeded at once if the node still believed in a primary. | Within a second of a silent loss of the majority, it reported a dead primary as reachable. | Scenario test `promotesNoLogThatLacksAWriteThatOneReporterForgot` | The node answers only after that primary has outlived the step-down timeout. |
 | Pending commits that a snapshot had skipped never matched an applied entry. | Their clients would wait forever. | Review of `node.replica` | They complete with an unknown outcome. |
 | A failed build was final until the process restarted. | The ready nodes lost their disks one after another before applying a committed cut-over, and the other builds had failed. No node could apply it or supply a snapshot, so the group had no primary. | Simulator, seed 677257 | A committed cut-over repeats the build. `repeatsFailedBuildOnceCutOverIsCommitted` |
+| A node reported its readmission before that was fsynced. | It was given a vote, crashed and restarted stale, which left no majority. | Simulator, seed 885933 | It reports the earlier trust until the fsync. `reportsNewMemberAsVerifiedOnlyOnceThatIsDurable` |
 | A snapshot transfer did not check the group identity. | After a recovery, an old member could supply diverged tables. | Review of `node.snapshot` | The request carries the identity. |
 | A replica could flush tables beyond a divergent log tail whose truncation was not durable. | A recovery from that node after a power loss would apply the tail. | Designing `group recover` | The commit index waits for the truncation's fsync. |
 | The design keyed the disk witness by a disk id. | Erase a disk, rejoin, restore a copy of the first disk: it matched the witness that it had left behind. | Review of the design, before any code | The witness is keyed by node, and has a random id that changes when trust is lowered. |

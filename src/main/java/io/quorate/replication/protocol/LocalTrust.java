@@ -21,6 +21,8 @@ final class LocalTrust {
     private final LocalLog log;
     private final RandomGenerator random;
     private long nonce;
+    private TrustState trustBeforeReadmission = TrustState.STALE;
+    private long readmissionSequence;
 
     LocalTrust(NodeId id, LocalLog log, RandomGenerator random) {
         this.id = id;
@@ -33,6 +35,14 @@ final class LocalTrust {
         return nonce;
     }
 
+    /** Reports a readmission only once a crash cannot undo it, because the primary may then give this node a vote. */
+    TrustState getReportedTrust() {
+        TrustState trust = log.getState().trust();
+        return trust == TrustState.VERIFIED && !log.getSyncs().isSynced(readmissionSequence)
+                ? trustBeforeReadmission
+                : trust;
+    }
+
     /** Becomes verified if the log durably holds a committed readmission with the current nonce. */
     void completeReadmission() {
         Member member = log.getOutline().getMembershipAt(log.getCommitIndex()).findMember(id);
@@ -42,6 +52,8 @@ final class LocalTrust {
                 && member.nonce() == nonce
                 && member.incarnation() <= log.getSyncs().getDurableIndex()) {
             log.saveState(state.withTrust(TrustState.VERIFIED).withIncarnation(member.incarnation()));
+            trustBeforeReadmission = state.trust();
+            readmissionSequence = log.getSyncs().getChangeSequence();
         }
     }
 

@@ -94,7 +94,7 @@ final class NodeContext {
     NodeReport createReport() {
         DurableState state = log.getState();
         return new NodeReport(
-                state.trust(),
+                trust.getReportedTrust(),
                 state.incarnation(),
                 trust.getNonce(),
                 getReadiness(),

@@ -74,6 +74,17 @@ class MembershipScenarioTest extends GroupScenario {
     }
 
     @Test
+    void reportsNewMemberAsVerifiedOnlyOnceThatIsDurable() {
+        Machine n6 = group.addMachine();
+        n6.syncMicros = 100_000;
+        changeMembership(new MembershipChange.AddNonVoter(n6.id, ""));
+
+        group.waitUntil("the readmission", () -> n6.getStatus().trust() == TrustState.VERIFIED);
+
+        assertThat(n6.durableLog.state.trust()).isEqualTo(TrustState.VERIFIED);
+    }
+
+    @Test
     void countsNoAcknowledgementOfNonVoter() {
         Machine n6 = group.addMachine();
         assertThat(changeMembership(new MembershipChange.AddNonVoter(n6.id, "")).outcome())
