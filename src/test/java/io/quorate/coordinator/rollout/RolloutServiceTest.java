@@ -41,6 +41,16 @@ class RolloutServiceTest {
     }
 
     @Test
+    void estimatesRemainingTimeFromConcurrencyLimit() {
+        startRollout(1, 2, false);
+        groups.finishBackfills("g1");
+        assertRunningGroups("g2", "g3");
+
+        // Two halves and two whole groups of 1 s each remain, two at a time.
+        assertThat(service.showRollout("m1").etaSeconds()).isEqualTo(1.5);
+    }
+
+    @Test
     void resumesOnAnotherCoordinator() {
         startRollout(0, 2, false);
         groups.finishBackfills("g1");

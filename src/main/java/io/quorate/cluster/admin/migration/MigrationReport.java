@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -107,21 +106,24 @@ public record MigrationReport(
         return groups.stream().filter(group -> group.state() == groupState).count();
     }
 
-    /** Returns this report with an ETA that assumes queued groups take the mean duration, {@code concurrency} at a time. */
+    /**
+     * Returns this report with an ETA that assumes every group takes the median duration, {@code concurrency} at a time. The
+     * median ignores the estimate of a single group, which can be far too high just after a restart or failover.
+     */
     public MigrationReport withEstimate(int concurrency) {
-        OptionalDouble meanSeconds = groups.stream()
+        double[] durations = groups.stream()
                 .filter(group -> group.state() == State.COMPLETED || group.etaSeconds() != null)
                 .mapToDouble(group -> group.elapsedSeconds() + Objects.requireNonNullElse(group.etaSeconds(), 0.0))
-                .average();
-        if (state != State.RUNNING || meanSeconds.isEmpty()) {
+                .sorted()
+                .toArray();
+        if (state != State.RUNNING || durations.length == 0) {
             return this;
         }
-        DoubleSummaryStatistics remaining = groups.stream()
-                .map(group ->
-                        group.state() == State.QUEUED ? Double.valueOf(meanSeconds.getAsDouble()) : group.etaSeconds())
-                .filter(Objects::nonNull)
-                .collect(Collectors.summarizingDouble(Double::doubleValue));
-        double estimate = Math.max(remaining.getMax(), remaining.getSum() / concurrency);
+        DoubleSummaryStatistics remainingFractions = groups.stream()
+                .filter(group -> group.state() == State.RUNNING || group.state() == State.QUEUED)
+                .collect(Collectors.summarizingDouble(group -> 1 - group.progress()));
+        double estimate = durations[durations.length / 2]
+                * Math.max(remainingFractions.getMax(), remainingFractions.getSum() / concurrency);
         return new MigrationReport(
                 id,
                 state,
@@ -132,7 +134,7 @@ public record MigrationReport(
                 startedAt,
                 elapsedSeconds,
                 progress,
-                remaining.getCount() == 0 ? null : estimate,
+                estimate,
                 groups);
     }
 

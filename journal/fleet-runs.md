@@ -1,0 +1,63 @@
+# Fleet runs
+
+## Cheap trials first
+
+| Trial | Result | Consequence |
+|---|---|---|
+| `local up --groups 120` on 18 cores | Writable after 118 s. 37 GiB in total; a node has 129 MiB resident and 57 MiB proportional set size. The idle nodes used 15.6 cores just after the start. | Memory is not the limit of a local fleet; CPU is. |
+| 4 groups of 3 million rows on five 4-core hosts, one client host | Loading took 255 s and the final check 290 s. A small node grew to 500 MiB. | One client host for every two groups, and ten nodes on 8 cores. |
+| One group at the peak rate from a 4-core client | The client saturated at 12,000 writes/s. | Own 8-core hosts for the two peak groups and their clients. |
+
+## 120 groups through restarts, a coordinator kill and a zone loss
+
+One run of commit 8351a53. The hosts were virtual machines whose network is a user-space tunnel with round trips of 2 ms
+or more; their processors differ by up to a factor of two. 118 groups had the small profile on 60 hosts of 8 cores, and
+the two peak groups had the standard profile on ten more. Each group had 3 million rows.
+
+`quorate bench fleet` offered 30,000 writes/s and 50,000 reads/s to each peak group, and 1/(10 k) of that to the k-th
+other group: 76,000 writes/s and 127,000 reads/s in total. The rollout was the main job's statement with
+`--max-concurrent-groups 80`. A random node got SIGKILL every 2 s (90 in all) and was started again after 1 s. One of
+two coordinators was killed at 37 s. One zone, with 200 nodes and 40 primaries, was cut off silently from 63 s to 123 s.
+
+- The rollout completed in 143 s with no operator step. A group took 24 to 126 s, median 62 s.
+- The checker passed for all 120 groups, on all 600 nodes.
+- 39 of the 40 groups that lost their primary with the zone acknowledged writes again after 0.55 to 1.27 s. The other took
+  5.2 s: the restart schedule had killed a third node 0.4 s earlier, so it had no majority until that node was back.
+  Eleven later kills of a third node stopped a group for 3.0 to 9.2 s, the time of a restart on a saturated host.
+- During the rollout the peak groups served 25,000 and 28,000 writes/s, and 38,000 and 46,000 reads/s. They did not hold
+  the offered rate, before the rollout either. The other groups completed 99.99% of their writes.
+
+The run showed three defects, none of which gave a wrong answer:
+
+- Five backfills failed their first attempt with "the file ends before offset", reading a table file directly while the
+  store was compacting. All succeeded at the second attempt.
+- 43 primaries were replaced after 450 ms of silence while the tables were being loaded and no fault was injected, and 81
+  in the 200-group run. Every host was loading ten or more small nodes at once. Whether the pause was in the process, the
+  scheduler or the tunnel was not determined.
+- The rollout's ETA jumped to 32 minutes, because it took the largest estimate of any group. It now uses the median.
+
+## Scaling
+
+One run each on the same hosts, with the small profile, 100,000 rows and 100 writes/s and 100 reads/s in each group. All
+groups migrated at once. Then the primary of every tenth group was killed three times. The checker passed for every group.
+
+| Groups | Nodes on each 8-core host | Migration of a group, median / worst | Write gap at a kill, median / worst | Coordinator cores, before / during the rollout | Coordinator memory |
+|---|---|---|---|---|---|
+| 1 | 1 | 2.0 s | 141 / 212 ms | 0.03 / 0.02 | 126 MiB |
+| 20 | 10 | 6.3 / 15.8 s | 211 / 230 ms | 0.07 / 0.17 | 147 MiB |
+| 120 | 10 | 8.4 / 12.9 s | 216 / 329 ms | 0.15 / 0.29 | 305 MiB |
+| 200 | 17 | 12.9 / 20.2 s | 308 / 717 ms | 0.25 / 0.35 | 469 MiB |
+
+Migration time and failover gap follow the number of nodes on a host more than the number of groups: 20 and 120 groups
+at the same density differ little.
+
+## Deployment guide
+
+`docs/deployment.md` was followed on five 4-core hosts with the release archive of commit 48eed8a. The hosts had no init
+system, so systemd ran in a namespace on each, and each host ran its own step of the rolling restart instead of `ssh`.
+
+- The rolling restart took 5 to 6 s a host, under an offered load of 5,000 writes/s on direct connections, of which the
+  client completed 89%. The checker passed, and the longest write gap was 308 ms.
+- After `systemctl stop` on all five hosts, three restarted nodes were verified and writable, so the units keep the witness.
+- The section without systemd failed, because `/run` was not a tmpfs there and the node refused it as a witness directory.
+  It now uses the default directory.
