@@ -1,0 +1,8 @@
+# Bugs in migration control
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A `pause` that committed between the primary's decision and its cut-over entry was acknowledged, and the migration completed anyway. | Reading the code | Apply rejects a cut-over of a paused migration. |
+| A router's repetition of a completed `ALTER TABLE ... RENAME TO` got error 1146, because the table was resolved before the migration id. | Reading the code | The id is looked up first. |
+| An unusable migration directory stopped the node at start and at a snapshot installation, which is how such a node passes a cut-over. | Writing `FailedBuildIT` | It is logged; only the builds fail. |
+| With two nodes dead and one build failed, the migration waited without naming the cause. | The simulator | The wait reason names the nodes and the remedy. |

@@ -1,0 +1,59 @@
+# Migration control and the cut-over
+
+Figures are from a 32-core virtual machine with a load average of 35 to 80 from other jobs, so they
+are upper bounds.
+
+## Events instead of polling
+
+A table of 100 rows must migrate in 200 ms, and any delay after a majority is ready counts against
+the main job. One thread on each node therefore makes a step after every applied migration entry,
+phase change, message and role change; the 50 ms timer only refreshes estimates. From the deciding
+report, the cut-over takes one round trip to reconfirm, the drain of pending writes, and one commit.
+
+| `ALTER TABLE` on 100 rows, five nodes, from PyMySQL | First (ms) | Next seven (ms) |
+|---|---|---|
+| Rewrite with two indexes | 402 | 154 to 209 |
+| Add an index | 103 | 123 to 142 |
+| Metadata only | 28 | 14 to 29 |
+
+The first rewrite of a process misses the target, because it runs cold code. Most of the rest is
+the build and its fsyncs: on tmpfs the later rewrites took 110 ms. A class-loading log of the first
+cut-over showed 7 ms of its 41 ms write hold in the linking of one pattern switch, which created
+the event record on the apply thread. That work moved to the migration thread.
+
+## Grace period
+
+A fixed minimum of 2 s would add a third to a 6 s migration whenever one node is late. The primary
+waits only for a node whose estimated remaining time, less its apply lag and 100 ms, is positive
+and fits in what is left of the period. The lag counts because a lagging node keeps building until
+it reaches the cut-over entry. A node without an estimate gets no grace, which is why small
+migrations often list healthy nodes as not yet ready; those block for a few milliseconds.
+
+A switchover closes client connections, and the primary is normally the last to be ready because
+it has the most other work. It is therefore replaced only if its build failed, or it both stayed and
+remains 15 s behind.
+
+## Planning a queued statement late
+
+A queued statement is stored as text and planned by the primary when its turn comes. Planning it at
+submission would refuse a statement that uses a column from an earlier migration, and would be
+wrong if that migration rolled back. The cost is that a queued metadata-only change takes three
+entries instead of one. The plan, not the text, is in the start entry, so replicas never parse.
+
+## Snapshots carry no shadow table
+
+The starting design had a ready node install only a ready snapshot. Instead, preparing a snapshot
+removes all node-local state, and the node builds again. No safety rule depends on readiness,
+because a node cannot apply the cut-over without a verified table. The cost is time: if a node
+that was counted as ready installs a snapshot from before the cut-over, a majority may for a while
+have no node that can serve at once.
+
+## Estimates
+
+Disk space is twice the source's size, scaled by the conversion of its first 64 rows. The time of
+`--dry-run` assumes 20 MiB/s for each worker, half of the 6 µs a row that the hardware probes
+predict; it is not calibrated on the machine and ignores pacing.
+
+Refusal, suspension and restart were tried on five nodes that shared a 1.5 GiB tmpfs: the start was
+refused with error 1021; filling the file system during the backfill emptied every node's build
+directory while a write still succeeded; and the migration completed once the space was back.
