@@ -1,4 +1,4 @@
-# Bugs in migration control
+# Bugs in the store and in migration control
 
 | Bug | Found by | Fix |
 |---|---|---|
@@ -6,3 +6,4 @@
 | A router's repetition of a completed `ALTER TABLE ... RENAME TO` got error 1146, because the table was resolved before the migration id. | Reading the code | The id is looked up first. |
 | An unusable migration directory stopped the node at start and at a snapshot installation, which is how such a node passes a cut-over. | Writing `FailedBuildIT` | It is logged; only the builds fail. |
 | With two nodes dead and one build failed, the migration waited without naming the cause. | The simulator | The wait reason names the nodes and the remedy. |
+| Reopening a store in the same process raced with the background deletion of the generation that a snapshot had replaced. | `SnapshotTest` | Closing the store waits for the deletion. |

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.concurrent.Executor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -43,7 +44,7 @@ final class Database extends ReferenceCounted {
     // Read without a lock. Changed under the monitor, which is held during manifest writes.
     private final Map<KeyspaceName, Keyspace> keyspaces = new ConcurrentHashMap<>();
     private boolean closed;
-    private volatile boolean obsolete;
+    private volatile @Nullable Executor deletionExecutor;
 
     private Database(Path directory, RocksOptions options, RocksDB rocksDb) {
         this.directory = directory;
@@ -239,17 +240,17 @@ final class Database extends ReferenceCounted {
         }
     }
 
-    /** Like {@link #close}, and then deletes the directory. */
-    void closeAndDelete() {
-        obsolete = true;
+    /** Like {@link #close}, and then deletes the directory on {@code executor}. */
+void closeAndDelete(Executor executor) { deletionExecutor = executor;
         close();
     }
 
     @Override
     void dispose() {
-        if (obsolete) {
+        Executor executor = deletionExecutor;
+if (executor != null) {
             // The last reference can belong to a reader on an event loop.
-            Thread.ofPlatform().name("store-delete").daemon().start(() -> {
+            executor.execute(() -> {
                 closeRocksDb();
                 Directories.deleteRecursively(directory);
             });

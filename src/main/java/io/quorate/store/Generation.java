@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.concurrent.Executor;
 import io.quorate.schema.ByteReader;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,8 +84,8 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
         database.close();
     }
 
-    void closeAndDelete() {
+    void closeAndDelete(Executor executor) {
         tables.close();
-        database.closeAndDelete();
+        database.closeAndDelete(executor);
     }
 }

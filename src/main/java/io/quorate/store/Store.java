@@ -186,7 +186,7 @@ public final class Store implements AutoCloseable {
         directory.installGeneration(snapshot.getDirectory());
         generation = Generation.open(directory.getCurrentPath(), options, cache);
         publishVersion(generation.tables().createVersion(snapshot.getAppliedIndex()));
-        previous.closeAndDelete();
+        previous.closeAndDelete(maintenance::executeDeletion);
     }
 
     private StoreVersion retainVersion() {
