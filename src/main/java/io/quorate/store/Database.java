@@ -1,6 +1,5 @@
 package io.quorate.store;
 
-import java.util.concurrent.Executor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -241,14 +241,15 @@ final class Database extends ReferenceCounted {
     }
 
     /** Like {@link #close}, and then deletes the directory on {@code executor}. */
-void closeAndDelete(Executor executor) { deletionExecutor = executor;
+    void closeAndDelete(Executor executor) {
+        deletionExecutor = executor;
         close();
     }
 
     @Override
     void dispose() {
         Executor executor = deletionExecutor;
-if (executor != null) {
+        if (executor != null) {
             // The last reference can belong to a reader on an event loop.
             executor.execute(() -> {
                 closeRocksDb();

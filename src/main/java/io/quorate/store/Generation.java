@@ -1,10 +1,10 @@
 package io.quorate.store;
 
-import java.util.concurrent.Executor;
 import io.quorate.schema.ByteReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import org.rocksdb.Cache;
 

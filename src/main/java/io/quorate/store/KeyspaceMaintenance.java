@@ -1,8 +1,8 @@
 package io.quorate.store;
 
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -38,14 +38,15 @@ final class KeyspaceMaintenance implements AutoCloseable {
     }
 
     /** Runs {@code deletion} before {@link #close} returns or, after that, on the calling thread. */
-void executeDeletion(Runnable deletion) {
-var _ = CompletableFuture.runAsync(deletion, executor.isShutdown() ? Runnable::run : executor).exceptionally(failure -> {
-LOG.warn("cannot delete a superseded generation; the next start deletes it", failure);
-return null;
-});
-}
+    void executeDeletion(Runnable deletion) {
+        var _ = CompletableFuture.runAsync(deletion, executor.isShutdown() ? Runnable::run : executor)
+                .exceptionally(failure -> {
+                    LOG.warn("cannot delete a superseded generation; the next start deletes it", failure);
+                    return null;
+                });
+    }
 
-private void scheduleTask(Database database, Runnable task) {
+    private void scheduleTask(Database database, Runnable task) {
         var _ = executor.schedule(() -> runTask(database, task), DELAY.toMillis(), TimeUnit.MILLISECONDS);
     }
 
