@@ -30,7 +30,7 @@ two coordinators was killed at 37 s. One zone, with 200 nodes and 40 primaries, 
 The run showed three defects, none of which gave a wrong answer:
 
 - Five backfills failed their first attempt with "the file ends before offset", reading a table file directly while the
-  store was compacting. All succeeded at the second attempt.
+  store was compacting. All succeeded at the second attempt. Commit d91bd23 has the fix; the run was not repeated.
 - 43 primaries were replaced after 450 ms of silence while the tables were being loaded and no fault was injected, and 81
   in the 200-group run. Every host was loading ten or more small nodes at once. Whether the pause was in the process, the
   scheduler or the tunnel was not determined.
@@ -60,4 +60,4 @@ system, so systemd ran in a namespace on each, and each host ran its own step of
   client completed 89%. The checker passed, and the longest write gap was 308 ms.
 - After `systemctl stop` on all five hosts, three restarted nodes were verified and writable, so the units keep the witness.
 - The section without systemd failed, because `/run` was not a tmpfs there and the node refused it as a witness directory.
-  It now uses the default directory.
+  It now uses the default directory, and passed on one host.

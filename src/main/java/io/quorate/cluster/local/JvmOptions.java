@@ -72,7 +72,9 @@ public final class JvmOptions {
 
     public static List<String> listOptions(ProcessConfig process, MemoryProfile profile) {
         List<String> options = new ArrayList<>(COMMON);
-        Installation.findClassArchive().ifPresent(archive -> options.add("-XX:SharedArchiveFile=" + archive));
+        // With --enable-native-access the JVM uses the archive without its module graph, and logs that as an error.
+        Installation.findClassArchive()
+                .ifPresent(archive -> options.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds=off")));
         if (profile == MemoryProfile.SMALL) {
             // At its preferred address the class-data archive needs no relocation, so all nodes share its pages.
             options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
