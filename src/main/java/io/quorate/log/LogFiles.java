@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * call order. Used by one thread at a time.
  */
 public final class LogFiles implements Closeable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
+    private static final Logger LOG = LoggerFactory.getLogger(LogFiles.class);
 
     /** Where and how a log is stored. */
     public record Location(Path directory, Path witnessPath, LogSettings settings, FileOpener opener) {}
@@ -76,7 +76,7 @@ public final class LogFiles implements Closeable {
             return DiskCondition.EMPTY;
         }
         if (scan.getDamage() != null) {
-            LOGGER.error("the log is damaged and will be repaired from peers: {}", scan.getDamage());
+            LOG.error("the log is damaged and will be repaired from peers: {}", scan.getDamage());
         }
         if (scan.getDamage() != null || !hasTables) {
             return DiskCondition.DAMAGED;

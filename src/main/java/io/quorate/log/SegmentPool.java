@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * the file system's journal. Files of trimmed segments are reused. Thread-safe.
  */
 final class SegmentPool implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
     private static final String FILE_SUFFIX = ".segment";
     private static final int MAX_FREE_FILE_COUNT = 4;
     private static final int PREWRITE_BYTES = 64 << 10;
@@ -101,7 +101,7 @@ final class SegmentPool implements AutoCloseable {
                 return;
             }
         } catch (IOException e) {
-            LOGGER.warn("cannot prewrite a log segment: path={}, error={}", path, e.getMessage());
+            LOG.warn("cannot prewrite a log segment: path={}, error={}", path, e.getMessage());
         }
         deleteFile(path);
     }
@@ -119,7 +119,7 @@ final class SegmentPool implements AutoCloseable {
         try {
             Files.deleteIfExists(path);
         } catch (IOException e) {
-            LOGGER.warn("cannot delete an unused log segment: path={}, error={}", path, e.getMessage());
+            LOG.warn("cannot delete an unused log segment: path={}, error={}", path, e.getMessage());
         }
     }
 

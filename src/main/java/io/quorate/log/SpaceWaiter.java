@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /** Repeats a write that fails because the disk is full. Any other failure, and any failed fsync, is final. */
 final class SpaceWaiter {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SpaceWaiter.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SpaceWaiter.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
     private static final long FULL_DISK_BYTES = 1 << 20;
 
@@ -38,8 +38,7 @@ final class SpaceWaiter {
                     throw e;
                 }
                 if (!waiting) {
-                    LOGGER.error(
-                            "the log waits for free disk space: directory={}, error={}", directory, e.getMessage());
+                    LOG.error("the log waits for free disk space: directory={}, error={}", directory, e.getMessage());
                 }
                 waiting = true;
                 LockSupport.parkNanos(RETRY_INTERVAL.toNanos());

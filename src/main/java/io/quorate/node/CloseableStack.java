@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 
 /** Closes resources in the reverse order of their registration. A failure is logged and does not stop the rest. */
 final class CloseableStack implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(CloseableStack.class);
+    private static final Logger LOG = LoggerFactory.getLogger(CloseableStack.class);
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
@@ -22,7 +22,7 @@ final class CloseableStack implements AutoCloseable {
             try {
                 resources.pop().close();
             } catch (Exception e) {
-                LOGGER.error("cannot close a component of the node", e);
+                LOG.error("cannot close a component of the node", e);
             }
         }
     }

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** The layout of a node's durable state. */
 public record DataDirectory(Path root) {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
     public Path getLogDirectory() {
         return root.resolve("log");
@@ -68,7 +68,7 @@ public record DataDirectory(Path root) {
             Directories.deleteRecursively(target);
             Files.move(directory, target);
             Directories.syncDirectory(root);
-            LOGGER.warn("moved {} to {}; delete it once this node has caught up", directory, target);
+            LOG.warn("moved {} to {}; delete it once this node has caught up", directory, target);
         }
     }
 }

@@ -52,7 +52,7 @@ import org.slf4j.LoggerFactory;
  * that peers see closed connections at once and nothing more is acknowledged.
  */
 public final class Node implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration SWITCHOVER_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(1);
     private static final int FAILURE_EXIT_CODE = 1;
@@ -148,7 +148,7 @@ public final class Node implements AutoCloseable {
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             } catch (SqlException | StoreException e) {
-                LOGGER.warn("cannot warm up the write path: {}", e.getMessage());
+                LOG.warn("cannot warm up the write path: {}", e.getMessage());
             }
         });
         resources.register(() -> {
@@ -225,7 +225,7 @@ public final class Node implements AutoCloseable {
 
     private void haltOnFailure(Throwable failure) {
         try {
-            LOGGER.error("stopping node {} after a failure", options.config().id(), failure);
+            LOG.error("stopping node {} after a failure", options.config().id(), failure);
             if (failure instanceof StoreException storeFailure && storeFailure.isDamage()) {
                 storage.markTablesDamaged();
             }
@@ -244,7 +244,7 @@ public final class Node implements AutoCloseable {
                     .thenApply(OperationResult::detail)
                     .completeOnTimeout("timeout", SWITCHOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
-            LOGGER.info("switchover before shutdown: {}", outcome);
+            LOG.info("switchover before shutdown: {}", outcome);
         }
         resources.close();
     }

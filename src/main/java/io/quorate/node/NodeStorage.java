@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** Locks a data directory, and opens its log and tables so that neither claims more than the disk still holds. */
 public final class NodeStorage implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(NodeStorage.class);
+    private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
 
     private final DataDirectory directory;
     private final FileChannel lockFile;
@@ -60,7 +60,7 @@ public final class NodeStorage implements AutoCloseable {
         if (recovered.appliedIndex() >= recovered.state().base().position().index()) {
             Directories.deleteRecursively(directory.getIncomingSnapshotDirectory());
         }
-        LOGGER.info(
+        LOG.info(
                 "opened {}: disk={}, trust={}, epoch={}, last index={}, applied index={}",
                 directory.root(),
                 logFiles.getCondition(),
@@ -80,7 +80,7 @@ public final class NodeStorage implements AutoCloseable {
             if (!e.isDamage()) {
                 throw e;
             }
-            LOGGER.error("the tables are damaged and will be rebuilt: {}", e.getMessage());
+            LOG.error("the tables are damaged and will be rebuilt: {}", e.getMessage());
             return null;
         }
     }

@@ -18,5 +18,5 @@ public record ReplicationSettings(
         int maxWindowBytes,
         int maxPromotionBacklog) {
     public static final ReplicationSettings DEFAULT =
-            new ReplicationSettings(20, 120, 4000, 256 << 10, 8 << 20, 10_000);
+            new ReplicationSettings(50, 450, 4000, 256 << 10, 8 << 20, 10_000);
 }

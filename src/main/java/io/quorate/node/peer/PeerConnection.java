@@ -33,7 +33,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     static final byte PROTOCOL_FRAME = 3;
     static final byte APPLICATION_FRAME = 4;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(PeerConnection.class);
+    private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
     private static final byte HELLO_FRAME = 1;
     private static final byte PING_FRAME = 2;
     private static final int PREFIX_BYTES = Integer.BYTES + 1;
@@ -227,7 +227,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof SSLException || !(cause instanceof IOException)) {
-            LOGGER.warn(
+            LOG.warn(
                     "closing a peer connection: peer={}, address={}, error={}",
                     peer,
                     channel.remoteAddress(),

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /** Answers the requests of one {@link RequestChannel} in order. A failed request closes the connection. */
 final class RequestServer implements PeerConnection.Listener {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RequestServer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RequestServer.class);
 
     private final PeerNetwork network;
     private final Executor executor;
@@ -39,7 +39,7 @@ final class RequestServer implements PeerConnection.Listener {
                             if (error == null) {
                                 connection.sendFrame(PeerConnection.APPLICATION_FRAME, response);
                             } else {
-                                LOGGER.warn("cannot answer a request of peer={}: {}", peer, error.getMessage());
+                                LOG.warn("cannot answer a request of peer={}: {}", peer, error.getMessage());
                                 connection.close();
                             }
                         },

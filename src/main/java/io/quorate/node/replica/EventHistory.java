@@ -23,7 +23,7 @@ import tools.jackson.core.JacksonException;
  * the background, and an unreadable file is ignored. Thread-safe, and no method waits for the disk.
  */
 public final class EventHistory implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(EventHistory.class);
+    private static final Logger LOG = LoggerFactory.getLogger(EventHistory.class);
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_EVENT_COUNT = 500;
     /** Keeps the file's fsync away from the promotion or cut-over that it records. */
@@ -54,7 +54,7 @@ public final class EventHistory implements AutoCloseable {
             }
             events.addAll(Objects.requireNonNullElse(saved.events(), List.of()));
         } catch (JacksonException e) {
-            LOGGER.warn("ignoring the unreadable event history {}: {}", file, e.getOriginalMessage());
+            LOG.warn("ignoring the unreadable event history {}: {}", file, e.getOriginalMessage());
         }
     }
 
@@ -80,7 +80,7 @@ public final class EventHistory implements AutoCloseable {
             AtomicFiles.writePrivateFile(
                     file, Json.MAPPER.writeValueAsString(new SavedEvents(FORMAT_VERSION, listEvents())));
         } catch (OperationException e) {
-            LOGGER.warn("cannot save the event history: {}", e.getMessage());
+            LOG.warn("cannot save the event history: {}", e.getMessage());
         }
     }
 

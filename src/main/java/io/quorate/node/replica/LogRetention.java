@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /** Bounds the log on disk, and the part of it that a restart applies again, by flushing the tables and trimming. */
 final class LogRetention {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LogRetention.class);
+    private static final Logger LOG = LoggerFactory.getLogger(LogRetention.class);
 
     private final DurableLog log;
     private final LogSettings settings;
@@ -32,7 +32,7 @@ final class LogRetention {
             throw OperationException.ofFailure("cannot read the log, which a restart repairs from peers", cause);
         }
         if (unreadableIndex.getAndAccumulate(lastIndex, Math::max) < lastIndex) {
-            LOGGER.error("trimming unreadable entries through index={}: {}", lastIndex, cause.getMessage());
+            LOG.error("trimming unreadable entries through index={}: {}", lastIndex, cause.getMessage());
         }
     }
 

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** Logs role changes, and records each promotion of this node in the event history. Runs on the replication thread. */
 final class PromotionRecorder {
-    private static final Logger LOGGER = LoggerFactory.getLogger(PromotionRecorder.class);
+    private static final Logger LOG = LoggerFactory.getLogger(PromotionRecorder.class);
 
     private final NodeConfig node;
     private final EventHistory history;
@@ -27,7 +27,7 @@ final class PromotionRecorder {
     }
 
     void recordRoleChange(RoleState state, String cause, long commitIndex) {
-        LOGGER.info("role={}, epoch={}, primary={}: {}", state.role(), state.epoch(), state.primary(), cause);
+        LOG.info("role={}, epoch={}, primary={}: {}", state.role(), state.epoch(), state.primary(), cause);
         if (state.role() == Role.PRIMARY) {
             Long durationMillis = primaryLossNanos.isEmpty()
                     ? null

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** Downloads and installs a snapshot in the background, trying one peer after another until it succeeds. Thread-safe. */
 public final class SnapshotInstaller implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotInstaller.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotInstaller.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
     private record Requirement(long minimumIndex, List<NodeId> sources) {}
@@ -91,14 +91,14 @@ public final class SnapshotInstaller implements AutoCloseable {
             Path preparedCopy = directory.resolve(".prepared");
             PreparedSnapshot snapshot = store.prepareSnapshot(Files.move(copy, preparedCopy));
             if (installer.apply(snapshot).join()) {
-                LOGGER.info("installed a snapshot: source={}, applied index={}", source, snapshot.getAppliedIndex());
+                LOG.info("installed a snapshot: source={}, applied index={}", source, snapshot.getAppliedIndex());
             }
             lastErrors.clear();
             return true;
         } catch (IOException | RuntimeException e) {
             String error = OperationException.describeCause(e);
             if (!isFinished() && !error.equals(lastErrors.put(source, error))) {
-                LOGGER.warn("cannot install a snapshot from source={}: {}", source, error);
+                LOG.warn("cannot install a snapshot from source={}: {}", source, error);
             }
             return false;
         }
