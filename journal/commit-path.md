@@ -32,7 +32,8 @@ interval ends.
 ## SQL event loops
 
 Two loops instead of four saved 0.2 cores on a replica and 0.4 on the primary, but four already limited the highest write
-rate to 93,750/s. A node now uses three loops below 48 connections and six above.
+rate to 93,750/s. A node now uses three loops below 48 connections and six above. The one search for the
+highest rate with six ran on a busy host and showed no gain: it completed 80,000 writes/s at p99 40 ms, and held only 50,000.
 
 ## Garbage collector
 
@@ -72,3 +73,10 @@ and nodes limited to 2 GiB were killed at 10 million rows. Nodes use two.
 A replica runs no writes. In the first end-to-end run, on an overloaded machine, the new primary completed 27, 456 and 876
 of 3,000 offered writes/s in its first three samples. Each standard node now runs 40,000 statements on a scratch store after its
 start, which takes 2.6 s and about 6 s of CPU, compilation included.
+
+| Primary killed at peak load, one run each | Write p99 in the sample after the kill | Two seconds later |
+|---|---|---|
+| Without the warm-up | 348 ms | 6.4 ms |
+| **With it** | 162 ms | 7.7 ms |
+
+A node restarted at peak load served reads again 2.2 to 4.2 s after its JVM started.
