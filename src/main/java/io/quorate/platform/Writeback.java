@@ -9,7 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.nio.file.Path;
 
 /**
- * Writes ranges of a file from the page cache to the disk, without the device flush and metadata updates of an fsync.
+ * Writes a file from the page cache to the disk, without the device flush and metadata updates of an fsync.
  * It affects timing only: nothing becomes durable, and the writer's own fsync reports any error.
  */
 public final class Writeback implements AutoCloseable {
@@ -19,7 +19,7 @@ public final class Writeback implements AutoCloseable {
     private static final LinuxFunction SYNC_FILE_RANGE = new LinuxFunction(
             "sync_file_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final int READ_ONLY = 0;
-    private static final int WRITE_AND_WAIT = 2 | 4;
+    private static final int WAIT_THEN_START_WRITES = 1 | 2;
 
     private final int descriptor;
 
@@ -29,10 +29,8 @@ public final class Writeback implements AutoCloseable {
         }
     }
 
-    /** Returns once the disk has accepted the range. */
-    public void writeRange(long offset, long length) {
-        SYNC_FILE_RANGE.call(descriptor, offset, length, WRITE_AND_WAIT);
-    }
+/** Waits for the writes that the previous call started, and starts writing what has changed since. */
+public void startWrites() { SYNC_FILE_RANGE.call(descriptor, 0L, 0L, WAIT_THEN_START_WRITES); }
 
     /** Must be called once only. */
     @Override

@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import org.rocksdb.VectorMemTableConfig;
+import org.rocksdb.Priority;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -33,14 +35,17 @@ final class RocksOptions implements AutoCloseable {
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions keyspaceOptions;
     private final ColumnFamilyOptions filteredKeyspaceOptions;
+private final ColumnFamilyOptions writeOptimizedOptions;
 
     RocksOptions(StoreOptions options, Cache cache) {
-        writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
         databaseOptions = createDatabaseOptions(options)
                 .setWriteBufferManager(writeBufferManager)
                 .setSstFileManager(fileManager);
         keyspaceOptions = createKeyspaceOptions(options)
                 .setTableFormatConfig(createTableConfig(cache).setFilterPolicy(bloomFilter));
+writeOptimizedOptions = new ColumnFamilyOptions(keyspaceOptions).setMemTableConfig(new VectorMemTableConfig()).setCompressionType(CompressionType.NO_COMPRESSION).setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(cache)).setLevel0FileNumCompactionTrigger(16);
         // About 8 bits for each row of 200 bytes.
         filteredKeyspaceOptions = new ColumnFamilyOptions(keyspaceOptions)
                 .setMemtableWholeKeyFiltering(true)
@@ -112,13 +117,18 @@ final class RocksOptions implements AutoCloseable {
         return openKeyspaceCount < MAX_MEMTABLE_FILTER_COUNT ? filteredKeyspaceOptions : keyspaceOptions;
     }
 
+ColumnFamilyOptions getKeyspaceOptions(KeyspaceName name, int openKeyspaceCount) {
+return name instanceof KeyspaceName.Local local && local.label().equals(KeyspaceName.Local.WRITE_OPTIMIZED_LABEL) ? writeOptimizedOptions : getKeyspaceOptions(openKeyspaceCount);
+}
+
     WriteOptions getWriteOptions() {
         return writeOptions;
     }
 
     @Override
     public void close() {
-        filteredKeyspaceOptions.close();
+        writeOptimizedOptions.close();
+filteredKeyspaceOptions.close();
         keyspaceOptions.close();
         databaseOptions.close();
         writeBufferManager.close();

@@ -51,7 +51,7 @@ public final class PacedFile implements Closeable {
             source.position(source.position() + count);
             if (!buffer.hasRemaining()) {
                 writeBuffer();
-                writeback.writeRange(writtenBytes - WRITEBACK_BYTES, WRITEBACK_BYTES);
+                writeback.startWrites();
             }
         }
     }

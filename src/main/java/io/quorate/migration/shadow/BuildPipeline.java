@@ -126,7 +126,8 @@ final class BuildPipeline implements AutoCloseable {
         while (capture.isVerified() || capture.getConflictCount() > 0) {
             capture.checkNotFailed();
             if (!isDeltaDropped && capture.isVerified() && System.nanoTime() - startNanos > DELTA_RETENTION_NANOS) {
-                context.keyspaces().delta().drop();
+                context.keyspaces().firstDelta().drop();
+context.keyspaces().laterDelta().drop();
                 isDeltaDropped = true;
             }
             int previousCount = capture.getConflictCount();

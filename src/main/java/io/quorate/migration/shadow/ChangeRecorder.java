@@ -75,14 +75,14 @@ final class ChangeRecorder {
     private void putDeltaEntry(BuildState state, Part part, RowEntries entries, Batch batch) {
         encodeDeltaKey(state, part, entries);
         batch.put(
-                keyspaces.delta(), deltaKey.array(), 0, deltaKey.length(), deltaValue.array(), 0, deltaValue.length());
+                keyspaces.getDelta(state.generation()), deltaKey.array(), 0, deltaKey.length(), deltaValue.array(), 0, deltaValue.length());
     }
 
     /** Keeps the drain from overwriting a direct write with an older entry. */
     private void supersedeDeltaEntry(BuildState state, Part part, RowEntries entries, Batch batch) {
         if (state.stage() == Stage.DRAINING) {
             encodeDeltaKey(state, part, entries);
-            batch.delete(keyspaces.delta(), deltaKey.array(), 0, deltaKey.length());
+            batch.delete(keyspaces.getDelta(state.generation()), deltaKey.array(), 0, deltaKey.length());
         }
     }
 

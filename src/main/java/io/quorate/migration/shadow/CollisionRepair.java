@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.store.Keyspace;
 import static io.quorate.migration.shadow.DeltaFormat.KEY_PREFIX_BYTES;
 
 import io.quorate.migration.pacing.Throttle.WorkMeter;
@@ -33,23 +34,24 @@ final class CollisionRepair {
     void repairVacatedKeys() throws IOException {
         BuildState state = context.capture().getState();
         for (int generation = 0; generation <= state.generation(); generation++) {
-            String name = "repair-" + state.stepId() + "-" + generation;
+            Keyspace deltaKeyspace = context.keyspaces().getDelta(generation);
+String name = "repair-" + state.stepId() + "-" + generation;
             List<KeyRange> ranges = context.planRanges(
-                    name, context.keyspaces().delta(), DeltaFormat.getRange(generation, keyOwners.number()));
+                    name, deltaKeyspace, DeltaFormat.getRange(generation, keyOwners.number()));
             context.workers()
                     .runAll(
                             ranges,
                             (number, range) -> context.tasks()
-                                    .runTask(name + "-" + number, (meter, _) -> repairRange(range, meter)));
+                                    .runTask(name + "-" + number, (meter, _) -> repairRange(deltaKeyspace, range, meter)));
         }
     }
 
-    private void repairRange(KeyRange range, WorkMeter meter) throws IOException {
+    private void repairRange(Keyspace deltaKeyspace, KeyRange range, WorkMeter meter) throws IOException {
         IndexKeyEncoder encoder = new IndexKeyEncoder(context.layout().plan().target());
         List<Suspect> suspects = new ArrayList<>();
         try (ReadView view = context.openReadView();
                 EntryCursor delta =
-                        KeyspaceView.of(view, context.keyspaces().delta()).openCursor(range)) {
+                        KeyspaceView.of(view, deltaKeyspace).openCursor(range)) {
             KeyspaceView owners = KeyspaceView.of(view, context.keyspaces().getKeyspace(keyOwners));
             while (delta.advance()) {
                 if (DeltaFormat.isTombstone(delta)) {
