@@ -9,14 +9,23 @@ import org.jspecify.annotations.Nullable;
 final class RemainingTimeEstimator {
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long SAMPLE_INTERVAL_NANOS = WINDOW_NANOS / 100;
+    /** A resumed build first skips its completed tasks, which says nothing about its rate. */
+    private static final long RESUME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private record Sample(long timeNanos, double fraction) {}
 
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private @Nullable Sample firstSample;
 
     /** Records that {@code fraction} is complete; returns null if it has not increased within the window. */
     @Nullable
     Duration estimateRemainingTime(double fraction, long nowNanos) {
+        if (firstSample == null) {
+            firstSample = new Sample(nowNanos, fraction);
+        }
+        if (firstSample.fraction() > 0 && nowNanos - firstSample.timeNanos() < RESUME_NANOS) {
+            return null;
+        }
         if (!samples.isEmpty() && fraction < samples.getLast().fraction()) {
             samples.clear();
         }

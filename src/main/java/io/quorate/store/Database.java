@@ -59,8 +59,8 @@ final class Database extends ReferenceCounted {
             List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
             descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.getKeyspaceOptions(0)));
             for (KeyspaceName name : names) {
-                descriptors.add(
-                        new ColumnFamilyDescriptor(encodeName(name), options.getKeyspaceOptions(name, descriptors.size())));
+                descriptors.add(new ColumnFamilyDescriptor(
+                        encodeName(name), options.getKeyspaceOptions(name, descriptors.size())));
             }
             List<ColumnFamilyHandle> handles = new ArrayList<>();
             RocksDB rocksDb = RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, handles);
@@ -130,8 +130,11 @@ final class Database extends ReferenceCounted {
         List<? extends KeyspaceName> missing =
                 names.stream().filter(name -> !keyspaces.containsKey(name)).toList();
         try {
-            List<ColumnFamilyDescriptor> descriptors = missing.stream().map(name -> new ColumnFamilyDescriptor(encodeName(name), options.getKeyspaceOptions(name, keyspaces.size()))).toList();
-registerKeyspaces(missing, rocksDb.createColumnFamilies(descriptors));
+            List<ColumnFamilyDescriptor> descriptors = missing.stream()
+                    .map(name -> new ColumnFamilyDescriptor(
+                            encodeName(name), options.getKeyspaceOptions(name, keyspaces.size())))
+                    .toList();
+            registerKeyspaces(missing, rocksDb.createColumnFamilies(descriptors));
         } catch (RocksDBException e) {
             throw new StoreException("cannot create keyspaces " + missing, e);
         }

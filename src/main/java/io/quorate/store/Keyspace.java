@@ -2,6 +2,7 @@ package io.quorate.store;
 
 import java.util.List;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -64,6 +65,19 @@ public final class Keyspace extends ReferenceCounted {
     /** Deletes the keyspace durably, without a flush. Blocks; no unwritten batch may refer to the keyspace. */
     public void drop() {
         database.dropKeyspaces(List.of(this));
+    }
+
+    void setCompactionsEnabled(boolean enabled) {
+        try {
+            getRocksDb()
+                    .setOptions(
+                            handle,
+                            MutableColumnFamilyOptions.builder()
+                                    .setDisableAutoCompactions(!enabled)
+                                    .build());
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot set compactions of " + this + " to enabled=" + enabled, e);
+        }
     }
 
     private long readProperty(String property) {

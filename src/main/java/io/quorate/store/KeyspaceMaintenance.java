@@ -15,6 +15,9 @@ final class KeyspaceMaintenance implements AutoCloseable {
     private static final int SPARE_KEYSPACE_COUNT = 8;
     // Keeps the file operations away from the writes that were held during the DDL entry.
     private static final Duration DELAY = Duration.ofMillis(250);
+    // Short enough that level 0 stays below the file count at which RocksDB slows writes.
+    private static final Duration COMPACTION_DEFERRAL = Duration.ofSeconds(20);
+    private static final Duration COMPACTION_STAGGER = Duration.ofSeconds(10);
 
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1,
@@ -26,15 +29,26 @@ final class KeyspaceMaintenance implements AutoCloseable {
     }
 
     void scheduleSpareCreation(Generation generation) {
-        scheduleTask(generation.database(), () -> generation.createSpareKeyspaces(SPARE_KEYSPACE_COUNT));
+        scheduleTask(generation.database(), DELAY, () -> generation.createSpareKeyspaces(SPARE_KEYSPACE_COUNT));
     }
 
     /** A drop is durable at once, so it follows a flush of the batch that made {@code keyspaces} unused. */
     void scheduleDrop(Database database, List<Keyspace> keyspaces) {
-        scheduleTask(database, () -> {
+        scheduleTask(database, DELAY, () -> {
             database.flush();
             database.dropKeyspaces(keyspaces);
         });
+    }
+
+    /** The keyspaces resume one after another, so that their compactions do not all run at once. */
+    void deferCompactions(List<Keyspace> keyspaces) {
+        for (int i = 0; i < keyspaces.size(); i++) {
+            Keyspace keyspace = keyspaces.get(i);
+            Duration delay =
+                    COMPACTION_DEFERRAL.plus(COMPACTION_STAGGER.multipliedBy(i).dividedBy(keyspaces.size()));
+            scheduleTask(keyspace, delay, () -> keyspace.setCompactionsEnabled(true));
+            keyspace.setCompactionsEnabled(false);
+        }
     }
 
     /** Runs {@code deletion} before {@link #close} returns or, after that, on the calling thread. */
@@ -46,12 +60,12 @@ final class KeyspaceMaintenance implements AutoCloseable {
                 });
     }
 
-    private void scheduleTask(Database database, Runnable task) {
-        var _ = executor.schedule(() -> runTask(database, task), DELAY.toMillis(), TimeUnit.MILLISECONDS);
+    private void scheduleTask(ReferenceCounted resource, Duration delay, Runnable task) {
+        var _ = executor.schedule(() -> runTask(resource, task), delay.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private static void runTask(Database database, Runnable task) {
-        if (!database.tryRetain()) {
+    private static void runTask(ReferenceCounted resource, Runnable task) {
+        if (!resource.tryRetain()) {
             return;
         }
         try {
@@ -59,7 +73,7 @@ final class KeyspaceMaintenance implements AutoCloseable {
         } catch (RuntimeException e) {
             LOG.warn("keyspace maintenance failed; the next start removes unused keyspaces", e);
         } finally {
-            database.release();
+            resource.release();
         }
     }
 

@@ -1,7 +1,5 @@
 package io.quorate.store;
 
-import org.rocksdb.VectorMemTableConfig;
-import org.rocksdb.Priority;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -12,9 +10,11 @@ import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
+import org.rocksdb.VectorMemTableConfig;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
@@ -35,17 +35,21 @@ final class RocksOptions implements AutoCloseable {
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions keyspaceOptions;
     private final ColumnFamilyOptions filteredKeyspaceOptions;
-private final ColumnFamilyOptions writeOptimizedOptions;
+    private final ColumnFamilyOptions writeOptimizedOptions;
 
     RocksOptions(StoreOptions options, Cache cache) {
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
-writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
+        writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
         databaseOptions = createDatabaseOptions(options)
                 .setWriteBufferManager(writeBufferManager)
                 .setSstFileManager(fileManager);
         keyspaceOptions = createKeyspaceOptions(options)
                 .setTableFormatConfig(createTableConfig(cache).setFilterPolicy(bloomFilter));
-writeOptimizedOptions = new ColumnFamilyOptions(keyspaceOptions).setMemTableConfig(new VectorMemTableConfig()).setCompressionType(CompressionType.NO_COMPRESSION).setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(cache)).setLevel0FileNumCompactionTrigger(16);
+        writeOptimizedOptions = new ColumnFamilyOptions(keyspaceOptions)
+                .setMemTableConfig(new VectorMemTableConfig())
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(cache))
+                .setLevel0FileNumCompactionTrigger(16);
         // About 8 bits for each row of 200 bytes.
         filteredKeyspaceOptions = new ColumnFamilyOptions(keyspaceOptions)
                 .setMemtableWholeKeyFiltering(true)
@@ -117,9 +121,12 @@ writeOptimizedOptions = new ColumnFamilyOptions(keyspaceOptions).setMemTableConf
         return openKeyspaceCount < MAX_MEMTABLE_FILTER_COUNT ? filteredKeyspaceOptions : keyspaceOptions;
     }
 
-ColumnFamilyOptions getKeyspaceOptions(KeyspaceName name, int openKeyspaceCount) {
-return name instanceof KeyspaceName.Local local && local.label().equals(KeyspaceName.Local.WRITE_OPTIMIZED_LABEL) ? writeOptimizedOptions : getKeyspaceOptions(openKeyspaceCount);
-}
+    ColumnFamilyOptions getKeyspaceOptions(KeyspaceName name, int openKeyspaceCount) {
+        return name instanceof KeyspaceName.Local local
+                        && local.label().equals(KeyspaceName.Local.WRITE_OPTIMIZED_LABEL)
+                ? writeOptimizedOptions
+                : getKeyspaceOptions(openKeyspaceCount);
+    }
 
     WriteOptions getWriteOptions() {
         return writeOptions;
@@ -128,7 +135,7 @@ return name instanceof KeyspaceName.Local local && local.label().equals(Keyspace
     @Override
     public void close() {
         writeOptimizedOptions.close();
-filteredKeyspaceOptions.close();
+        filteredKeyspaceOptions.close();
         keyspaceOptions.close();
         databaseOptions.close();
         writeBufferManager.close();

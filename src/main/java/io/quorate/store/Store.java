@@ -113,6 +113,11 @@ public final class Store implements AutoCloseable {
         generation.createSpareKeyspaces(count);
     }
 
+    /** Starts no compaction of {@code keyspaces} for the next 20 to 30 seconds. Blocks for some fsyncs. */
+    public void deferCompactions(List<Keyspace> keyspaces) {
+        maintenance.deferCompactions(keyspaces);
+    }
+
     /** Makes every written batch durable, and returns the flushed index. Blocks the caller, but not apply. */
     public long flush() {
         return callDatabase(database -> {

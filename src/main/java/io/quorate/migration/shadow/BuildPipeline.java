@@ -6,6 +6,7 @@ import io.quorate.migration.shadow.BuildState.Stage;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
 import io.quorate.platform.Directories;
 import io.quorate.store.Keyspace;
+import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 final class BuildPipeline implements AutoCloseable {
     private static final long CONFLICT_POLL_NANOS = MILLISECONDS.toNanos(20);
     private static final int CONFLICTS_PER_CHECK = 50;
+    private static final long MIN_BYTES_TO_DEFER_COMPACTIONS = 64 << 20;
     /** A drop stalls apply briefly, so it waits until a prompt cut-over is unlikely. */
     private static final long DELTA_RETENTION_NANOS = MILLISECONDS.toNanos(5000);
 
@@ -39,12 +41,19 @@ final class BuildPipeline implements AutoCloseable {
 
     /** Builds the shadow table and keeps it ready. Ends only with an exception, on cancellation or failure. */
     void run() throws IOException {
+        deferCompactions();
         // Until the start of capture is durable, a crash discards the work.
         List<Backfill.Segment> segments = new Backfill(context, startFlush()).scanTable();
         context.progress().startPhase(Phase.MERGE);
+        if (context.keyspaces().firstDelta().estimateKeyCount()
+                > context.limits().maxDrainEntries()) {
+            // Sorts most of the delta during the merge, so that catch-up does not wait for that.
+            var _ = startFlush();
+        }
         new RunMerge(context).loadSegments(segments);
         context.progress().startPhase(Phase.CATCH_UP);
         context.tasks().awaitReplay();
+        deferCompactions();
         new CatchUp(context).applyDelta();
         while (true) {
             waitUntilVerificationIsDue();
@@ -57,6 +66,21 @@ final class BuildPipeline implements AutoCloseable {
     @Override
     public void close() {
         flushExecutor.close();
+    }
+
+    /**
+     * The build's flushes and ingests would start compactions that compete with it and rewrite the source, which is about to be dropped, or the files that are being verified.
+     */
+    private void deferCompactions() {
+        if (context.keyspaces().source().estimateBytes() > MIN_BYTES_TO_DEFER_COMPACTIONS) {
+            ShadowPlan plan = environment.plan();
+            List<KeyspaceName.Index> names = Stream.concat(
+                            plan.target().indexes().stream(), plan.source().indexes().stream())
+                    .map(index -> new KeyspaceName.Index(index.keyspaceId()))
+                    .distinct()
+                    .toList();
+            environment.store().deferCompactions(environment.store().openKeyspaces(names));
+        }
     }
 
     private void verifyShadowTable() throws IOException {
@@ -127,7 +151,7 @@ final class BuildPipeline implements AutoCloseable {
             capture.checkNotFailed();
             if (!isDeltaDropped && capture.isVerified() && System.nanoTime() - startNanos > DELTA_RETENTION_NANOS) {
                 context.keyspaces().firstDelta().drop();
-context.keyspaces().laterDelta().drop();
+                context.keyspaces().laterDelta().drop();
                 isDeltaDropped = true;
             }
             int previousCount = capture.getConflictCount();

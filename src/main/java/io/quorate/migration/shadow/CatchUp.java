@@ -66,10 +66,11 @@ final class CatchUp {
 
     /** The limit doubles with each round, so the rounds end even if they do not shrink. */
     private boolean canDrainGeneration(int generation) throws IOException {
-if (generation == 0) {
-// Each step of a drain would sort this generation's memtable again.
-return context.keyspaces().firstDelta().estimateKeyCount() <= context.limits().maxDrainEntries() / 8;
-}
+        if (generation == 0) {
+            // Each step of a drain would sort this generation's memtable again.
+            return context.keyspaces().firstDelta().estimateKeyCount()
+                    <= context.limits().maxDrainEntries() / 8;
+        }
         long remainingEntries = context.limits().maxDrainEntries() << generation;
         try (ReadView view = context.openReadView();
                 EntryCursor delta = new KeyspaceCursor(
@@ -82,19 +83,19 @@ return context.keyspaces().firstDelta().estimateKeyCount() <= context.limits().m
     }
 
     private void mergeSealedGeneration(BuildState state) throws IOException {
-Keyspace sealed = context.keyspaces().getDelta(state.generation() - 1);
-if (state.generation() == 1) {
-// Sorts the largest generation, and keeps a restart from sealing and merging it again.
-environment.store().flush();
-}
+        Keyspace sealed = context.keyspaces().getDelta(state.generation() - 1);
+        if (state.generation() == 1) {
+            // Sorts the largest generation, and keeps a restart from sealing and merging it again.
+            environment.store().flush();
+        }
         String prefix = "delta-" + state.stepId() + "-";
         List<List<CompletableFuture<List<Path>>>> jobsByPart = new ArrayList<>();
         for (Part part : context.layout().parts()) {
             String name = prefix + part.number();
-            List<KeyRange> ranges = context.planRanges(
-                    name, sealed, DeltaFormat.getRange(state.generation() - 1, part.number()));
-            jobsByPart.add(
-                    context.workers().submitAll(ranges, (number, range) -> exportRange(name + "-" + number, sealed, range)));
+            List<KeyRange> ranges =
+                    context.planRanges(name, sealed, DeltaFormat.getRange(state.generation() - 1, part.number()));
+            jobsByPart.add(context.workers()
+                    .submitAll(ranges, (number, range) -> exportRange(name + "-" + number, sealed, range)));
         }
         for (Part part : context.layout().parts()) {
             List<Path> files = context.workers().awaitAll(jobsByPart.get(part.number())).stream()
@@ -107,8 +108,7 @@ environment.store().flush();
     private List<Path> exportRange(String name, Keyspace sealed, KeyRange range) throws IOException {
         return context.readFilePaths(context.tasks().runTask(name, (meter, result) -> {
             try (ReadView view = context.openReadView();
-                    EntryCursor delta =
-                            KeyspaceView.of(view, sealed).openCursor(range);
+                    EntryCursor delta = KeyspaceView.of(view, sealed).openCursor(range);
                     TableFileWriter writer = context.createFileWriter(name)) {
                 while (delta.advance()) {
                     int keyLength = delta.getKeyLength() - KEY_PREFIX_BYTES;
@@ -146,7 +146,10 @@ environment.store().flush();
     private Optional<KeyRange> drainEntries(Keyspace target, KeyRange range, Batch batch) {
         try (ReadView view = context.openReadView();
                 EntryCursor delta = new KeyspaceCursor(
-                        KeyspaceView.of(view, context.keyspaces().getDelta(capture.getState().generation())), range)) {
+                        KeyspaceView.of(
+                                view,
+                                context.keyspaces().getDelta(capture.getState().generation())),
+                        range)) {
             while (delta.advance()) {
                 if (batch.getSizeBytes() >= DRAIN_STEP_BYTES) {
                     return Optional.of(new KeyRange(delta.copyKey(), range.end()));

@@ -75,7 +75,13 @@ final class ChangeRecorder {
     private void putDeltaEntry(BuildState state, Part part, RowEntries entries, Batch batch) {
         encodeDeltaKey(state, part, entries);
         batch.put(
-                keyspaces.getDelta(state.generation()), deltaKey.array(), 0, deltaKey.length(), deltaValue.array(), 0, deltaValue.length());
+                keyspaces.getDelta(state.generation()),
+                deltaKey.array(),
+                0,
+                deltaKey.length(),
+                deltaValue.array(),
+                0,
+                deltaValue.length());
     }
 
     /** Keeps the drain from overwriting a direct write with an older entry. */

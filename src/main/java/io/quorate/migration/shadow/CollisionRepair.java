@@ -1,6 +1,5 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.store.Keyspace;
 import static io.quorate.migration.shadow.DeltaFormat.KEY_PREFIX_BYTES;
 
 import io.quorate.migration.pacing.Throttle.WorkMeter;
@@ -8,6 +7,7 @@ import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
 import io.quorate.schema.codec.IndexKeyEncoder;
+import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,14 +35,16 @@ final class CollisionRepair {
         BuildState state = context.capture().getState();
         for (int generation = 0; generation <= state.generation(); generation++) {
             Keyspace deltaKeyspace = context.keyspaces().getDelta(generation);
-String name = "repair-" + state.stepId() + "-" + generation;
-            List<KeyRange> ranges = context.planRanges(
-                    name, deltaKeyspace, DeltaFormat.getRange(generation, keyOwners.number()));
+            String name = "repair-" + state.stepId() + "-" + generation;
+            List<KeyRange> ranges =
+                    context.planRanges(name, deltaKeyspace, DeltaFormat.getRange(generation, keyOwners.number()));
             context.workers()
                     .runAll(
                             ranges,
                             (number, range) -> context.tasks()
-                                    .runTask(name + "-" + number, (meter, _) -> repairRange(deltaKeyspace, range, meter)));
+                                    .runTask(
+                                            name + "-" + number,
+                                            (meter, _) -> repairRange(deltaKeyspace, range, meter)));
         }
     }
 
@@ -50,8 +52,7 @@ String name = "repair-" + state.stepId() + "-" + generation;
         IndexKeyEncoder encoder = new IndexKeyEncoder(context.layout().plan().target());
         List<Suspect> suspects = new ArrayList<>();
         try (ReadView view = context.openReadView();
-                EntryCursor delta =
-                        KeyspaceView.of(view, deltaKeyspace).openCursor(range)) {
+                EntryCursor delta = KeyspaceView.of(view, deltaKeyspace).openCursor(range)) {
             KeyspaceView owners = KeyspaceView.of(view, context.keyspaces().getKeyspace(keyOwners));
             while (delta.advance()) {
                 if (DeltaFormat.isTombstone(delta)) {

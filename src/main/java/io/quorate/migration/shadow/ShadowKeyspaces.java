@@ -12,24 +12,32 @@ import java.util.stream.Stream;
  * @param firstDelta generation 0 of the delta, which receives most changes and is read once, after a flush
  * @param laterDelta the other generations
  */
-record ShadowKeyspaces(Keyspace source, Keyspace firstDelta, Keyspace laterDelta, Keyspace conflicts, List<Keyspace> parts)
+record ShadowKeyspaces(
+        Keyspace source, Keyspace firstDelta, Keyspace laterDelta, Keyspace conflicts, List<Keyspace> parts)
         implements AutoCloseable {
     /** Opens the keyspaces, and creates the missing ones. */
     static ShadowKeyspaces open(Store store, ShadowLayout layout) {
         ShadowPlan plan = layout.plan();
         List<KeyspaceName> fixedNames = List.of(
                 new KeyspaceName.Index(plan.source().primaryKey().keyspaceId()),
-                new KeyspaceName.Local(plan.migrationId(), KeyspaceName.Local.WRITE_OPTIMIZED_LABEL), new KeyspaceName.Local(plan.migrationId(), "delta"),
+                new KeyspaceName.Local(plan.migrationId(), KeyspaceName.Local.WRITE_OPTIMIZED_LABEL),
+                new KeyspaceName.Local(plan.migrationId(), "delta"),
                 new KeyspaceName.Local(plan.migrationId(), "conflicts"));
         List<Keyspace> opened = store.openKeyspaces(
                 Stream.concat(fixedNames.stream(), layout.parts().stream().map(Part::keyspaceName))
                         .toList());
         opened.forEach(keyspace -> keyspace.retain());
         return new ShadowKeyspaces(
-                opened.get(0), opened.get(1), opened.get(2), opened.get(3), opened.subList(fixedNames.size(), opened.size()));
+                opened.get(0),
+                opened.get(1),
+                opened.get(2),
+                opened.get(3),
+                opened.subList(fixedNames.size(), opened.size()));
     }
 
-Keyspace getDelta(int generation) { return generation == 0 ? firstDelta : laterDelta; }
+    Keyspace getDelta(int generation) {
+        return generation == 0 ? firstDelta : laterDelta;
+    }
 
     Keyspace getKeyspace(Part part) {
         return parts.get(part.number());
@@ -37,7 +45,8 @@ Keyspace getDelta(int generation) { return generation == 0 ? firstDelta : laterD
 
     /** Returns all keyspaces but the source. */
     List<Keyspace> listWritten() {
-        return Stream.concat(Stream.of(firstDelta, laterDelta, conflicts), parts.stream()).toList();
+        return Stream.concat(Stream.of(firstDelta, laterDelta, conflicts), parts.stream())
+                .toList();
     }
 
     @Override
