@@ -11,9 +11,11 @@ import java.util.Map;
 
 /** Scheduling priorities, which the JVM does not pass to Linux. */
 public final class ThreadPriority {
-    private static final LinuxFunction SYSCALL = new LinuxFunction("syscall", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG));
+    private static final LinuxFunction SYSCALL =
+            new LinuxFunction("syscall", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG));
     /** Older C libraries have no wrapper for {@code sched_setattr}. */
     private static final Map<String, Long> SCHED_SETATTR_BY_ARCHITECTURE = Map.of("amd64", 314L, "aarch64", 274L);
+
     private static final long CURRENT_THREAD = 0;
     private static final long NO_FLAGS = 0;
 

@@ -29,8 +29,10 @@ public final class Writeback implements AutoCloseable {
         }
     }
 
-/** Waits for the writes that the previous call started, and starts writing what has changed since. */
-public void startWrites() { SYNC_FILE_RANGE.call(descriptor, 0L, 0L, WAIT_THEN_START_WRITES); }
+    /** Waits for the writes that the previous call started, and starts writing what has changed since. */
+    public void startWrites() {
+        SYNC_FILE_RANGE.call(descriptor, 0L, 0L, WAIT_THEN_START_WRITES);
+    }
 
     /** Must be called once only. */
     @Override

@@ -17,6 +17,7 @@ import io.quorate.cluster.admin.RecoveryApi;
 import io.quorate.cluster.admin.RecoveryApi.MembershipAction;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
 /** A command that changes a group's members. Each step can be repeated, so running it again resumes it. */
@@ -130,7 +131,7 @@ abstract class MembershipCommand extends ClusterCommand {
                 printDiagnostic(progress);
                 nextProgress = Deadline.after(PROGRESS_INTERVAL);
             }
-            deadline.sleepAtMost(POLL_INTERVAL);
+            deadline.sleepAtMost(choosePollInterval());
         }
     }
 
@@ -165,7 +166,7 @@ abstract class MembershipCommand extends ClusterCommand {
                 if (!submitted && (deadline.isExpired() || refusalDeadline.isExpired())) {
                     throw e;
                 }
-                deadline.sleepAtMost(POLL_INTERVAL);
+                deadline.sleepAtMost(choosePollInterval());
             }
         }
     }
@@ -181,5 +182,12 @@ abstract class MembershipCommand extends ClusterCommand {
                                     member.id(), null, deadline.getRemaining().toMillis()),
                             deadline.getRemaining());
         }
+    }
+
+    /** The interval varies, so that retries cannot stay in step with a periodic event that makes them fail. */
+    private static Duration choosePollInterval() {
+        return POLL_INTERVAL
+                .multipliedBy(ThreadLocalRandom.current().nextInt(50, 150))
+                .dividedBy(100);
     }
 }

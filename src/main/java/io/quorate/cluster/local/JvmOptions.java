@@ -36,7 +36,8 @@ public final class JvmOptions {
             "-Xmn320m",
             "-XX:MaxTenuringThreshold=1",
             "-XX:MetaspaceSize=128m",
-            "-XX:ParallelGCThreads=4", "-XX:CICompilerCount=3",
+            "-XX:ParallelGCThreads=4",
+            "-XX:CICompilerCount=3",
             "-XX:+UseTransparentHugePages");
 
     /** Arenas grow in steps large enough for huge pages, and are few because each keeps its own peak size. */
