@@ -1,12 +1,15 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.migration.sort.SortedRun;
+import java.util.List;
+
 /**
  * The sizes that bound the memory of a build and the work that a restart repeats.
  *
  * @param minTaskBytes the least data for which a key range is divided between tasks
  * @param maxFileBytes the size at which a task starts another table file
  * @param sortBufferBytes the index entries that one worker sorts in memory
- * @param mergeFanIn the sorted runs that one task reads
+ * @param mergeFanIn the most sorted runs that one task reads
  * @param maxDrainEntries the largest delta that the apply thread copies instead of a catch-up round
  * @param maxSnapshotVerificationBytes the largest table that is verified on a snapshot, which a restart discards,
  *     instead of a checkpoint, which costs a flush
@@ -27,6 +30,13 @@ record BuildLimits(
         long sortBufferBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 12 / workerCount, MIB / 2, 24 * MIB);
         return new BuildLimits(
                 MIB, 64 * MIB, sortBufferBytes, Math.clamp(sortBufferBytes >> 14, 32, 256), 8192, 32 * MIB, 10_000);
+    }
+
+    /** Returns how many of {@code runs} one task may read. It holds a frame and an entry of each in memory. */
+    int getFanIn(List<SortedRun> runs) {
+        long maxFrameBytes =
+                runs.stream().mapToLong(SortedRun::maxFrameBytes).max().orElse(1);
+        return Math.clamp(sortBufferBytes / (2 * maxFrameBytes), 2, mergeFanIn);
     }
 
     /** Returns the size of the key ranges for a keyspace of {@code totalBytes}. */

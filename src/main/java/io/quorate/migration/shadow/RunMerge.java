@@ -53,7 +53,7 @@ final class RunMerge {
     private List<SortedRun> reduceRunCount(Part part, List<SortedRun> runs) {
         Path directory = context.tasks().getDirectory();
         return RunCombiner.reduceRunCount(
-                runs, context.limits().mergeFanIn(), context.workers(), (groupName, group) -> {
+                runs, context.limits().getFanIn(runs), context.workers(), (groupName, group) -> {
                     String name = getTaskPrefix(part) + "-" + groupName;
                     ByteReader result = context.tasks().runTask(name, (meter, output) -> {
                         SortedRun combined = RunCombiner.combineRuns(group, directory.resolve(name + ".run"), meter);

@@ -18,6 +18,7 @@ public final class RunWriter implements EntrySink, Closeable {
     private final ByteWriter lastKey = new ByteWriter();
     private final List<SortedRun.IndexEntry> indexEntries = new ArrayList<>();
     private long frameCount;
+    private int maxFrameBytes;
     private long framesPerIndexEntry = 1;
 
     /** Takes ownership of {@code file}. */
@@ -48,7 +49,7 @@ public final class RunWriter implements EntrySink, Closeable {
         if (frame.length() > 0) {
             writeFrame();
         }
-        SortedRun run = new SortedRun(file.getPath(), file.getSize());
+        SortedRun run = new SortedRun(file.getPath(), file.getSize(), maxFrameBytes);
         Frames.startFrame(frame);
         new SortedRun.Index(lastKey.toByteArray(), indexEntries).writeTo(frame);
         writeFrame();
@@ -78,6 +79,7 @@ public final class RunWriter implements EntrySink, Closeable {
     }
 
     private void writeFrame() throws IOException {
+        maxFrameBytes = Math.max(maxFrameBytes, frame.length());
         file.write(Frames.finishFrame(frame));
         frame.reset();
     }

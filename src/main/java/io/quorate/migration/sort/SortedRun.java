@@ -12,7 +12,7 @@ import java.util.List;
  * last key and a sparse index. Each entry stores the length of the key prefix that it shares with the previous entry
  * of its frame, the lengths of the key suffix and the value, the key suffix and the value.
  */
-public record SortedRun(Path path, long dataBytes) {
+public record SortedRun(Path path, long dataBytes, int maxFrameBytes) {
     static final int FORMAT_VERSION = 1;
 
     /** The first key of the data frame at {@code position}. */
@@ -39,13 +39,15 @@ public record SortedRun(Path path, long dataBytes) {
 
     /** Reads references to runs in {@code directory}. */
     public static List<SortedRun> readReferences(ByteReader reader, Path directory) {
-        return reader.readList(() -> new SortedRun(directory.resolve(reader.readString()), reader.readVarLong()));
+        return reader.readList(
+                () -> new SortedRun(directory.resolve(reader.readString()), reader.readVarLong(), reader.readVarInt()));
     }
 
     public static void writeReferences(List<SortedRun> runs, ByteWriter writer) {
         writer.writeList(runs, run -> {
             writer.writeString(String.valueOf(run.path.getFileName()));
             writer.writeVarLong(run.dataBytes);
+            writer.writeVarInt(run.maxFrameBytes);
         });
     }
 }
