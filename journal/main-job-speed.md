@@ -1,0 +1,68 @@
+# The speed of the main job
+
+## Problem
+
+The target is 500,000 rows/s at peak load, with write p99 at most 1.5 times its value from before. Neither is met. Five
+nodes and the client share one virtual machine with 32 vCPUs and one disk.
+
+## Roofline
+
+- **Disk.** A row costs about 310 bytes on each node: the row, its index entries in runs, and the same in table files. The
+  disk sustains 1.1 to 1.5 GB/s, so five nodes can reach 700,000 to 950,000 rows/s. At 1.1 GB/s, fdatasync p99 already
+  triples (table-files.md).
+- **CPU.** Peak load alone takes 17 vCPUs: SQL threads 7, the client 6.5, apply 1.7, log and replication 1.6. Compactions
+  add up to 3.7. During a migration about 6 stay idle while threads wait in run queues, and the JIT compiler takes 1 to 2.
+  That leaves about 1 vCPU for each node's build, which costs 3 µs a row when warm: about 330,000 rows/s.
+
+The first estimate, 3 spare cores a node, was wrong because a request costs far more here than assumed. A third of the SQL
+threads' time is in system calls, and no Java method stands out.
+
+## Runs
+
+3 million rows, peak load, no faults, no verification over SQL, one run each on an otherwise idle machine. The host's noise
+is as large as many of the differences,
+so only large effects count.
+
+First series: workers sleep after every millisecond of work and wait for each 256 KiB to reach the disk.
+
+| Worker policy | Workers | Rows/s | Write p99 before, during (ms) |
+|---|---|---|---|
+| `SCHED_BATCH` | paced | 158,000 | 13.0, 1,080 (noisy host) |
+| `SCHED_IDLE` | paced | 99,000 | 6.6, 47 |
+| `SCHED_IDLE` | 2 | 122,000 | 5.6, 49 |
+| `SCHED_IDLE`, 64 KiB steps | 2 | 92,000 | 6.3, 105 |
+| `SCHED_IDLE` | 4 | 164,000 | 6.4, 91 |
+| `SCHED_IDLE` | 0.6 | did not finish in about 55 s | |
+
+Second series: sleeps of at least 20 ms, writeback that waits only for the previous step, an unsorted memtable for the
+delta, compactions at nice 19, three compiler threads. These changes were not timed separately.
+
+| Worker policy | Workers | Rows/s | Write p99 before, during (ms) |
+|---|---|---|---|
+| **nice 10, 20 ms time slice** | **paced** | **188,000** | 11.7, 43 |
+| the same, 32 malloc arenas (also below) | paced | did not finish in 80 s (noisy host) | |
+| nice 10 | 3 | 186,000 | 14.8, 410 (noisy host) |
+| nice 19 | 2 | 180,000 | 9.1, 68 |
+| `SCHED_IDLE` | 3 | 123,000 | 7.5, 350 |
+| `SCHED_IDLE` | 8 | 193,000 | 9.0, 184 |
+
+`SCHED_IDLE` was dropped: it was no better, and it gives a build almost nothing on a saturated machine.
+
+## Single changes
+
+| Change | Effect by itself |
+|---|---|
+| Own table file reader and writer | 6.9 to 3.4 µs of CPU a row (table-files.md) |
+| Sort entries with inline lengths, and headers read in batches | Backfill 1,650 to 1,360 ns a row, one node, third build of a JVM |
+| Unsorted memtable for the first delta generation | Apply threads of five nodes 3.3 to 1.8 vCPUs during the backfill. The sort moves to the flush, which takes 2.5 to 4.5 vCPUs for 2 s. |
+| The primary shares its commit latency | Before, only the primary backed off and ended 15 s behind on separate machines. Not timed by itself. |
+| Deferred compactions | Compaction threads during verification 8 to 12 vCPUs before, 0 after. The work moves to after the cut-over. The run after it was on a slower machine (158,000 rows/s), so its gain in time is not measured. |
+| No grace period from a resumed build's first second | One run had waited 1.1 s of 17 s for such a node. Not timed again by itself. |
+
+## What remains
+
+- The first 4 s of a migration in a new process copy almost nothing, because the build's code is compiled then. Warming it
+  up at start, or an ahead-of-time profile, was not tried.
+- Write p99 is several times its earlier value even at the pacer's floor. Run queue waits and the shared disk both
+  contribute; their shares were not separated.
+- The foreground cost bounds everything else on one machine.
