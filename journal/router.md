@@ -43,3 +43,10 @@ router had the new primary 8, 1 and 1 ms after its promotion.
 Replicating them would make `GET_LOCK` a commit, and would need leases to free the locks of dead routers. They stay in the
 primary's memory instead. Routers restore them at once, and a new primary grants no other lock for 2 s. A session that
 cannot restore its lock is closed. No replicated data depends on that timer.
+
+## Session state of a recovered response
+
+The insert id in a response does not determine `LAST_INSERT_ID()`: an explicit id sets only the first, and
+`LAST_INSERT_ID(0)` only the second. The session result therefore holds the new value whenever it changes. User variables
+can be large, and 50,000 results are kept, so `:=` in an autocommit write is refused instead. In a transaction it is
+safe, because a lost response there ends in error 1213.

@@ -89,10 +89,28 @@ class SessionTest extends EngineTestBase {
     void recordsResultUnderCommitTag() {
         first.updateSession(session -> session.setCommitTag(new CommitTag(77, 2)));
         first.executeAll("INSERT INTO t (n) VALUES (1), (2)", "BEGIN", "DELETE FROM t");
-        assertThat(engine.findSessionResult(77)).isEqualTo(new SessionResult(77, 2, 2, 3));
+        assertThat(engine.findSessionResult(77)).isEqualTo(new SessionResult(77, 2, 2, 3, 3L));
         first.updateSession(session -> session.setCommitTag(new CommitTag(77, 4)));
         first.executeAll("BEGIN");
         assertThat(engine.findSessionResult(77)).isEqualTo(new SessionResult(77, 3, 0, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SET autocommit = 1; UPDATE t SET n = (@v := 77); error 1235; 0|0
+            SET autocommit = 1; UPDATE IGNORE t SET n = (@v := 77); error 1235; 0|0
+            SET autocommit = 1; UPDATE t SET n := 77; ok 2; 2|0
+            SET autocommit = 1; INSERT IGNORE INTO t (n) VALUES (@v := 77); error 1235; 0|0
+            SET autocommit = 1; SELECT @v := 77 FROM t LIMIT 1 FOR UPDATE; 77; 0|77
+            SET autocommit = 0; UPDATE t SET n = (@v := 77); ok 2; 2|77
+            BEGIN; UPDATE t SET n = (@v := 77); ok 2; 2|77
+            """)
+    void refusesAssignmentUnderCommitTagOnlyInAutocommitWrite(
+            String setup, String statement, String expectedResult, String expectedState) {
+        first.executeAll("SET @v = 0", setup);
+        first.updateSession(session -> session.setCommitTag(new CommitTag(77, 2)));
+        assertThat(first.execute(statement)).isEqualTo(expectedResult);
+        assertThat(first.execute("SELECT COUNT(*), @v FROM t WHERE n = 77")).isEqualTo(expectedState);
     }
 
     @Test

@@ -246,8 +246,8 @@ final class RelaySession implements ResponseTarget {
             // Only the implicit commit that precedes the statement took effect.
             return false;
         }
-        if (result.insertId() != 0) {
-            session.setLastInsertId(result.insertId());
+        if (result.lastInsertId() != null) {
+            session.setLastInsertId(result.lastInsertId());
         }
         sink.completeUpdate(new UpdateResult(result.affectedRows(), result.insertId(), ""));
         return true;

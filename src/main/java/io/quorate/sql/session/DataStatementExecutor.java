@@ -89,6 +89,9 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 if (!hasIgnore(statement)) {
                     execution.enforceStrictMode();
                 }
+                if (execution.getCommitTag() != null && !transactions.isMultiStatement()) {
+                    execution.effects.refuseAssignments();
+                }
                 result = write.executeWrite(execution);
             } else {
                 runner.results.setBarrier(() -> confirmObservations(transaction, epoch));

@@ -101,10 +101,15 @@ final class Execution implements ExecutionContext, StatementContext {
 
     @Nullable
     SessionResult createSessionResult(UpdateResult result) {
+        long lastInsertId = effects.getLastInsertId();
         return commitTag == null
                 ? null
                 : new SessionResult(
-                        commitTag.sessionId(), commitTag.sequence(), result.affectedRows(), result.insertId());
+                        commitTag.sessionId(),
+                        commitTag.sequence(),
+                        result.affectedRows(),
+                        result.insertId(),
+                        lastInsertId == session.getLastInsertId() ? null : lastInsertId);
     }
 
     /** Commits the open transaction before this statement, under the sequence number that precedes its own. */

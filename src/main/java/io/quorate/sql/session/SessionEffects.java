@@ -2,6 +2,7 @@ package io.quorate.sql.session;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.SessionOptions;
@@ -26,6 +27,7 @@ final class SessionEffects implements SessionAccess {
     private final ExecutionControl control;
     private @Nullable Long assignedInsertId;
     private boolean irreversible;
+    private boolean assignmentsRefused;
 
     SessionEffects(SqlSession session, ExecutionControl control) {
         this.session = session;
@@ -34,6 +36,11 @@ final class SessionEffects implements SessionAccess {
 
     boolean isIrreversible() {
         return irreversible;
+    }
+
+    /** For a write whose response a router may recover from the session result, which holds no user variables. */
+    void refuseAssignments() {
+        assignmentsRefused = true;
     }
 
     long getAssignedInsertId() {
@@ -85,6 +92,10 @@ final class SessionEffects implements SessionAccess {
 
     @Override
     public void setUserVariable(String name, @Nullable Object value) {
+        if (assignmentsRefused) {
+            throw SqlException.unsupported(
+                    "@" + name + " := in an autocommit write through a router; run it between BEGIN and COMMIT");
+        }
         beginIrreversibleEffect();
         session.state.setUserVariable(name, value);
     }

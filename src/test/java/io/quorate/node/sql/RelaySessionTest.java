@@ -46,10 +46,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Acts as a router against a node whose commits and epochs the test controls. */
 class RelaySessionTest {
     private static final long SESSION_ID = -1;
+    private static final long INITIAL_LAST_INSERT_ID = 99;
     private static final String PASSWORD = "password";
 
     private final List<SocketClient> connections = new ArrayList<>();
@@ -164,6 +167,24 @@ class RelaySessionTest {
         assertCounterEquals(1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            INSERT INTO items VALUES (NULL); 1
+            INSERT INTO items VALUES (7); 99
+            UPDATE t SET n = LAST_INSERT_ID(n + 5); 5
+            UPDATE t SET n = LAST_INSERT_ID(n) + 1; 0
+            """)
+    void recoversLastInsertIdOfCommittedStatement(String statement, long expected) throws IOException {
+        engine.openSession().executeAll("CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY)");
+
+        Response original = executeQuery(attachSession(1, 1), statement, Request.FIRST_ATTEMPT);
+        Response recovered = executeQuery(attachSession(2, 1), statement, 0);
+
+        assertThat(TestPackets.decodePacket(recovered.packets()).getType()).isEqualTo(Responses.OK);
+        assertThat(original.update().lastInsertId()).isEqualTo(expected);
+        assertThat(recovered.update().lastInsertId()).isEqualTo(expected);
+    }
+
     private SocketClient sendAttach(int generation, long epoch) throws IOException {
         SocketClient connection =
                 new SocketClient(ports.getLayout().nodeBasePort(), RelayMessage.ROUTER_USER, "token", "");
@@ -177,7 +198,7 @@ class RelaySessionTest {
                 new Login(
                         100, Credentials.ADMIN_USER, "host", "test", Capabilities.SUPPORTED, Collation.DEFAULT.getId()),
                 new PasswordProof(plugin, nonce, plugin.computeProof(PASSWORD, nonce), new byte[0]),
-                new SessionState(false, false, 0, 0, Map.of()))));
+                new SessionState(false, false, INITIAL_LAST_INSERT_ID, 0, Map.of()))));
         return connection;
     }
 
@@ -194,8 +215,18 @@ class RelaySessionTest {
     }
 
     private static void sendIncrement(SocketClient connection, long retryAfterIndex) throws IOException {
-        connection.sendBytes(RelayCodec.encodeMessage(
-                new Request(2, retryAfterIndex, 0, TestPackets.createQuery("UPDATE t SET n = n + 1"))));
+        sendQuery(connection, "UPDATE t SET n = n + 1", retryAfterIndex);
+    }
+
+    private static void sendQuery(SocketClient connection, String query, long retryAfterIndex) throws IOException {
+        connection.sendBytes(
+                RelayCodec.encodeMessage(new Request(2, retryAfterIndex, 0, TestPackets.createQuery(query))));
+    }
+
+    private static Response executeQuery(SocketClient connection, String query, long retryAfterIndex)
+            throws IOException {
+        sendQuery(connection, query, retryAfterIndex);
+        return (Response) readMessage(connection);
     }
 
     /** Returns the packet that the client would receive. */
