@@ -13,6 +13,7 @@ Seeds refer to the simulator as it was when the bug was found.
 | A node reported its readmission before that was fsynced. | It was given a vote, crashed and restarted stale, which left no majority. | Simulator, seed 885933 | It reports the earlier trust until the fsync. `reportsNewMemberAsVerifiedOnlyOnceThatIsDurable` |
 | A snapshot transfer did not check the group identity. | After a recovery, an old member could supply diverged tables. | Review of `node.snapshot` | The request carries the identity. |
 | A replica could flush tables beyond a divergent log tail whose truncation was not durable. | A recovery from that node after a power loss would apply the tail. | Designing `group recover` | The commit index waits for the truncation's fsync. |
+| The primary stops its stream to a node when it appends that node's removal, so the node never learned of it. A retired node knew, but did not check. | Both answered direct reads with old data until stopped. | Review | The primary answers a non-member's probe with `NotMember`, and both refuse reads. `MembershipIT`, `GroupRecoveryIT` |
 | The design keyed the disk witness by a disk id. | Erase a disk, rejoin, restore a copy of the first disk: it matched the witness that it had left behind. | Review of the design, before any code | The witness is keyed by node, and has a random id that changes when trust is lowered. |
 
 ## Failures that were the simulation's own

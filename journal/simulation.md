@@ -24,3 +24,8 @@ three interrupted promotions in one order. The checker therefore also rejects an
 **Fidelity against speed.** Real log files and RocksDB would cost about a second for each seed, by estimate. The
 simulator models the weakest storage that `LogStorage` allows instead, at about 6 ms of CPU for each seed of 6,000
 events. It does not run the threads of `node`, the segment format or the shadow table builder.
+
+**Long runs.** At commit dba38ac, `bin/simulate 0 1000000` passed in 7 min on 10 threads: 5.9 billion events, 4,426,756
+promotions and 602,931 cut-overs. That simulator never called `onTransferProgress`. In half of the seeds, a large message
+can now delay its link for up to 3 s while both ends report progress. With that, `bin/simulate 0 200000` passed in 79 s
+on 12 threads: 1.2 billion events, 9,632,432 progress reports, 860,335 promotions and 120,321 cut-overs.

@@ -1,6 +1,7 @@
 package io.quorate.replication;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the protocol's state changes on the protocol thread. No method may block or call into the protocol. */
 public interface ReplicationListener {
@@ -18,6 +19,9 @@ public interface ReplicationListener {
 
     /** Called once in a process run. The node serves no read until it has applied {@code barrierIndex}. */
     void onReadBarrier(long barrierIndex);
+
+    /** The node has learned that it is not a member, and serves no read until a call with a null {@code reason}. */
+    void onExclusionChanged(@Nullable String reason);
 
     /**
      * The log no longer continues the tables. The node must durably install a peer's tables with an applied index of at

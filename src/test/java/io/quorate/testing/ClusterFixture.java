@@ -7,6 +7,7 @@ import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.MemoryProfile;
+import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.local.LaunchOptions;
 import io.quorate.cluster.local.LocalCluster;
@@ -131,8 +132,12 @@ public final class ClusterFixture
     }
 
     public Connection connectToNode(String id) throws SQLException {
+        return connectToNode(getConfig().getNode(id));
+    }
+
+    public Connection connectToNode(NodeConfig node) throws SQLException {
         return DriverManager.getConnection(
-                "jdbc:mysql://" + getConfig().getNode(id).sqlAddress() + "/",
+                "jdbc:mysql://" + node.sqlAddress() + "/",
                 Credentials.ADMIN_USER,
                 cluster.getCredentials().adminPassword());
     }

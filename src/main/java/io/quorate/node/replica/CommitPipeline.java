@@ -107,6 +107,12 @@ final class CommitPipeline implements CommitService {
 
     @Override
     public void checkReadable() {
+        String exclusionReason = state.getExclusionReason();
+        if (exclusionReason != null) {
+            throw new SqlException(
+                    ErrorCode.WRITE_REFUSED,
+                    "Node %s serves no reads: %s".formatted(state.getNodeId(), exclusionReason));
+        }
         if (!state.isServingReads()) {
             throw new SqlException(
                     ErrorCode.WRITE_REFUSED,

@@ -6,6 +6,7 @@ import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The state that the replication thread publishes to all other threads. */
 final class ReplicaState {
@@ -13,7 +14,8 @@ final class ReplicaState {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile RoleState roleState;
     private volatile Membership membership = Membership.EMPTY;
-    private volatile boolean servingReads;
+    private volatile boolean readBarrierApplied;
+    private volatile @Nullable String exclusionReason;
 
     ReplicaState(NodeId nodeId, long epoch) {
         this.nodeId = nodeId;
@@ -33,7 +35,12 @@ final class ReplicaState {
     }
 
     boolean isServingReads() {
-        return servingReads;
+        return readBarrierApplied && exclusionReason == null;
+    }
+
+    @Nullable
+    String getExclusionReason() {
+        return exclusionReason;
     }
 
     void addListener(Runnable listener) {
@@ -50,9 +57,14 @@ final class ReplicaState {
         listeners.forEach(Runnable::run);
     }
 
+    void publishExclusion(@Nullable String reason) {
+        exclusionReason = reason;
+        listeners.forEach(Runnable::run);
+    }
+
     void startServingReads() {
-        if (!servingReads) {
-            servingReads = true;
+        if (!readBarrierApplied) {
+            readBarrierApplied = true;
             listeners.forEach(Runnable::run);
         }
     }

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the I/O-free protocol to the log, the peers and the apply thread. Its state is confined to the replication thread. */
 public final class ReplicationDriver implements AutoCloseable {
@@ -177,6 +178,11 @@ public final class ReplicationDriver implements AutoCloseable {
         @Override
         public void onReadBarrier(long barrierIndex) {
             readBarrierIndex = barrierIndex;
+        }
+
+        @Override
+        public void onExclusionChanged(@Nullable String reason) {
+            state.publishExclusion(reason);
         }
 
         @Override

@@ -46,6 +46,9 @@ public sealed interface Message {
     /** Answers a probe. {@code primaryLost} is false while the sender has a primary or takes part in a promotion. */
     record ProbeReply(long token, boolean primaryLost, NodeReport report) implements Message {}
 
+    /** The primary's additional answer to a probe from a node that is not in its membership. */
+    record NotMember() implements Message {}
+
     /** Asks the recipient to fence the epoch after the envelope's. */
     record Nominate(boolean switchover) implements Message {}
 

@@ -6,6 +6,7 @@ import io.quorate.replication.RoleState;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message.FromPrimary;
 import io.quorate.replication.message.Message.Nominate;
+import io.quorate.replication.message.Message.NotMember;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.Message.TailRequest;
@@ -24,6 +25,9 @@ final class ReplicaRole implements RoleHandler {
 
     /** Present exactly while the node has lost the primary. */
     private @Nullable Prober prober;
+
+    /** Affects reads only: the removal may be uncommitted, so the node still probes and votes. */
+    private boolean removed;
 
     private String cause;
 
@@ -59,6 +63,7 @@ final class ReplicaRole implements RoleHandler {
             when current && sender.equals(expectedPrimary) -> handlePrimaryLoss(sender + " stepped down or restarted");
             case ProbeReply reply when prober != null -> prober.onReply(sender, envelope.epoch(), reply);
             case Probe _ when prober != null -> prober.onPeerProbing(sender);
+            case NotMember _ when prober != null -> removed = true;
             case TailRequest request when promise != null -> promise.onTailRequest(request);
             case Nominate(boolean switchover)
             when current && (switchover || prober != null) -> {
@@ -81,6 +86,7 @@ final class ReplicaRole implements RoleHandler {
         lastContactMillis = node.nowMillis;
         promise = null;
         prober = null;
+        removed = false;
         return receiver;
     }
 
@@ -125,6 +131,10 @@ final class ReplicaRole implements RoleHandler {
         }
         node.send(nomination.nominee(), nomination.highestEpoch(), new Nominate(false));
         return this;
+    }
+
+    boolean isRemoved() {
+        return removed;
     }
 
     boolean hasLostPrimary() {

@@ -21,11 +21,13 @@ import io.quorate.replication.message.Message.CreateGroup;
 import io.quorate.replication.message.Message.Fence;
 import io.quorate.replication.message.Message.FenceReply;
 import io.quorate.replication.message.Message.FromPrimary;
+import io.quorate.replication.message.Message.NotMember;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.NodeReport;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
     private @Nullable GroupCreation creation;
     private @Nullable RoleState publishedState;
     private @Nullable Membership publishedMembership;
+    private @Nullable String publishedExclusion;
     private boolean started;
     private long lastPollMillis;
 
@@ -85,6 +88,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
         } while (role != polledRole);
         node.log.requestSync(node.nowMillis);
         publishMembership();
+        publishExclusion();
         waiters.poll(publishRoleState(), this::findProblem);
         return Math.clamp(role.getDeadlineMillis() - node.nowMillis, 1, heartbeatIntervalMillis);
     }
@@ -135,6 +139,9 @@ public final class ReplicationEngine implements ReplicationProtocol {
         long epoch = envelope.epoch();
         switch (envelope.message()) {
             case Fence(long token) -> onFence(sender, epoch, token);
+            case Probe _
+            when role instanceof PrimaryRole && node.getMembership().findMember(sender) == null ->
+                node.send(sender, new NotMember());
             case FromPrimary _
             when epoch < node.getEpoch() -> node.send(sender, new AppendReply(0, 0, null, false, node.createReport()));
             case FromPrimary _ -> onPrimaryMessage(sender, envelope);
@@ -191,6 +198,14 @@ public final class ReplicationEngine implements ReplicationProtocol {
         if (!membership.equals(publishedMembership)) {
             publishedMembership = membership;
             node.listener.onMembershipChanged(membership);
+        }
+    }
+
+    private void publishExclusion() {
+        String reason = findExclusionReason();
+        if (!Objects.equals(reason, publishedExclusion)) {
+            publishedExclusion = reason;
+            node.listener.onExclusionChanged(reason);
         }
     }
 
@@ -321,9 +336,19 @@ public final class ReplicationEngine implements ReplicationProtocol {
                 findProblem());
     }
 
-    private @Nullable String findProblem() {
+    private @Nullable String findExclusionReason() {
         if (recovery.isRetired()) {
             return recovery.describeRetirement();
+        }
+        return role instanceof ReplicaRole replica && replica.isRemoved()
+                ? "node %s was removed from its group; stop it, or run 'quorate node add %1$s'".formatted(node.id)
+                : null;
+    }
+
+    private @Nullable String findProblem() {
+        String exclusionReason = findExclusionReason();
+        if (exclusionReason != null) {
+            return exclusionReason;
         }
         return role instanceof ReplicaRole replica ? replica.findProblem() : null;
     }

@@ -48,6 +48,8 @@ class GroupRecoveryIT {
                             .findStatus(cluster.getConfig().getNode(id).httpAddress(), ClusterFixture.TIMEOUT)
                             .filter(status -> status.trust() == NodeStatus.Trust.STALE && status.primary() == null)
                             .isPresent());
+            table.waitForReadRefusal(
+                    cluster.getConfig().getNode(id), "the group was recovered or restored without node " + id);
         }
         assertThat(table.listVoterIds()).containsExactly(survivor);
         assertThat(cluster.runCommand("node", "add", oldMembers.getFirst())

@@ -51,6 +51,7 @@ class MembershipIT {
     void replacesRunningPrimaryUnderWritesWhileNodesAndRouterKeepTheOldClusterFile() throws Exception {
         RecoveryFixture table = new RecoveryFixture(cluster);
         String oldId = cluster.waitForPrimary(GROUP);
+        NodeConfig oldNode = cluster.getConfig().getNode(oldId);
         assertThat(cluster.runCommand("node", "replace", oldId)
                         .assertExitCode(3)
                         .stderr())
@@ -71,6 +72,7 @@ class MembershipIT {
             }
             replacement.join().assertExitCode(0);
             assertThat(table.listVoterIds()).hasSize(5).contains("g1-n6").doesNotContain(oldId);
+            table.waitForReadRefusal(oldNode, "was removed from its group");
 
             cluster.runCommand("switchover", GROUP, "--to=g1-n6", "--yes").assertExitCode(0);
             statement.execute(table.createInsert(1));

@@ -1,7 +1,9 @@
 package io.quorate.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
@@ -45,8 +47,12 @@ final class RecoveryFixture {
     }
 
     List<String> readRows(String nodeId) throws SQLException {
+        return readRows(cluster.getConfig().getNode(nodeId));
+    }
+
+    private List<String> readRows(NodeConfig node) throws SQLException {
         List<String> rows = new ArrayList<>();
-        try (Connection connection = cluster.connectToNode(nodeId);
+        try (Connection connection = cluster.connectToNode(node);
                 Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery("SELECT id, label FROM shop.items ORDER BY id")) {
             while (result.next()) {
@@ -54,6 +60,14 @@ final class RecoveryFixture {
             }
         }
         return rows;
+    }
+
+    void waitForReadRefusal(NodeConfig node, String expectedReason) {
+        ClusterFixture.waitUntil(
+                node.id() + " refuses reads with the reason: " + expectedReason,
+                () -> catchThrowable(() -> readRows(node)) instanceof SQLException error
+                        && error.getErrorCode() == 1290
+                        && error.getMessage().contains(expectedReason));
     }
 
     void assertCompleteOnEveryMember() throws SQLException {

@@ -21,6 +21,7 @@ import io.quorate.replication.message.Message.Fence;
 import io.quorate.replication.message.Message.FenceReply;
 import io.quorate.replication.message.Message.MarkStale;
 import io.quorate.replication.message.Message.Nominate;
+import io.quorate.replication.message.Message.NotMember;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.Message.ReadBarrier;
@@ -59,6 +60,7 @@ class MessageCodecTest {
                 new ReadBarrier(-16, 17),
                 new Probe(-18),
                 new ProbeReply(-19, true, report),
+                new NotMember(),
                 new Nominate(true),
                 new Fence(-20),
                 new FenceReply(-21, true, report),

@@ -68,6 +68,7 @@ final class FaultInjector {
         network.lossProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.02, 0.2));
         network.duplicationProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.05));
         network.reorderProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.02, 0.3));
+        network.slowTransferProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.01, 0.1));
     }
 
     /** Returns whether {@code machine} has lost state that it has not regained by a readmission. */
@@ -212,6 +213,7 @@ final class FaultInjector {
         network.lossProbability = 0;
         network.duplicationProbability = 0;
         network.reorderProbability = 0;
+        network.slowTransferProbability = 0;
         group.machines.forEach(FaultInjector::repairMachine);
     }
 }

@@ -52,6 +52,17 @@ class MembershipScenarioTest extends GroupScenario {
     }
 
     @Test
+    void excludesRemovedNodeUntilItIsAddedAgain() {
+        changeMembership(new MembershipChange.Remove(n5.id));
+        group.waitUntil("the exclusion of n5", () -> n5.process.exclusionReason != null);
+        assertThat(n5.getStatus().problem()).contains("was removed from its group");
+
+        changeMembership(new MembershipChange.AddNonVoter(n5.id, ""));
+
+        group.waitUntil("the end of the exclusion of n5", () -> n5.process.exclusionReason == null);
+    }
+
+    @Test
     void removedMembersCannotPromoteWithTheVoteOfANodeThatAwaitsASnapshot() {
         group.isolate(n4, n5);
         changeMembership(new MembershipChange.Remove(n4.id));

@@ -19,6 +19,16 @@ class NetworkFaultScenarioTest extends GroupScenario {
     }
 
     @Test
+    void keepsPrimaryWhileTransfersLongerThanTheTimeoutMakeProgress() {
+        long durationMillis = 5L * SimulatedGroup.SETTINGS.primaryTimeoutMillis();
+
+        Stream.of(n2, n3, n4, n5).forEach(replica -> group.network.startSlowTransfer(n1, replica, durationMillis));
+
+        assertNoPromotion();
+        commitWrites(1);
+    }
+
+    @Test
     void appliesNoUncommittedEntryOnReplica() {
         long commitIndex = group.checker.getCommitIndex();
         group.isolate(n3, n4, n5);

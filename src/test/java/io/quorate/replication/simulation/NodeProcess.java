@@ -33,6 +33,7 @@ final class NodeProcess implements ReplicationListener {
     RoleState roleState = new RoleState(Role.REPLICA, 0, null);
     Membership membership = Membership.EMPTY;
     long commitIndex;
+    String exclusionReason;
 
     private final SimulatedGroup group;
     private final Scheduler scheduler;
@@ -121,6 +122,12 @@ final class NodeProcess implements ReplicationListener {
         }
     }
 
+    void reportTransferProgress(Machine peer) {
+        scheduler.trace(machine, "has transfer progress with", peer);
+        group.checker.countEvent("transfer progress reports");
+        protocol.onTransferProgress(peer.id);
+    }
+
     boolean isPaused() {
         return paused;
     }
@@ -165,6 +172,11 @@ final class NodeProcess implements ReplicationListener {
     @Override
     public void onReadBarrier(long barrierIndex) {
         clients.onReadBarrier(barrierIndex);
+    }
+
+    @Override
+    public void onExclusionChanged(String reason) {
+        exclusionReason = reason;
     }
 
     @Override

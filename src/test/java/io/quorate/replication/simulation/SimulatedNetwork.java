@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 /** Delivers messages between machines, in order on each link unless a fault is set. */
 final class SimulatedNetwork {
     private static final int MAX_MACHINE_COUNT = 16;
+    private static final int PROGRESS_INTERVAL_MILLIS = 50;
 
     private static final class Link {
         boolean blocked;
@@ -17,6 +18,7 @@ final class SimulatedNetwork {
     double lossProbability;
     double duplicationProbability;
     double reorderProbability;
+    double slowTransferProbability;
     int latencyMicros = 200;
 
     private final Scheduler scheduler;
@@ -65,10 +67,27 @@ final class SimulatedNetwork {
             scheduler.scheduleMillis(scheduler.drawLogUniform(3000), action);
             return;
         }
+        if (large && scheduler.drawChance(slowTransferProbability)) {
+            startSlowTransfer(sender, recipient, scheduler.drawLogUniform(3000));
+        }
         long nowMicros = scheduler.getNowMicros();
         link.lastDeliveryMicros =
                 Math.max(link.lastDeliveryMicros, nowMicros + latencyMicros + scheduler.random.nextInt(latencyMicros));
         scheduler.scheduleMicros(link.lastDeliveryMicros - nowMicros, action);
+    }
+
+    /** Delays the link's next messages by {@code durationMillis}, during which both ends observe progress. */
+    void startSlowTransfer(Machine sender, Machine recipient, long durationMillis) {
+        Link link = getLink(sender, recipient);
+        link.lastDeliveryMicros = Math.max(link.lastDeliveryMicros, scheduler.getNowMicros() + 1000 * durationMillis);
+        for (long delayMillis = 0; delayMillis < durationMillis; delayMillis += PROGRESS_INTERVAL_MILLIS) {
+            scheduler.scheduleMillis(delayMillis, () -> {
+                if (!link.blocked) {
+                    sender.execute(process -> process.reportTransferProgress(recipient));
+                    recipient.execute(process -> process.reportTransferProgress(sender));
+                }
+            });
+        }
     }
 
     private Link getLink(Machine sender, Machine recipient) {

@@ -29,6 +29,7 @@ class SimulatorTest {
                         "confirmed reads",
                         "promotions",
                         "snapshots",
+                        "transfer progress reports",
                         "cut-overs",
                         "migration rollbacks",
                         "nodes left out of a cut-over",
