@@ -99,13 +99,16 @@ class SessionTest extends EngineTestBase {
     @CsvSource(delimiter = ';', textBlock = """
             SET autocommit = 1; UPDATE t SET n = (@v := 77); error 1235; 0|0
             SET autocommit = 1; UPDATE IGNORE t SET n = (@v := 77); error 1235; 0|0
+            SET autocommit = 1; UPDATE t SET n = 77 + GET_LOCK('a', 0); error 1235; 0|0
+            SET autocommit = 1; UPDATE t SET n = 77 + RELEASE_LOCK('a'); error 1235; 0|0
+            SET autocommit = 1; UPDATE t SET n = 77 + RELEASE_ALL_LOCKS(); error 1235; 0|0
             SET autocommit = 1; UPDATE t SET n := 77; ok 2; 2|0
             SET autocommit = 1; INSERT IGNORE INTO t (n) VALUES (@v := 77); error 1235; 0|0
             SET autocommit = 1; SELECT @v := 77 FROM t LIMIT 1 FOR UPDATE; 77; 0|77
             SET autocommit = 0; UPDATE t SET n = (@v := 77); ok 2; 2|77
             BEGIN; UPDATE t SET n = (@v := 77); ok 2; 2|77
             """)
-    void refusesAssignmentUnderCommitTagOnlyInAutocommitWrite(
+    void refusesStateChangeUnderCommitTagOnlyInAutocommitWrite(
             String setup, String statement, String expectedResult, String expectedState) {
         first.executeAll("SET @v = 0", setup);
         first.updateSession(session -> session.setCommitTag(new CommitTag(77, 2)));

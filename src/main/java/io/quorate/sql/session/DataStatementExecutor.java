@@ -90,7 +90,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                     execution.enforceStrictMode();
                 }
                 if (execution.getCommitTag() != null && !transactions.isMultiStatement()) {
-                    execution.effects.refuseAssignments();
+                    execution.effects.refuseStateChanges();
                 }
                 result = write.executeWrite(execution);
             } else {

@@ -27,7 +27,7 @@ final class SessionEffects implements SessionAccess {
     private final ExecutionControl control;
     private @Nullable Long assignedInsertId;
     private boolean irreversible;
-    private boolean assignmentsRefused;
+    private boolean stateChangesRefused;
 
     SessionEffects(SqlSession session, ExecutionControl control) {
         this.session = session;
@@ -38,9 +38,16 @@ final class SessionEffects implements SessionAccess {
         return irreversible;
     }
 
-    /** For a write whose response a router may recover from the session result, which holds no user variables. */
-    void refuseAssignments() {
-        assignmentsRefused = true;
+    /** For a write whose response a router may recover from the session result, which holds no session state. */
+    void refuseStateChanges() {
+        stateChangesRefused = true;
+    }
+
+    private void checkStateChangeAllowed(String operation) {
+        if (stateChangesRefused) {
+            throw SqlException.unsupported(
+                    operation + " in an autocommit write through a router; run it between BEGIN and COMMIT");
+        }
     }
 
     long getAssignedInsertId() {
@@ -92,10 +99,7 @@ final class SessionEffects implements SessionAccess {
 
     @Override
     public void setUserVariable(String name, @Nullable Object value) {
-        if (assignmentsRefused) {
-            throw SqlException.unsupported(
-                    "@" + name + " := in an autocommit write through a router; run it between BEGIN and COMMIT");
-        }
+        checkStateChangeAllowed("@" + name + " :=");
         beginIrreversibleEffect();
         session.state.setUserVariable(name, value);
     }
@@ -128,6 +132,7 @@ final class SessionEffects implements SessionAccess {
 
     @Override
     public boolean acquireNamedLock(String name, Duration timeout) {
+        checkStateChangeAllowed("GET_LOCK");
         beginIrreversibleEffect();
         long epoch = session.getReadEpoch();
         if (epoch > FIRST_EPOCH) {
@@ -140,6 +145,7 @@ final class SessionEffects implements SessionAccess {
 
     @Override
     public @Nullable Boolean releaseNamedLock(String name) {
+        checkStateChangeAllowed("RELEASE_LOCK");
         beginIrreversibleEffect();
         session.state.markChanged();
         return session.services.namedLocks.releaseLock(name, session);
@@ -147,6 +153,7 @@ final class SessionEffects implements SessionAccess {
 
     @Override
     public long releaseAllNamedLocks() {
+        checkStateChangeAllowed("RELEASE_ALL_LOCKS");
         beginIrreversibleEffect();
         session.state.markChanged();
         return session.services.namedLocks.releaseAll(session);
