@@ -39,9 +39,11 @@ public final class Demo {
     private static final String MIGRATION_ID = "demo";
     private static final String PROBE_TABLE = TableLayout.DATABASE + ".refused_writes";
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(10);
-    private static final int MAX_ROW_COUNT = 3_000_000;
+    private static final int MAIN_JOB_ROW_COUNT = 3_000_000;
     private static final int MIN_ROW_COUNT = 50_000;
     private static final int PEAK_LOAD_CORE_COUNT = 32;
+    /** The share of the main job's table and load at which the demo takes about two minutes. */
+    private static final double MAX_SHARE = 0.5;
     /** The backfill is limited to this duration, so that there is time to follow it. */
     private static final int MIN_BACKFILL_SECONDS = 15;
 
@@ -88,13 +90,13 @@ public final class Demo {
 
     /** Table and load shrink faster than the core count, to leave a small machine enough CPU for five JVMs. */
     public static BenchSettings createSettings(int coreCount, long seed, Consumer<String> log) {
-        double share = Math.pow(Math.min(1.0, (double) coreCount / PEAK_LOAD_CORE_COUNT), 1.6);
+        double share = Math.min(MAX_SHARE, Math.pow((double) coreCount / PEAK_LOAD_CORE_COUNT, 1.6));
         LoadSettings load = LoadSettings.PEAK.withRates((int) (share * LoadSettings.PEAK_WRITES_PER_SECOND), (int)
                 (share * LoadSettings.PEAK_READS_PER_SECOND));
         return new BenchSettings(
                 TableShape.ORDERS,
                 TableChange.MAIN_JOB,
-                Math.max(MIN_ROW_COUNT, (int) (share * MAX_ROW_COUNT)),
+                Math.max(MIN_ROW_COUNT, (int) (share * MAIN_JOB_ROW_COUNT)),
                 seed,
                 load,
                 Duration.ofSeconds(8),
