@@ -21,6 +21,6 @@ Seeds refer to the simulator as it was when the bug was found.
 | Failure | Cause | Change |
 |---|---|---|
 | A new member never caught up (2 of 340,000 seeds) | The scaled-down window held 25 entries, less than the load during one 450 ms fsync. | The window holds 62 entries. Slow disks stay slow during the liveness check. |
-| No primary after the faults (seed 288697) | A removal raised the number of verified nodes required, after the one point at which the test applied `trust-disk`. | The test applies the documented rule every 5 s. |
-| A migration never ended (544 of 20,000) | Two nodes dead and one build failed: no majority can be ready, and the dead nodes may return. This is a limit of the product; the operator starts a node or cancels. | Runs with failing builds leave no node dead. |
+| No primary after the faults (seed 288697) | A removal raised the number of verified nodes required, after the one point at which the test applied `trust-disk`. | The test applied the rule every 5 s. That was weaker, and [is reverted](test-change-review.md#restored-checks). |
+| A migration never ended (544 of 20,000) | Two nodes dead and one build failed: no majority can be ready, and the dead nodes may return. This is a limit of the product; the operator starts a node or cancels. | In that state only, the test [starts the stopped nodes once](test-change-review.md#restored-checks). |
 | A replacement never ended (seed 13933) | At a fixed 100 ms retry interval, the test moved the primary away just as often as a migration moved it back. | The interval is random. |

@@ -10,3 +10,19 @@ touches a safety check; the four in the simulator concern its final liveness che
 | `trust-disk` is applied every 5 s instead of once. | Slightly weaker. It is applied only while the intact nodes are no sufficient set, but that is judged by the product's own trust states, so a readmission that stalls late in a run would be repaired instead of reported. |
 | Runs with failing builds leave no node dead. | **Weaker.** It exempts every such run, also those in which enough nodes could still become ready, so liveness with both a failed build and a dead node is untested. The original failure is a real limit of P4, which docs/guarantees.md states. |
 | The replacement's retry interval is random. | **Not shown to be the test's own failure.** `quorate node replace` still retries at a fixed interval, and a switchover chooses its target without regard to failed builds, so the same cycle may be possible in the product. It would delay a replacement until its timeout and lose nothing. |
+
+## Restored checks
+
+| Check | Now |
+|---|---|
+| `trust-disk` | Applied at most once, when the faults end, as originally. |
+| Failed builds with dead nodes | Generated again. The one exempt state: a migration is running, builds have failed on a minority of the voters, and only stopped voters could complete a ready majority. After 2 s in that state the simulated operator starts the stopped nodes, once in a run, and every migration must end within the usual 30 s. |
+
+Seeds 0 to 349,999 pass, as do 677257 and 885933. Of the first 100,000, 8,872 use `trust-disk` and 1,733 reach the exempt
+state; `SimulatorTest` requires both to occur. The fault schedule has changed since seed 288697 failed, so its pass does not
+replay that failure.
+
+A first version let the operator act only after the 30 s timeout, and failed 3 of 100,000 seeds (28931, 44601, 66204, in the
+schedule before 07568f4). The wait itself left the stopped node about 2,000 entries behind. With a slow disk and the
+scaled-down window, it replicated 73 to 88 entries a second against a load of about 66, too few to catch up in 30 s. With
+the operator acting after 2 s, those seeds pass in that schedule.

@@ -5,6 +5,8 @@ import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
+import io.quorate.migration.Stage;
+import io.quorate.replication.Member;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.StoreFixture;
 import java.time.Instant;
@@ -14,10 +16,12 @@ import java.util.List;
 /** Starts and controls migrations at random, and adds and fixes rows that do not fit. */
 final class MigrationOperator {
     private static final int MAX_MIGRATION_COUNT = 3;
+    private static final int MIN_STALL_MILLIS = 2000;
     private static final TableDefinition SOURCE = StoreFixture.ITEMS.assignKeyspaceIds(() -> 0);
 
     private final SimulatedGroup group;
     private final Scheduler scheduler;
+    private long stallStartMillis = Long.MAX_VALUE;
 
     MigrationOperator(SimulatedGroup group) {
         this.group = group;
@@ -70,6 +74,43 @@ final class MigrationOperator {
                         migration.controls().paused() ? Controls.Action.RESUME : Controls.Action.COMPLETE);
             }
         }
+    }
+
+    /**
+     * Returns whether a stopped voter was required at every call for {@code MIN_STALL_MILLIS}, which lets a cut-over or
+     * rollback that is already in the log commit first.
+     */
+    boolean pollForStall() {
+        long nowMillis = scheduler.getNowMillis();
+        stallStartMillis = isStoppedVoterRequired() ? Math.min(stallStartMillis, nowMillis) : Long.MAX_VALUE;
+        return stallStartMillis <= nowMillis - MIN_STALL_MILLIS;
+    }
+
+    /**
+     * Returns whether failed builds leave the running voters without a ready majority, while the stopped voters could
+     * still complete one. The primary can then decide neither a cut-over nor a rollback.
+     */
+    private boolean isStoppedVoterRequired() {
+        Machine primary = group.findPrimary();
+        if (primary == null || primary.process.store.isBlocked()) {
+            return false;
+        }
+        TableLayout layout = primary.process.store.getTables().layout();
+        Migration migration = layout.findQueueHead();
+        if (migration == null || !(migration.stage() instanceof Stage.Running)) {
+            return false;
+        }
+        List<Machine> voters = primary.process.membership.members().stream()
+                .filter(Member::voter)
+                .map(voter -> group.getMachine(voter.id()))
+                .toList();
+        long stoppedCount = voters.stream().filter(voter -> !voter.isRunning()).count();
+        long failedCount = voters.stream()
+                .filter(voter ->
+                        voter.isRunning() && voter.build.buildId() == layout.getBuildId() && voter.build.failed())
+                .count();
+        int maxMinorityCount = (voters.size() - 1) / 2;
+        return failedCount > 0 && failedCount <= maxMinorityCount && failedCount + stoppedCount > maxMinorityCount;
     }
 
     private static void sendControl(NodeProcess primary, Migration migration, Controls.Action action) {

@@ -70,7 +70,7 @@ final class RandomRun {
         scheduler.trace("all", "faults end", "");
         trustDisksIfRequired(faults);
         stopUnneededNodes(faults);
-        checkLiveness();
+        checkLiveness(faults);
         group.checker.coverage.put("events", scheduler.getEventCount());
         return group.checker.coverage;
     }
@@ -128,19 +128,18 @@ final class RandomRun {
                 .toList();
     }
 
-    /** Repeats, because a membership change can raise the number of verified nodes that the rules require. */
+    /** Runs once, when the faults end, so that a readmission that stalls later fails the liveness check. */
     private void trustDisksIfRequired(FaultInjector faults) {
         List<Machine> intact = listIntactMachines(faults);
         if (!isSufficient(intact)) {
             intact.forEach(machine -> machine.execute(process -> process.protocol.trustDisk()));
             group.checker.countEvent("uses of trust-disk");
         }
-        scheduler.scheduleMillis(5000, () -> trustDisksIfRequired(faults));
     }
 
-    /** Leaves a sufficient set. Where builds fail, a migration may need any node to form a ready majority. */
+    /** Crashes or pauses random nodes, and leaves a sufficient set running. */
     private void stopUnneededNodes(FaultInjector faults) {
-        if (replacement != null || group.buildFailureProbability > 0) {
+        if (replacement != null) {
             return;
         }
         List<Machine> intact = new ArrayList<>(listIntactMachines(faults));
@@ -169,7 +168,7 @@ final class RandomRun {
                         }));
     }
 
-    private void checkLiveness() {
+    private void checkLiveness(FaultInjector faults) {
         SafetyChecker checker = group.checker;
         long acknowledgedCount = checker.getAcknowledgedCount();
         long confirmedReadCount = checker.getConfirmedReadCount();
@@ -179,12 +178,23 @@ final class RandomRun {
                 () -> checker.getAcknowledgedCount() > acknowledgedCount
                         && checker.getConfirmedReadCount() > confirmedReadCount);
         group.waitUntil("the replacement", this::isReplacementFinished);
-        group.waitUntil("the end of every migration", this::areMigrationsFinished);
+        waitForMigrations(faults);
         long commitIndex = checker.getCommitIndex();
         for (Machine machine : members) {
             group.waitUntil(
                     "the catch-up of " + machine,
                     () -> !machine.isRunning() || group.hasCaughtUp(machine, commitIndex));
+        }
+    }
+
+    /** Starts the stopped nodes once, and only in the state that P4 leaves to an operator. */
+    private void waitForMigrations(FaultInjector faults) {
+        group.waitUntil(
+                "the end of every migration", () -> areMigrationsFinished() || migrationOperator.pollForStall());
+        if (!areMigrationsFinished()) {
+            group.checker.countEvent("migrations that required a stopped node");
+            faults.repairAll();
+            group.waitUntil("the end of every migration after the stopped nodes started", this::areMigrationsFinished);
         }
     }
 

@@ -37,6 +37,7 @@ class SimulatorTest {
                         "disks with lost state",
                         "undetectable rollbacks"))
                 .allSatisfy(name -> assertThat(coverage.get(name)).isGreaterThan(SEED_COUNT / 10));
+        assertThat(coverage).containsKeys("uses of trust-disk", "migrations that required a stopped node");
     }
 
     @Test
