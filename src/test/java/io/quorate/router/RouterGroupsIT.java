@@ -10,6 +10,7 @@ import io.quorate.testing.ClusterFixture;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -32,6 +33,34 @@ class RouterGroupsIT {
     @Test
     void requiresGroupInUserName() {
         assertSqlError(1045, () -> connectAs("admin")).hasMessageContaining("USER@GROUP");
+    }
+
+    @Test
+    void keepsConnectionsWhenThePrimariesOfAllGroupsFailTogether() throws SQLException {
+        try (Connection first = connectAs("admin@g1");
+                Connection second = connectAs("admin@g2")) {
+            List<Connection> connections = List.of(first, second);
+            for (Connection connection : connections) {
+                executeSql(
+                        connection,
+                        "CREATE DATABASE outage",
+                        "USE outage",
+                        "CREATE TABLE counters (id INT PRIMARY KEY, value INT NOT NULL)",
+                        "INSERT INTO counters VALUES (1, 1)");
+            }
+            List<String> primaries =
+                    Stream.of("g1", "g2").map(CLUSTER::waitForPrimary).toList();
+
+            primaries.forEach(id -> CLUSTER.getProcess(id).pause());
+            try {
+                for (Connection connection : connections) {
+                    executeSql(connection, "UPDATE counters SET value = value + 1");
+                    assertThat(queryLong(connection, READ_COUNTER)).isEqualTo(2);
+                }
+            } finally {
+                primaries.forEach(id -> CLUSTER.getProcess(id).resume());
+            }
+        }
     }
 
     @Test

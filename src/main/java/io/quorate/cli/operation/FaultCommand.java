@@ -43,7 +43,7 @@ public final class FaultCommand {
         @Override
         protected void runCommand() {
             NodeApi.BlockPeersRequest request = new NodeApi.BlockPeersRequest(
-                    peers.stream().map(peer -> getCluster().getNode(peer).id()).toList());
+                    peers.stream().map(peer -> getCluster().getNode(peer).id()).toList(), 0);
             getClient()
                     .getAdminClient()
                     .call(getCluster().getNode(id).httpAddress(), NodeApi.BLOCK_PEERS, request, getTimeout());

@@ -50,8 +50,8 @@ public final class NodeApi {
 
     public record DrainRequest(boolean drained) {}
 
-    /** An empty {@code peers} clears the fault. */
-    public record BlockPeersRequest(List<String> peers) {}
+    /** Messages below {@code minMessageBytes} still pass. An empty {@code peers} clears the fault. */
+    public record BlockPeersRequest(List<String> peers, int minMessageBytes) {}
 
     /** A {@code delayMillis} of 0 clears the delay. */
     public record DelayApplyRequest(long delayMillis) {}

@@ -65,7 +65,8 @@ public final class AdminService {
                 NodeApi.BLOCK_PEERS,
                 request -> requireFaultInjection(node)
                         .setBlockedPeers(
-                                request.peers().stream().map(NodeId::new).collect(Collectors.toSet())));
+                                request.peers().stream().map(NodeId::new).collect(Collectors.toSet()),
+                                request.minMessageBytes()));
     }
 
     private static WebResponse answerCheck(NodeStatus status, Predicate<NodeStatus> check) {

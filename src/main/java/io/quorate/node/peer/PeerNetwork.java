@@ -40,6 +40,7 @@ public final class PeerNetwork {
     private final Map<String, Supplier<PeerConnection.Listener>> services = new ConcurrentHashMap<>();
     private final Map<NodeId, Address> addresses = new ConcurrentHashMap<>();
     private volatile Set<NodeId> blockedPeers = Set.of();
+    private volatile int minBlockedMessageBytes;
 
     public PeerNetwork(EventLoop eventLoop, TlsContexts tls, String group) {
         this.eventLoop = eventLoop;
@@ -58,8 +59,9 @@ public final class PeerNetwork {
         addresses.put(peer, address);
     }
 
-    /** Discards what {@code peers} send, to simulate a partition. */
-    public void setBlockedPeers(Set<NodeId> peers) {
+    /** Discards the bulk transfers of {@code peers} and their messages of at least {@code minMessageBytes}. */
+    public void setBlockedPeers(Set<NodeId> peers, int minMessageBytes) {
+        minBlockedMessageBytes = minMessageBytes;
         blockedPeers = Set.copyOf(peers);
     }
 
@@ -81,6 +83,10 @@ public final class PeerNetwork {
 
     boolean isBlocked(NodeId peer) {
         return blockedPeers.contains(peer);
+    }
+
+    boolean isMessageBlocked(NodeId peer, int messageBytes) {
+        return isBlocked(peer) && messageBytes >= minBlockedMessageBytes;
     }
 
     void addService(String service, Supplier<PeerConnection.Listener> listenerFactory) {

@@ -115,7 +115,7 @@ public final class PeerTransport implements Transport, PeerMessenger {
 
         @Override
         public void onFrame(PeerConnection connection, byte type, ByteBuf body) {
-            if (network.isBlocked(connection.getPeer())) {
+            if (network.isMessageBlocked(connection.getPeer(), body.readableBytes())) {
                 return;
             }
             if (type == PeerConnection.PROTOCOL_FRAME) {

@@ -9,6 +9,9 @@ public interface FaultInjection {
     /** Applies each entry {@code delay} after its commit while this node is a replica. Zero clears the fault. */
     void setApplyDelay(Duration delay);
 
-    /** Discards everything received from {@code peers} and leaves the connections open. An empty set clears the fault. */
-    void setBlockedPeers(Set<NodeId> peers);
+    /**
+     * Discards the bulk transfers of {@code peers} and their messages of at least {@code minMessageBytes}, and leaves the
+     * replication connections open. An empty set clears the fault.
+     */
+    void setBlockedPeers(Set<NodeId> peers, int minMessageBytes);
 }

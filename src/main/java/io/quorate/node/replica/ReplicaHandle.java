@@ -155,8 +155,8 @@ final class ReplicaHandle implements Replica, FaultInjection {
     }
 
     @Override
-    public void setBlockedPeers(Set<NodeId> peers) {
-        dependencies.network().setBlockedPeers(peers);
+    public void setBlockedPeers(Set<NodeId> peers, int minMessageBytes) {
+        dependencies.network().setBlockedPeers(peers, minMessageBytes);
     }
 
     long getApplyDelayNanos() {

@@ -23,6 +23,8 @@ public enum Fault {
     ISOLATE_PRIMARY_WITH_REPLICA,
     DROP_MESSAGES_FROM_PRIMARY,
     DROP_MESSAGES_TO_PRIMARY,
+    /** The primary's heartbeats reach the replicas and its large messages do not, so it must step down by itself. */
+    DROP_LARGE_MESSAGES_FROM_PRIMARY,
     /** Two pairs of nodes cannot reach each other, and the fifth node reaches both. */
     PARTIAL_PARTITION,
     /** One byte is inverted in each of a node's log segments. */

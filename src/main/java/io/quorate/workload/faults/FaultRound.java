@@ -69,6 +69,7 @@ final class FaultRound {
             case ISOLATE_PRIMARY_WITH_REPLICA -> isolateMinority(List.of(primary, replicas.getFirst()));
             case DROP_MESSAGES_FROM_PRIMARY -> dropMessages(List.of(primary), replicas);
             case DROP_MESSAGES_TO_PRIMARY -> dropMessages(replicas, List.of(primary));
+            case DROP_LARGE_MESSAGES_FROM_PRIMARY -> dropLargeMessagesFromPrimary();
             case PARTIAL_PARTITION -> {
                 injector.dropMessages(nodes.subList(0, 2), nodes.subList(2, 4));
                 dropMessages(nodes.subList(2, 4), nodes.subList(0, 2));
@@ -163,16 +164,24 @@ final class FaultRound {
 
     private void isolateMinority(List<String> minority) {
         injector.isolateNodes(minority);
-        recordMinority(
-                minority,
-                () -> holdAfter(() -> Timing.waitUntil(
-                        "the majority has a primary",
-                        ListWorkload.RECOVERY_TIMEOUT,
-                        () -> admin.readGroup()
-                                .findPrimary()
-                                .filter(member -> !minority.contains(member.id()))
-                                .isPresent())));
+        recordMinority(minority, () -> holdAfter(() -> waitForPrimaryOutside(minority)));
         injector.healNetwork();
+    }
+
+    private void dropLargeMessagesFromPrimary() {
+        injector.dropLargeMessages(List.of(primary), replicas);
+        holdAfter(() -> waitForPrimaryOutside(List.of(primary)));
+        injector.healNetwork();
+    }
+
+    private void waitForPrimaryOutside(List<String> minority) {
+        Timing.waitUntil(
+                "the majority has a primary",
+                ListWorkload.RECOVERY_TIMEOUT,
+                () -> admin.readGroup()
+                        .findPrimary()
+                        .filter(member -> !minority.contains(member.id()))
+                        .isPresent());
     }
 
     private void dropMessages(List<String> senders, List<String> receivers) {

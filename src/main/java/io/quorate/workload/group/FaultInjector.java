@@ -17,6 +17,8 @@ import java.util.random.RandomGenerator;
 /** Injects faults into the nodes of one group of a local cluster. Thread-safe. */
 public final class FaultInjector {
     private static final int DAMAGED_PREFIX_BYTES = 256 * 1024;
+    /** Above the size of a heartbeat, and below that of an append message with a few rows. */
+    private static final int LARGE_MESSAGE_BYTES = 100;
 
     private final LocalCluster cluster;
     private final GroupAdmin admin;
@@ -67,6 +69,11 @@ public final class FaultInjector {
     /** Drops the peer messages from {@code senders} to {@code receivers}, in that direction only. */
     public void dropMessages(List<String> senders, List<String> receivers) {
         runOnRunningNodes(receivers, nodeId -> admin.blockPeers(nodeId, senders));
+    }
+
+    /** Like {@link #dropMessages}, but heartbeats and other small messages pass. */
+    public void dropLargeMessages(List<String> senders, List<String> receivers) {
+        runOnRunningNodes(receivers, nodeId -> admin.blockPeers(nodeId, senders, LARGE_MESSAGE_BYTES));
     }
 
     public void healNetwork() {

@@ -77,7 +77,12 @@ public record GroupAdmin(ClusterClient client, GroupConfig config) {
 
     /** Makes the node discard the messages of exactly {@code peers}. */
     public void blockPeers(String nodeId, List<String> peers) {
-        callNode(nodeId, NodeApi.BLOCK_PEERS, new NodeApi.BlockPeersRequest(peers));
+        blockPeers(nodeId, peers, 0);
+    }
+
+    /** Like {@link #blockPeers(String, List)}, but messages below {@code minMessageBytes} pass. */
+    void blockPeers(String nodeId, List<String> peers, int minMessageBytes) {
+        callNode(nodeId, NodeApi.BLOCK_PEERS, new NodeApi.BlockPeersRequest(peers, minMessageBytes));
     }
 
     /** Starts a migration whose cut-over waits for the control {@code COMPLETE}. */

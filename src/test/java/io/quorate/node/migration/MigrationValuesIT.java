@@ -1,0 +1,123 @@
+package io.quorate.node.migration;
+
+import static io.quorate.node.migration.MigratingTable.queryRows;
+import static io.quorate.testing.SqlAssertions.assertSqlError;
+import static io.quorate.testing.SqlAssertions.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.testing.ClusterFixture;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Checks on real processes that a rewrite renumbers, mixes up, truncates and discards no value. */
+class MigrationValuesIT {
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1);
+
+    private static final String REWRITE = "MODIFY price DECIMAL(14,4) NOT NULL";
+    private static final String POSTPONE = "--postpone-cut-over";
+
+    @Test
+    void keepsAutoIncrementCounterAndRowWithIdZero() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.executeOnBothTables(
+                "DROP TABLE items",
+                "CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY, price DECIMAL(8,2) NOT NULL)");
+        table.executeSql("ALTER TABLE expected " + REWRITE);
+        table.executeOnBothTables("INSERT INTO items VALUES (1, 1)", "UPDATE items SET id = 0");
+        table.startMigration(REWRITE, POSTPONE);
+        table.executeOnBothTables("INSERT INTO items VALUES (9000, 2)", "DELETE FROM items WHERE id = 9000");
+
+        failOverAndComplete(table);
+        table.executeOnBothTables("INSERT INTO items VALUES (NULL, 3)");
+
+        try (Connection connection = table.connectToPrimary()) {
+            assertThat(queryRows(connection, "SELECT id FROM items ORDER BY id"))
+                    .containsExactly(List.of("0"), List.of("9001"));
+        }
+        table.assertEqualsExpected();
+    }
+
+    @Test
+    void keepsValuesOfColumnsThatSwapNames() throws SQLException {
+        String change = REWRITE + ", RENAME COLUMN code TO zip, RENAME COLUMN zip TO code";
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.startMigration(change, POSTPONE);
+        table.waitForState(State.READY);
+        table.executeSql("UPDATE items SET code = 'updated' WHERE id = 2");
+
+        failOverAndComplete(table);
+
+        try (Connection connection = table.connectToPrimary()) {
+            assertThat(queryRows(connection, "SELECT code, zip FROM items WHERE id <= 2 ORDER BY id"))
+                    .containsExactly(List.of("10001", "B1"), List.of("10002", "updated"));
+        }
+    }
+
+    @Test
+    void givesCopiedAndConcurrentRowsOneCurrentTimestampOnEveryNode() throws SQLException {
+        String change = REWRITE + ", ADD COLUMN created DATETIME(6) NOT NULL DEFAULT CURRENT_TIMESTAMP(6)";
+        MigratingTable table = new MigratingTable(CLUSTER, change);
+        table.startMigration(change, POSTPONE);
+        table.waitForState(State.READY);
+        table.writeRandomRows();
+
+        failOverAndComplete(table);
+
+        try (Connection connection = table.connectToPrimary()) {
+            table.executeSql("UPDATE expected SET created = '%s'"
+                    .formatted(queryString(connection, "SELECT created FROM items WHERE id = 1")));
+        }
+        table.assertEqualsExpected();
+    }
+
+    @Test
+    void convertsInTheSessionTimeZoneOnEveryNode() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER, "ADD COLUMN created TIMESTAMP NULL");
+        table.executeSql(
+                "SET time_zone = '+00:00'",
+                "ALTER TABLE items ADD COLUMN created DATETIME",
+                "UPDATE items SET created = '2024-01-01 12:00:00'",
+                "UPDATE expected SET created = '2024-01-01 06:30:00'");
+
+        table.executeSql("SET time_zone = '+05:30'", "ALTER TABLE items MODIFY created TIMESTAMP NULL");
+
+        table.assertEqualsExpected();
+    }
+
+    @Test
+    void refusesCollationThatMakesUniqueValuesEqual() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        String statement = "ALTER TABLE items MODIFY code VARCHAR(20) COLLATE %s NOT NULL";
+        table.executeOnBothTables(statement.formatted("utf8mb4_bin"), "UPDATE items SET code = 'b1' WHERE id = 2");
+
+        assertSqlError(1062, () -> table.executeSql(statement.formatted("utf8mb4_0900_ai_ci")))
+                .hasMessageContaining("by_code");
+
+        table.assertEqualsExpected();
+    }
+
+    @Test
+    void rollsBackRevertIfALaterRowDoesNotFit() throws SQLException {
+        String change = "MODIFY quantity BIGINT";
+        MigratingTable table = new MigratingTable(CLUSTER, change);
+        table.startMigration(change, "--wait");
+        table.executeOnBothTables("UPDATE items SET quantity = 5000000000 WHERE id = 7");
+
+        table.runControl("revert");
+
+        assertThat(table.waitForState(table.getId() + "-revert", State.ROLLED_BACK)
+                        .error())
+                .contains("1264", "quantity");
+        table.assertEqualsExpected();
+    }
+
+    private static void failOverAndComplete(MigratingTable table) {
+        table.failOver();
+        table.runControl("complete", "--wait").assertExitCode(0);
+    }
+}
