@@ -12,6 +12,9 @@ clients sent and received under faults, and checked the records. Each run had a 
 | dba38ac | 8 | 832 | 614 | Valid |
 | 1dd1683 | 10 | 1,040 | 609 | Valid |
 | 58d2fad | 4 | 338 | 233 | Valid; seeds 536481848, 809401483, 94724384 and 1625505615 |
+| 961bd41 with the large-message fault added | 2 | 108 | 77 | Valid; seeds 80627011 and 80627012; shared machine |
+| 07568f4 with the large-message fault added | 1 | 27 | 19 | Valid; seed 80627013; shared machine |
+| The same two builds, only `drop_large_messages_from_primary` | 4 | 24 | 20 | Valid; seeds 7101 to 7104; shared machine |
 
 These tables are too small for the direct file reader and checkpoint verification, so 58d2fad also ran the main job's
 faults 15 times on 600,000 rows. No correctness check failed; two runs ended before the primary was killed.
