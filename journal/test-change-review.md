@@ -26,3 +26,9 @@ A first version let the operator act only after the 30 s timeout, and failed 3 o
 schedule before 07568f4). The wait itself left the stopped node about 2,000 entries behind. With a slow disk and the
 scaled-down window, it replicated 73 to 88 entries a second against a load of about 66, too few to catch up in 30 s. With
 the operator acting after 2 s, those seeds pass in that schedule.
+
+A third model checked that version and found it still weaker in two ways: a decision stalled in the log was exempt too, and
+later migrations ran with every node up. Its two corrections are applied: the primary must have applied its log up to the
+start of the stall, and nodes are stopped again once the stalled migration ends, so the step can occur once for each
+migration. Seeds 0 to 99,999 pass, with 1,866 such steps. It also approved the new assertion in `MembershipIT`.
+`quorate node replace` now varies its retry interval, as the simulator does.

@@ -22,6 +22,7 @@ final class MigrationOperator {
     private final SimulatedGroup group;
     private final Scheduler scheduler;
     private long stallStartMillis = Long.MAX_VALUE;
+    private long lastIndexAtStallStart;
 
     MigrationOperator(SimulatedGroup group) {
         this.group = group;
@@ -76,19 +77,28 @@ final class MigrationOperator {
         }
     }
 
-    /**
-     * Returns whether a stopped voter was required at every call for {@code MIN_STALL_MILLIS}, which lets a cut-over or
-     * rollback that is already in the log commit first.
-     */
+    /** Returns whether a stopped voter was required at every call for {@code MIN_STALL_MILLIS}, and no cut-over or rollback from before that is still waiting in the log. */
     boolean pollForStall() {
-        long nowMillis = scheduler.getNowMillis();
-        stallStartMillis = isStoppedVoterRequired() ? Math.min(stallStartMillis, nowMillis) : Long.MAX_VALUE;
-        return stallStartMillis <= nowMillis - MIN_STALL_MILLIS;
+        if (!isStoppedVoterRequired()) {
+            resetStall();
+            return false;
+        }
+        Machine primary = group.findPrimary();
+        if (stallStartMillis == Long.MAX_VALUE) {
+            stallStartMillis = scheduler.getNowMillis();
+            lastIndexAtStallStart = primary.getStatus().lastPosition().index();
+        }
+        return stallStartMillis <= scheduler.getNowMillis() - MIN_STALL_MILLIS
+                && primary.getStatus().appliedIndex() >= lastIndexAtStallStart;
+    }
+
+    void resetStall() {
+        stallStartMillis = Long.MAX_VALUE;
     }
 
     /**
-     * Returns whether failed builds leave the running voters without a ready majority, while the stopped voters could
-     * still complete one. The primary can then decide neither a cut-over nor a rollback.
+     * Returns whether failed builds leave the running voters without a ready majority, while the stopped voters, whose
+     * builds the primary cannot see, might complete one. The primary can then decide neither a cut-over nor a rollback.
      */
     private boolean isStoppedVoterRequired() {
         Machine primary = group.findPrimary();

@@ -1,5 +1,6 @@
 package io.quorate.replication.simulation;
 
+import io.quorate.migration.Migration;
 import io.quorate.replication.Role;
 import io.quorate.replication.TrustState;
 import java.util.ArrayList;
@@ -115,7 +116,7 @@ final class RandomRun {
 
     private boolean areMigrationsFinished() {
         Machine primary = group.findPrimary();
-        return primary != null && primary.process.store.getTables().layout().findQueueHead() == null;
+        return primary != null && findQueueHeadId(primary) == null;
     }
 
     private boolean isReplacementFinished() {
@@ -187,15 +188,26 @@ final class RandomRun {
         }
     }
 
-    /** Starts the stopped nodes once, and only in the state that P4 leaves to an operator. */
+    /** Starts the stopped nodes only in the state that P4 leaves to an operator, and only until that migration ends. */
     private void waitForMigrations(FaultInjector faults) {
         group.waitUntil(
                 "the end of every migration", () -> areMigrationsFinished() || migrationOperator.pollForStall());
         if (!areMigrationsFinished()) {
             group.checker.countEvent("migrations that required a stopped node");
+            String stalledId = findQueueHeadId(group.findPrimary());
             faults.repairAll();
-            group.waitUntil("the end of every migration after the stopped nodes started", this::areMigrationsFinished);
+            group.waitUntil(
+                    "the end of migration " + stalledId + " after the stopped nodes started",
+                    () -> group.findPrimary() != null && !stalledId.equals(findQueueHeadId(group.findPrimary())));
+            stopUnneededNodes(faults);
+            migrationOperator.resetStall();
+            waitForMigrations(faults);
         }
+    }
+
+    private static String findQueueHeadId(Machine primary) {
+        Migration head = primary.process.store.getTables().layout().findQueueHead();
+        return head == null ? null : head.getId();
     }
 
     private void sendClientRequestsPeriodically() {
