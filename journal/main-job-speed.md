@@ -20,8 +20,7 @@ threads' time is in system calls, and no Java method stands out.
 ## Runs
 
 3 million rows, peak load, no faults, no verification over SQL, one run each on an otherwise idle machine. The host's noise
-is as large as many of the differences,
-so only large effects count.
+is as large as many of the differences, so only large effects count.
 
 First series: workers sleep after every millisecond of work and wait for each 256 KiB to reach the disk.
 
@@ -66,3 +65,6 @@ delta, compactions at nice 19, three compiler threads. These changes were not ti
 - Write p99 is several times its earlier value even at the pacer's floor. Run queue waits and the shared disk both
   contribute; their shares were not separated.
 - The foreground cost bounds everything else on one machine.
+- With 20 million rows and faults (136,000 rows/s), the pacer appeared to stay at its floor: backfill 63 s, merge 30 s,
+  catch-up 11 s, verification 31 s. For about 25 s after each restart the group fell seconds behind the load. Cold code on the
+  restarted node, which takes reads at once, is the likely cause and was not isolated.
