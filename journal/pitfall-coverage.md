@@ -39,7 +39,7 @@ audit read the tests; it did not seed a defect for each row. Layers: **S** simul
 | A copied row overwrites a later update or delete | R model; B, shown to fail by `detectsDroppedTombstone` | |
 | An update moves a key across the copy position | R model updates key columns; P `runsAllKindsOfChangeTogether` | |
 | Progress is durable before its data | R `matchesModelWithCrashAfterEveryDurableStep`; P `finishesCopyUnderConstantRestarts` | These crashes keep the page cache, so a missing fsync of a build file would pass |
-| A read error ends the scan as if it were complete | U `refusesDamagedBlock`, `rebuildsAfterVerificationMismatch` (an extra row) | No read error is injected into a running backfill |
+| A read error ends the scan as if it were complete | U `refusesDamagedBlock`, `rebuildsAfterVerificationMismatch` (an extra row), `failsInsteadOfEndingScanAtUnreadableBlock` | The damage precedes the build |
 | A new unique index or collation drops rows | R model; P `keepsDuplicateWrittenJustBeforeTheCutOver`, `acceptsEitherARacingDuplicate`, `refusesCollationThatMakesUniqueValuesEqual`\* | |
 | Replay out of order reports a false duplicate | R model swaps unique values within a transaction | |
 | Values are truncated, or NULL is coerced | R model; P `convertsColumnsAsMysql`, `waitsOnConflictsAcrossAFailover`, `rollsBackRevertIfALaterRowDoesNotFit`\* | |

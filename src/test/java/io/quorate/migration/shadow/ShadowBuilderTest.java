@@ -13,6 +13,8 @@ import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
 
 /** Rewrites {@code t(id, value)} and adds a unique index on {@code value}. */
 class ShadowBuilderTest {
@@ -116,6 +119,33 @@ class ShadowBuilderTest {
 
         waitForPhase(Phase.READY);
         assertThat(node.confirmReady()).isTrue();
+    }
+
+    @Test
+    void failsInsteadOfEndingScanAtUnreadableBlock() throws IOException, RocksDBException {
+        node.getStore().flush();
+        Keyspace source = node.getStore()
+                .openKeyspaces(List.of(
+                        new KeyspaceName.Index(node.getSource().primaryKey().keyspaceId())))
+                .getFirst();
+        // Otherwise a background compaction replaces the file.
+        source.getRocksDb().compactRange(source.getHandle());
+        var file = source.getRocksDb()
+                .getColumnFamilyMetaData(source.getHandle())
+                .levels()
+                .getLast()
+                .files()
+                .getFirst();
+        Path path = Path.of(file.path(), file.fileName());
+        byte[] contents = Files.readAllBytes(path);
+        contents[contents.length / 3] ^= 1;
+        Files.write(path, contents);
+
+        openBuilder(() -> {});
+        waitForPhase(Phase.FAILED);
+
+        assertThat(node.confirmReady()).isFalse();
+        assertThat(node.getBuilder().getProgress().failure()).contains("checksum mismatch");
     }
 
     @Test
