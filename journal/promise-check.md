@@ -36,6 +36,8 @@ savepoints, two tables and swapped unique values. It checked that the client's o
 no `AUTO_INCREMENT` value was reused. Four runs, the last on 58d2fad: 211 faults, 2,327 migrations, 102,053 commits, no
 violation.
 
+On 9d548f3, seed 80640001 ran each of the 27 faults once (63,007 acknowledged writes) and was valid.
+
 ## Not checked
 
 - No single run with faults lasted 30 minutes, and none was at peak load: they offered at most about 3,000 writes/s.

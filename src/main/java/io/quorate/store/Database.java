@@ -7,14 +7,17 @@ import io.quorate.platform.Directories;
 import io.quorate.schema.ByteReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -27,6 +30,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One open RocksDB directory. Its default column family holds the metadata records. Thread-safe for callers that hold
@@ -37,6 +42,10 @@ final class Database extends ReferenceCounted {
     static final String LOCAL_PREFIX = "local/";
 
     static final String APPLIED_INDEX_KEY = "applied-index";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Database.class);
+    private static final Duration SPACE_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration SPACE_TIMEOUT = Duration.ofMinutes(1);
 
     private final Path directory;
     private final RocksOptions options;
@@ -159,10 +168,37 @@ final class Database extends ReferenceCounted {
 
     void write(Batch batch) {
         try (WriteBatch writeBatch = new WriteBatch(batch.serialize())) {
-            rocksDb.write(options.getWriteOptions(), writeBatch);
+            writeWhenSpaceAllows(writeBatch);
         } catch (RocksDBException e) {
             throw new StoreException("cannot write to " + this, e);
         }
+    }
+
+    /** After a flush runs out of space, RocksDB rejects whole batches until it has found space and flushed again. */
+    private void writeWhenSpaceAllows(WriteBatch writeBatch) throws RocksDBException {
+        for (Duration waited = Duration.ZERO; ; waited = waited.plus(SPACE_POLL_INTERVAL)) {
+            try {
+                rocksDb.write(options.getWriteOptions(), writeBatch);
+                return;
+            } catch (RocksDBException e) {
+                if (e.getStatus() == null
+                        || e.getStatus().getSubCode() != Status.SubCode.NoSpace
+                        || waited.compareTo(SPACE_TIMEOUT) >= 0) {
+                    throw e;
+                }
+                if (waited.isZero()) {
+                    LOG.warn("apply waits up to {} s for disk space: {}", SPACE_TIMEOUT.toSeconds(), e.getMessage());
+                }
+                sleepUninterruptibly(SPACE_POLL_INTERVAL);
+            }
+        }
+    }
+
+    /** Parking is not enough, because every queued batch unparks the apply thread. */
+    private static void sleepUninterruptibly(Duration duration) {
+        new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, duration.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /**

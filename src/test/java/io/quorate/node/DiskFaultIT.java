@@ -136,6 +136,27 @@ class DiskFaultIT {
     }
 
     @Test
+    void replicaResumesApplyAfterFlushRanOutOfSpace() throws Exception {
+        DiskFaultInjector injector = new DiskFaultInjector(
+                CLUSTER.getProcess(faultyNode), getDataDirectory().resolve("tables"), temporaryDirectory);
+        CLUSTER.waitUntilHealthy(GROUP);
+        CLUSTER.executeSql(GROUP, "CREATE TABLE shop.scratch (id INT PRIMARY KEY)");
+        insertRows(1);
+        waitUntil(faultyNode + " has the table", () -> countRows(faultyNode) == acknowledgedRowCount);
+
+        injector.startFault(Fault.FULL_DISK);
+        // Dropping a table flushes the store.
+        CLUSTER.executeSql(GROUP, "DROP TABLE shop.scratch");
+        waitUntil(faultyNode + " waits for space", () -> {
+            insertRows(1);
+            return readNodeLog().contains("for disk space");
+        });
+        injector.endFault(Fault.FULL_DISK);
+
+        waitUntil(faultyNode + " has every row", () -> countRows(faultyNode) == acknowledgedRowCount);
+    }
+
+    @Test
     void nodeBehindTrimmedLogInstallsSnapshotDuringMigration() throws Exception {
         CLUSTER.runJsonCommand(
                 "migration",
