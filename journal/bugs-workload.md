@@ -13,3 +13,6 @@
 |---|---|---|
 | An update's version also changed the generated key. | With string keys, updates found no row. | Running every shape against MySQL |
 | The search for completions looked back 60 s. | Under a longer backlog, progress lines showed 0 writes/s while the group was committing. | An overloaded run on separate machines |
+
+In one full test run, a node with the seeded minority-commit defect was down during the final reads, and `bench faults`
+threw instead of checking its history. That is now a failed recovery check, and the other nodes are read. The test is unchanged.

@@ -78,13 +78,27 @@ public final class FaultBench {
                     throw e;
                 }
             }
-            History history = workload.finishHistory(finalNodes);
+            History history = bench.finishHistory(finalNodes, recoveryFailures);
             FaultReport report = FaultReport.checkHistory(
                     history, recoveryFailures.summarize(), settings.seed(), bench.injectedFaults);
             if (settings.historyFile() != null) {
                 Json.MAPPER.writeValue(settings.historyFile(), history);
             }
             return report;
+        }
+    }
+
+    /** A node that exits during the final reads fails the recovery check, and the history is still checked. */
+    private History finishHistory(List<SqlEndpoint> nodes, Findings recoveryFailures) {
+        try {
+            return workload.finishHistory(nodes);
+        } catch (OperationException e) {
+            List<SqlEndpoint> servingNodes = listServingNodes();
+            if (servingNodes.isEmpty() || servingNodes.size() >= nodes.size()) {
+                throw e;
+            }
+            recoveryFailures.add(e.getMessage());
+            return finishHistory(servingNodes, recoveryFailures);
         }
     }
 
