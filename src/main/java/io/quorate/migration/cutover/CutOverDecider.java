@@ -27,6 +27,9 @@ public final class CutOverDecider {
     /** A switchover closes client connections, so the primary must both be and stay this far behind a ready majority. */
     static final Duration SWITCHOVER_THRESHOLD = Duration.ofSeconds(15);
 
+    /** The least time for which failed builds wait for a silent voter. It covers the restart of a process. */
+    static final Duration MIN_SILENT_VOTER_TIMEOUT = Duration.ofSeconds(5);
+
     static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
 
     private static final int GRACE_PERIOD_DIVISOR = 20;
@@ -36,6 +39,7 @@ public final class CutOverDecider {
     private final String primaryNode;
     private final LongSupplier roundNumbers;
     private OptionalLong majorityReadyNanos = OptionalLong.empty();
+    private OptionalLong silentVoterRequiredNanos = OptionalLong.empty();
     private @Nullable Round round;
 
     /** {@code roundNumbers} gives increasing positive numbers; all deciders of one epoch share it. */
@@ -61,14 +65,15 @@ public final class CutOverDecider {
 
     private @Nullable Decision findObstacle(
             List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {
-        List<VoterState> failed = voters.stream().filter(VoterState::isFailed).toList();
-        if (!isMajority(voters.size() - failed.size(), voters)) {
-            return new Decision.Rollback(describeFailures(failed));
+        Decision failureDecision = decideForFailedBuilds(voters, controls, elapsedTime, nowNanos);
+        if (failureDecision != null) {
+            majorityReadyNanos = OptionalLong.empty();
+            return failureDecision;
         }
         List<VoterState> ready = voters.stream().filter(VoterState::isReady).toList();
         if (!isMajority(ready.size(), voters) || !controls.allowsCutOver()) {
             majorityReadyNanos = OptionalLong.empty();
-            return new Decision.Wait(describeReadiness(voters));
+            return new Decision.Wait("%d of %d nodes are ready".formatted(ready.size(), voters.size()));
         }
         majorityReadyNanos = OptionalLong.of(majorityReadyNanos.orElse(nowNanos));
         Duration waitedTime = Duration.ofNanos(nowNanos - majorityReadyNanos.orElseThrow());
@@ -82,6 +87,33 @@ public final class CutOverDecider {
         }
         List<String> awaited = listNodes(voters, voter -> needsGrace(voter, gracePeriod.minus(waitedTime)));
         return awaited.isEmpty() ? null : new Decision.Wait("grace period for " + String.join(", ", awaited));
+    }
+
+    /**
+     * Returns null unless builds have failed and the other reporting voters are no majority. The wait for a silent voter
+     * is proportional to the work that a rollback discards.
+     */
+    private @Nullable Decision decideForFailedBuilds(
+            List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {
+        List<VoterState> failed = voters.stream().filter(VoterState::isFailed).toList();
+        List<String> silent = listNodes(voters, voter -> voter.report() == null);
+        if (failed.isEmpty() || isMajority(voters.size() - failed.size() - silent.size(), voters)) {
+            silentVoterRequiredNanos = OptionalLong.empty();
+            return null;
+        }
+        if (!isMajority(voters.size() - failed.size(), voters)) {
+            return new Decision.Rollback(describeFailures(failed));
+        }
+        long startNanos = controls.allowsCutOver() ? silentVoterRequiredNanos.orElse(nowNanos) : nowNanos;
+        silentVoterRequiredNanos = OptionalLong.of(startNanos);
+        Duration timeout =
+                Collections.max(List.of(MIN_SILENT_VOTER_TIMEOUT, elapsedTime.dividedBy(GRACE_PERIOD_DIVISOR)));
+        String reason = describeFailures(failed) + ", and there is no report from " + String.join(", ", silent);
+        return nowNanos - startNanos >= timeout.toNanos()
+                ? new Decision.Rollback(reason)
+                : new Decision.Wait(
+                        "%s; start a node: the migration rolls back after %d s unless it is paused or postponed"
+                                .formatted(reason, timeout.toSeconds()));
     }
 
     private Decision decideForUnreadyPrimary(
@@ -139,19 +171,6 @@ public final class CutOverDecider {
 
     private static List<String> listNodes(List<VoterState> voters, Predicate<VoterState> filter) {
         return voters.stream().filter(filter).map(VoterState::node).toList();
-    }
-
-    /** Describes the progress toward a ready majority, with the remedy if the reporting voters cannot form one. */
-    private static String describeReadiness(List<VoterState> voters) {
-        String readiness = "%d of %d nodes are ready"
-                .formatted(listNodes(voters, VoterState::isReady).size(), voters.size());
-        List<String> failed = listNodes(voters, VoterState::isFailed);
-        List<String> silent = listNodes(voters, voter -> voter.report() == null);
-        if (failed.isEmpty() || isMajority(voters.size() - failed.size() - silent.size(), voters)) {
-            return readiness;
-        }
-        return "%s; the build failed on %s, and there is no report from %s; start or replace a node, or cancel and retry the migration"
-                .formatted(readiness, String.join(", ", failed), String.join(", ", silent));
     }
 
     private static String describeFailures(List<VoterState> failed) {

@@ -215,6 +215,10 @@ public final class ShadowBuilder implements AutoCloseable {
     }
 
     private void runPipeline() throws IOException {
+        if (failure != null && attempt != null) {
+            // The deletion of this attempt failed. It has missed writes since then, so it must not be resumed.
+            abandonAttempt();
+        }
         Attempt resumed = attempt;
         Attempt current = resumed == null ? startAttempt() : resumed;
         try (TaskRunner tasks = openTasks(current.capture());

@@ -23,6 +23,7 @@ final class LocalLog {
     private final SyncTracker syncs;
     private DurableState state;
     private long commitIndex;
+    private long trimmedIndex;
 
     LocalLog(RecoveredState recovered, LogStorage storage, ReplicationListener listener) {
         this.storage = storage;
@@ -130,6 +131,19 @@ final class LocalLog {
             saveState(state.withBase(outline.getBaseAt(index)));
             outline.trimTo(state.base());
             storage.trimThrough(index);
+            trimmedIndex = index;
+        }
+    }
+
+    /**
+     * Durably records that the tables have reached the base, before any later entry is acknowledged again. Without the
+     * record, a node that lost its tables would seem to await its snapshot, and its entries would bind no candidate.
+     */
+    void recordTablesAtBase() {
+        if (trimmedIndex < outline.getBaseIndex()) {
+            trimmedIndex = outline.getBaseIndex();
+            storage.trimThrough(trimmedIndex);
+            syncs.recordTruncation(trimmedIndex);
         }
     }
 

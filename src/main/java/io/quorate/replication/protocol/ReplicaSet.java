@@ -58,7 +58,7 @@ final class ReplicaSet {
 
     void flush(boolean heartbeatDue) {
         for (ReplicaStream stream : streams.values()) {
-            if (stream.needsTrimmedEntries()) {
+            if (stream.isLogResetDue()) {
                 stream.resetLog(listSnapshotSources(stream.getId()));
             }
             stream.flush(heartbeatDue);

@@ -75,8 +75,14 @@ final class ReplicaStream {
         }
     }
 
-    boolean needsTrimmedEntries() {
-        return nextIndex <= outline.getBaseIndex() && isReachable() && hasWindowSpace();
+    boolean isLogResetDue() {
+        return needsSnapshot() && isReachable() && hasWindowSpace();
+    }
+
+    /** An empty replica takes a snapshot even if the log is complete, because a replay repeats every migration. */
+    private boolean needsSnapshot() {
+        return nextIndex <= outline.getBaseIndex()
+                || (nextIndex == 1 && node.log.getCommitIndex() > node.settings.maxPromotionBacklog());
     }
 
     void resetLog(List<NodeId> snapshotSources) {
@@ -87,10 +93,7 @@ final class ReplicaStream {
     /** Sends what the window allows. An unreachable replica gets only heartbeats. */
     void flush(boolean heartbeatDue) {
         boolean reachable = isReachable();
-        while (reachable
-                && nextIndex > outline.getBaseIndex()
-                && nextIndex <= outline.getLastIndex()
-                && hasWindowSpace()) {
+        while (reachable && !needsSnapshot() && nextIndex <= outline.getLastIndex() && hasWindowSpace()) {
             List<LogEntry> entries = node.log.readEntries(nextIndex, node.settings.maxBatchBytes());
             if (entries.isEmpty()) {
                 break;

@@ -79,6 +79,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
             transitionTo(ReplicaRole.startProbing(node, "recovery from " + node.id));
         }
         if (!node.isAwaitingSnapshot()) {
+            node.log.recordTablesAtBase();
             node.trust.completeReadmission();
         }
         RoleHandler polledRole;

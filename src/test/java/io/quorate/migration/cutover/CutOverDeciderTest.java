@@ -104,6 +104,26 @@ class CutOverDeciderTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "0,4999,false,false",
+        "0,5000,false,true",
+        "0,60000,true,false",
+        "7200,300000,false,false",
+        "7200,400000,false,true"
+    })
+    void rollsBackOnceOnlySilentVotersCouldCompleteAMajority(
+            long elapsedSeconds, long silenceMillis, boolean postponed, boolean expectedRollback) {
+        controls = new Controls(false, 0, postponed);
+        reportReady(0, "n1", "n2");
+        report("n3", Phase.FAILED, null, 0, Duration.ZERO);
+        assertThat(decideAfter(elapsedSeconds * 1000)).isInstanceOf(Decision.Wait.class);
+        assertThat(decideAfter(silenceMillis))
+                .isInstanceOf(expectedRollback ? Decision.Rollback.class : Decision.Wait.class)
+                .asString()
+                .contains("no report from n4, n5");
+    }
+
+    @ParameterizedTest
     @CsvSource({"true,false", "false,true"})
     void waitsWhilePausedOrPostponed(boolean paused, boolean postponed) {
         controls = new Controls(paused, 0, postponed);

@@ -1,6 +1,7 @@
 package io.quorate.migration.shadow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
@@ -11,14 +12,18 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
+import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
+import io.quorate.store.ReadView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
@@ -122,6 +127,29 @@ class ShadowBuilderTest {
     }
 
     @Test
+    void doesNotResumeVerifiedBuildThatFailedAndCouldNotBeDeleted() throws IOException {
+        Path parent = node.getBuildDirectory().getParent();
+        Path movedParent = parent.resolveSibling("moved");
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        openBuilder(() -> {
+            scenario.waitUntil(() -> node.getBuilder() != null);
+            if (node.getBuilder().getProgress().phase() == Phase.READY && !hasFailed.getAndSet(true)) {
+                assertDoesNotThrow(() -> Files.move(parent, movedParent));
+                assertDoesNotThrow(() -> Files.createSymbolicLink(parent, parent));
+                throw new IllegalStateException("injected failure");
+            }
+        });
+        waitForPhase(Phase.FAILED);
+        Files.move(movedParent, parent, StandardCopyOption.REPLACE_EXISTING);
+        writeChange(null, encodeRow(5000, 5000));
+
+        throttle.setControls(false, 0, true);
+
+        scenario.waitUntil(node::confirmReady);
+        assertThat(countShadowRows()).isEqualTo(ROW_COUNT + 1);
+    }
+
+    @Test
     void failsInsteadOfEndingScanAtUnreadableBlock() throws IOException, RocksDBException {
         node.getStore().flush();
         Keyspace source = node.getStore()
@@ -212,6 +240,17 @@ class ShadowBuilderTest {
         assertThat(node.getBuildDirectory()).doesNotExist();
         assertThat(openShadowRows().hasData()).isFalse();
         assertThat(node.getStore().listLocalMetadata("")).isEmpty();
+    }
+
+    private int countShadowRows() {
+        int rowCount = 0;
+        try (ReadView view = node.getStore().openReadView();
+                Cursor cursor = view.openCursor(openShadowRows(), null, null, false)) {
+            while (cursor.next()) {
+                rowCount++;
+            }
+        }
+        return rowCount;
     }
 
     private Keyspace openShadowRows() {

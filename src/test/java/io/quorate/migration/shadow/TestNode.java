@@ -60,7 +60,7 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
     }
 
     Path getBuildDirectory() {
-        return directory.resolve("migration");
+        return directory.resolve("migrations", "1");
     }
 
     @Override

@@ -122,16 +122,50 @@ class DiskFaultScenarioTest extends GroupScenario {
 
     @Test
     void rebuildsEmptyDiskFromSnapshot() {
-        group.retainedEntryCount = 0;
-        while (n1.getStatus().baseIndex() == 0) {
-            commitWrites(10);
-        }
+        rebuildFromSnapshot(n2);
+        assertThat(group.checker.coverage).containsKey("snapshots");
+    }
+
+    @Test
+    void rebuildsEmptyDiskFromSnapshotAlthoughTheLogIsComplete() {
+        commitWrites(SimulatedGroup.SETTINGS.maxPromotionBacklog());
 
         n2.eraseDisk();
         n2.start();
 
         waitForCatchUp(n2);
-        assertThat(group.checker.coverage).containsKey("snapshots");
+        assertThat(n1.getStatus().baseIndex()).isZero();
+        assertThat(group.checker.coverage).containsEntry("snapshots", 1L);
+    }
+
+    private void rebuildFromSnapshot(Machine machine) {
+        commitWrites(10);
+        group.retainedEntryCount = 0;
+        while (n1.getStatus().baseIndex() == 0) {
+            commitWrites(10);
+        }
+        group.retainedEntryCount = 100_000;
+        machine.eraseDisk();
+        machine.start();
+        waitForCatchUp(machine);
+    }
+
+    @Test
+    void promotesNoLogWithTheVoteOfANodeThatLostItsInstalledSnapshot() {
+        Machine.DiskImage oldDisk = n2.copyDisk();
+        rebuildFromSnapshot(n2);
+        group.isolate(n4, n5);
+        commitWrites(10);
+        n1.crash();
+        n3.crash();
+        n2.restoreTables(oldDisk);
+        group.scheduler.runFor(10);
+        group.network.healLinks();
+
+        n2.start();
+
+        assertNoPromotion();
+        assertThat(n2.getTrust()).isEqualTo(TrustState.STALE);
     }
 
     @Test

@@ -35,6 +35,7 @@ final class FaultInjector {
         APPLY_PAUSE,
         BIT_FLIP,
         OLD_DISK,
+        OLD_TABLES,
         EMPTY_DISK,
         RESTORED_MACHINE
     }
@@ -145,7 +146,7 @@ final class FaultInjector {
             case FAILED_SYNC -> target.setDiskFault(Machine.DiskFault.FAILING_SYNC);
             case SLOW_DISK -> target.syncMicros = 1000 * scheduler.drawLogUniform(300);
             case APPLY_PAUSE -> target.applyPaused = true;
-            case BIT_FLIP, OLD_DISK, EMPTY_DISK, RESTORED_MACHINE -> loseState(fault, target);
+            case BIT_FLIP, OLD_DISK, OLD_TABLES, EMPTY_DISK, RESTORED_MACHINE -> loseState(fault, target);
         }
         return switch (fault) {
             case CRASH_ALL, POWER_LOSS_ALL -> () -> group.machines.forEach(Machine::start);
@@ -189,6 +190,8 @@ final class FaultInjector {
             target.damageLog();
         } else if (fault == Fault.EMPTY_DISK || images == null) {
             target.eraseDisk();
+        } else if (fault == Fault.OLD_TABLES) {
+            target.restoreTables(scheduler.drawElement(images));
         } else if (fault == Fault.RESTORED_MACHINE && (rolledBackMachine == null || rolledBackMachine == target)) {
             target.restoreDisk(scheduler.drawElement(images), DiskCondition.NO_WITNESS);
             rolledBackMachine = target;

@@ -9,12 +9,17 @@ import java.util.List;
 /** The content of a log and its saved state. */
 final class LogImage {
     DurableState state = DurableState.EMPTY;
+
+    /** The tables were durable through this index. */
+    long trimmedIndex;
+
     private final List<LogEntry> entries = new ArrayList<>();
     private long baseIndex;
 
     LogImage copy() {
         LogImage copy = new LogImage();
         copy.state = state;
+        copy.trimmedIndex = trimmedIndex;
         copy.baseIndex = baseIndex;
         copy.entries.addAll(entries);
         return copy;
@@ -46,6 +51,7 @@ final class LogImage {
     }
 
     void trimThrough(long index) {
+        trimmedIndex = index;
         entries.subList(0, (int) (index - baseIndex)).clear();
         baseIndex = index;
     }

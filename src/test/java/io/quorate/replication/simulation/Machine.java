@@ -99,6 +99,16 @@ final class Machine {
         restoreDisk(new DiskImage(new LogImage(), Tables.EMPTY, SimulatedBuild.NONE), DiskCondition.EMPTY);
     }
 
+    /** Stops the node and replaces its tables only. As on real files, only the trimmed index can reveal that. */
+    void restoreTables(DiskImage image) {
+        crash();
+        durableTables = image.tables();
+        build = image.build();
+        if (durableTables.appliedIndex() < durableLog.trimmedIndex) {
+            lowerTrust(DiskCondition.DAMAGED);
+        }
+    }
+
     /** Stops the node and flips a bit in a random fsynced entry, so that recovery drops the log from there. */
     void damageLog() {
         crash();

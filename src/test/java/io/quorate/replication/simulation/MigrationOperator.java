@@ -5,8 +5,6 @@ import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
-import io.quorate.migration.Stage;
-import io.quorate.replication.Member;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.StoreFixture;
 import java.time.Instant;
@@ -16,13 +14,11 @@ import java.util.List;
 /** Starts and controls migrations at random, and adds and fixes rows that do not fit. */
 final class MigrationOperator {
     private static final int MAX_MIGRATION_COUNT = 3;
-    private static final int MIN_STALL_MILLIS = 2000;
+
     private static final TableDefinition SOURCE = StoreFixture.ITEMS.assignKeyspaceIds(() -> 0);
 
     private final SimulatedGroup group;
     private final Scheduler scheduler;
-    private long stallStartMillis = Long.MAX_VALUE;
-    private long lastIndexAtStallStart;
 
     MigrationOperator(SimulatedGroup group) {
         this.group = group;
@@ -75,52 +71,6 @@ final class MigrationOperator {
                         migration.controls().paused() ? Controls.Action.RESUME : Controls.Action.COMPLETE);
             }
         }
-    }
-
-    /** Returns whether a stopped voter was required at every call for {@code MIN_STALL_MILLIS}, and no cut-over or rollback from before that is still waiting in the log. */
-    boolean pollForStall() {
-        if (!isStoppedVoterRequired()) {
-            resetStall();
-            return false;
-        }
-        Machine primary = group.findPrimary();
-        if (stallStartMillis == Long.MAX_VALUE) {
-            stallStartMillis = scheduler.getNowMillis();
-            lastIndexAtStallStart = primary.getStatus().lastPosition().index();
-        }
-        return stallStartMillis <= scheduler.getNowMillis() - MIN_STALL_MILLIS
-                && primary.getStatus().appliedIndex() >= lastIndexAtStallStart;
-    }
-
-    void resetStall() {
-        stallStartMillis = Long.MAX_VALUE;
-    }
-
-    /**
-     * Returns whether failed builds leave the running voters without a ready majority, while the stopped voters, whose
-     * builds the primary cannot see, might complete one. The primary can then decide neither a cut-over nor a rollback.
-     */
-    private boolean isStoppedVoterRequired() {
-        Machine primary = group.findPrimary();
-        if (primary == null || primary.process.store.isBlocked()) {
-            return false;
-        }
-        TableLayout layout = primary.process.store.getTables().layout();
-        Migration migration = layout.findQueueHead();
-        if (migration == null || !(migration.stage() instanceof Stage.Running)) {
-            return false;
-        }
-        List<Machine> voters = primary.process.membership.members().stream()
-                .filter(Member::voter)
-                .map(voter -> group.getMachine(voter.id()))
-                .toList();
-        long stoppedCount = voters.stream().filter(voter -> !voter.isRunning()).count();
-        long failedCount = voters.stream()
-                .filter(voter ->
-                        voter.isRunning() && voter.build.buildId() == layout.getBuildId() && voter.build.failed())
-                .count();
-        int maxMinorityCount = (voters.size() - 1) / 2;
-        return failedCount > 0 && failedCount <= maxMinorityCount && failedCount + stoppedCount > maxMinorityCount;
     }
 
     private static void sendControl(NodeProcess primary, Migration migration, Controls.Action action) {

@@ -1,6 +1,5 @@
 package io.quorate.replication.simulation;
 
-import io.quorate.migration.Migration;
 import io.quorate.replication.Role;
 import io.quorate.replication.TrustState;
 import java.util.ArrayList;
@@ -71,7 +70,7 @@ final class RandomRun {
         scheduler.trace("all", "faults end", "");
         trustDisksIfRequired(faults);
         stopUnneededNodes(faults);
-        checkLiveness(faults);
+        checkLiveness();
         group.checker.coverage.put("events", scheduler.getEventCount());
         return group.checker.coverage;
     }
@@ -116,7 +115,7 @@ final class RandomRun {
 
     private boolean areMigrationsFinished() {
         Machine primary = group.findPrimary();
-        return primary != null && findQueueHeadId(primary) == null;
+        return primary != null && primary.process.store.getTables().layout().findQueueHead() == null;
     }
 
     private boolean isReplacementFinished() {
@@ -169,7 +168,7 @@ final class RandomRun {
                         }));
     }
 
-    private void checkLiveness(FaultInjector faults) {
+    private void checkLiveness() {
         SafetyChecker checker = group.checker;
         long acknowledgedCount = checker.getAcknowledgedCount();
         long confirmedReadCount = checker.getConfirmedReadCount();
@@ -179,35 +178,13 @@ final class RandomRun {
                 () -> checker.getAcknowledgedCount() > acknowledgedCount
                         && checker.getConfirmedReadCount() > confirmedReadCount);
         group.waitUntil("the replacement", this::isReplacementFinished);
-        waitForMigrations(faults);
+        group.waitUntil("the end of every migration", this::areMigrationsFinished);
         long commitIndex = checker.getCommitIndex();
         for (Machine machine : members) {
             group.waitUntil(
                     "the catch-up of " + machine,
                     () -> !machine.isRunning() || group.hasCaughtUp(machine, commitIndex));
         }
-    }
-
-    /** Starts the stopped nodes only in the state that P4 leaves to an operator, and only until that migration ends. */
-    private void waitForMigrations(FaultInjector faults) {
-        group.waitUntil(
-                "the end of every migration", () -> areMigrationsFinished() || migrationOperator.pollForStall());
-        if (!areMigrationsFinished()) {
-            group.checker.countEvent("migrations that required a stopped node");
-            String stalledId = findQueueHeadId(group.findPrimary());
-            faults.repairAll();
-            group.waitUntil(
-                    "the end of migration " + stalledId + " after the stopped nodes started",
-                    () -> group.findPrimary() != null && !stalledId.equals(findQueueHeadId(group.findPrimary())));
-            stopUnneededNodes(faults);
-            migrationOperator.resetStall();
-            waitForMigrations(faults);
-        }
-    }
-
-    private static String findQueueHeadId(Machine primary) {
-        Migration head = primary.process.store.getTables().layout().findQueueHead();
-        return head == null ? null : head.getId();
     }
 
     private void sendClientRequestsPeriodically() {

@@ -37,7 +37,7 @@ class SimulatorTest {
                         "disks with lost state",
                         "undetectable rollbacks"))
                 .allSatisfy(name -> assertThat(coverage.get(name)).isGreaterThan(SEED_COUNT / 10));
-        assertThat(coverage).containsKeys("uses of trust-disk", "migrations that required a stopped node");
+        assertThat(coverage).containsKey("uses of trust-disk");
     }
 
     @Test
@@ -82,6 +82,11 @@ class SimulatorTest {
                         PROTOCOL + "ReplicaRun",
                         "if (!reply.report().isAwaitingSnapshot()) {",
                         "if (true) {"),
+                createDefect(
+                        "an installed snapshot is not recorded in the log",
+                        PROTOCOL + "ReplicationEngine",
+                        "node.log.recordTablesAtBase();",
+                        ""),
                 createDefect(
                         "an earlier readmission verifies a node",
                         PROTOCOL + "LocalTrust",
