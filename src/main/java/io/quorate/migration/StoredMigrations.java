@@ -111,7 +111,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     @Override
     public long cutOver(Stage.Running stage) {
-        applier.replaceTable(stage.plan().target(), stage.plan().autoIncrement());
+        applier.replaceTable(stage.plan().target(), AutoIncrementStart.computeValue(store, stage.plan()));
         builds.finishBuild(stage, applier.getBatch());
         return applier.getCatalog().getSchemaVersion();
     }

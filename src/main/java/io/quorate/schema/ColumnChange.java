@@ -9,7 +9,14 @@ import java.util.Collections;
 public record ColumnChange(Column source, Column target) {
     /** Returns whether every stored field of the source column is, unchanged, a valid field of the target column. */
     public boolean keepsFields() {
-        return (target.nullable() || !source.nullable()) && hasSameEncoding() && fitsEveryValue();
+        return (target.nullable() || !source.nullable())
+                && !addsAutoIncrement()
+                && hasSameEncoding()
+                && fitsEveryValue();
+    }
+
+    public boolean addsAutoIncrement() {
+        return target.isAutoIncrement() && !source.isAutoIncrement();
     }
 
     /** Returns the target column with the source's initial value, which it needs unless every row is rewritten. */
@@ -23,7 +30,8 @@ public record ColumnChange(Column source, Column target) {
         ColumnType from = source.type();
         ColumnType to = target.type();
         if (hasSameEncoding() || isOrderPreservingWidening()) {
-            return true;
+            // As in MySQL, a signed DECIMAL converts to an integer only within the range of a signed BIGINT.
+            return !(from.equals(ColumnType.BIGINT_UNSIGNED) && to.kind() == TypeKind.DECIMAL && !to.unsigned());
         }
         boolean keepsEveryCharacter =
                 to.kind().isString() && to.kind() != TypeKind.CHAR && to.kind() != TypeKind.BINARY;

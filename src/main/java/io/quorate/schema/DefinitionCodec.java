@@ -56,7 +56,12 @@ public final class DefinitionCodec {
         output.writeVarLong(index.keyspaceId());
         output.writeString(index.name());
         output.writeBoolean(index.unique());
-        output.writeList(index.columnIds(), output::writeVarInt);
+        output.writeList(index.parts(), part -> {
+            output.writeVarInt(part.columnId());
+            output.writeVarInt(part.prefixLength());
+            output.writeBoolean(part.descending());
+        });
+        output.writeBoolean(index.visible());
         output.writeString(index.comment());
     }
 
@@ -65,7 +70,8 @@ public final class DefinitionCodec {
                 input.readVarLong(),
                 input.readString(),
                 input.readBoolean(),
-                input.readList(input::readVarInt),
+                input.readList(() -> new IndexPart(input.readVarInt(), input.readVarInt(), input.readBoolean())),
+                input.readBoolean(),
                 input.readString());
     }
 

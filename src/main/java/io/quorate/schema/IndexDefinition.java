@@ -3,33 +3,60 @@ package io.quorate.schema;
 import java.util.List;
 
 /**
- * A primary or secondary index over whole columns, in ascending order.
+ * A primary or secondary index.
  *
  * @param keyspaceId unique in the group and never reused, or {@link #UNASSIGNED}
+ * @param visible whether statements may read it; writes maintain it and check its uniqueness in either case
  */
-public record IndexDefinition(long keyspaceId, String name, boolean unique, List<Integer> columnIds, String comment) {
+public record IndexDefinition(
+        long keyspaceId, String name, boolean unique, List<IndexPart> parts, boolean visible, String comment) {
     public static final String PRIMARY_NAME = "PRIMARY";
 
     /** The keyspace id of an index that has yet to be created or built. */
     public static final long UNASSIGNED = -1;
 
     public IndexDefinition {
-        columnIds = List.copyOf(columnIds);
+        parts = List.copyOf(parts);
     }
 
+    /** Creates a visible, ascending index over whole columns. */
     public IndexDefinition(long keyspaceId, String name, boolean unique, List<Integer> columnIds) {
-        this(keyspaceId, name, unique, columnIds, "");
+        this(keyspaceId, name, unique, columnIds.stream().map(IndexPart::of).toList(), true, "");
+    }
+
+    public List<Integer> columnIds() {
+        return parts.stream().map(IndexPart::columnId).toList();
     }
 
     public boolean isPrimary() {
         return name.equals(PRIMARY_NAME);
     }
 
+    public boolean hasPrefixPart() {
+        return parts.stream().anyMatch(IndexPart::isPrefix);
+    }
+
+    /** Returns whether this index has every part of {@code other}, in any position and direction. */
+    public boolean containsPartsOf(IndexDefinition other) {
+        return other.parts.stream()
+                .allMatch(expected -> parts.stream()
+                        .anyMatch(part -> part.columnId() == expected.columnId()
+                                && part.prefixLength() == expected.prefixLength()));
+    }
+
     public IndexDefinition withKeyspaceId(long newKeyspaceId) {
-        return new IndexDefinition(newKeyspaceId, name, unique, columnIds, comment);
+        return new IndexDefinition(newKeyspaceId, name, unique, parts, visible, comment);
     }
 
     public IndexDefinition withName(String newName) {
-        return new IndexDefinition(keyspaceId, newName, unique, columnIds, comment);
+        return new IndexDefinition(keyspaceId, newName, unique, parts, visible, comment);
+    }
+
+    public IndexDefinition withParts(List<IndexPart> newParts) {
+        return new IndexDefinition(keyspaceId, name, unique, newParts, visible, comment);
+    }
+
+    public IndexDefinition withVisible(boolean newVisible) {
+        return new IndexDefinition(keyspaceId, name, unique, parts, newVisible, comment);
     }
 }

@@ -20,16 +20,16 @@ public record TableChange(TableDefinition source, TableDefinition target) {
 
     /** Returns the effect on the primary key, which may have different columns in the two layouts. */
     public KeyEffect getPrimaryKeyEffect() {
-        List<Integer> sourceIds = source.primaryKey().columnIds();
-        List<Integer> targetIds = target.primaryKey().columnIds();
-        if (!targetIds.containsAll(sourceIds)) {
+        List<IndexPart> sourceParts = source.primaryKey().parts();
+        List<IndexPart> targetParts = target.primaryKey().parts();
+        if (!target.primaryKey().containsPartsOf(source.primaryKey())) {
             return KeyEffect.MAY_COLLIDE;
         }
         KeyEffect effect = getKeyEffect(source.primaryKey());
-        if (targetIds.equals(sourceIds)) {
+        if (targetParts.equals(sourceParts)) {
             return effect;
         }
-        boolean isExtended = Collections.indexOfSubList(targetIds, sourceIds) == 0;
+        boolean isExtended = Collections.indexOfSubList(targetParts, sourceParts) == 0;
         return Collections.max(List.of(effect, isExtended ? KeyEffect.ORDER_PRESERVED : KeyEffect.DISTINCT));
     }
 
@@ -62,9 +62,10 @@ public record TableChange(TableDefinition source, TableDefinition target) {
     }
 
     private boolean canReuseEntries(IndexDefinition existing, IndexDefinition index) {
+        // Unique and non-unique indexes truncate a prefix differently.
         return existing.isPrimary() == index.isPrimary()
-                && (existing.unique() || !index.unique())
-                && existing.columnIds().equals(index.columnIds())
+                && (existing.unique() == index.unique() || (existing.unique() && !index.hasPrefixPart()))
+                && existing.parts().equals(index.parts())
                 && getKeyEffect(index) == KeyEffect.SAME_BYTES;
     }
 

@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Generates column types, tables and values, with a bias toward boundaries and collisions. */
@@ -91,11 +92,23 @@ public final class RandomSchemas {
                         id < 3 ? generateIndexableType() : generateType(),
                         !keyIds.contains(id) && random.nextBoolean()))
                 .toList();
-        List<IndexDefinition> indexes = List.of(
-                new IndexDefinition(1, IndexDefinition.PRIMARY_NAME, true, keyIds),
-                new IndexDefinition(
-                        2, "k0", random.nextInt(3) == 0, random.nextBoolean() ? List.of(2) : List.of(2, 1)));
+        List<IndexDefinition> indexes = Stream.of(
+                        new IndexDefinition(1, IndexDefinition.PRIMARY_NAME, true, keyIds),
+                        new IndexDefinition(
+                                2, "k0", random.nextInt(3) == 0, random.nextBoolean() ? List.of(2) : List.of(2, 1)))
+                .map(index -> index.withParts(index.columnIds().stream()
+                        .map(id -> generateIndexPart(columns.get(id)))
+                        .toList()))
+                .toList();
         return new TableDefinition(1, "test", "t", columns, indexes, columns.size(), Collation.DEFAULT, "");
+    }
+
+    /** Returns a part that is sometimes a prefix and sometimes descending. */
+    public IndexPart generateIndexPart(Column column) {
+        ColumnType type = column.type();
+        boolean isPrefix = type.kind().isString()
+                && (type.kind().isLargeObject() || (type.length() > 2 && random.nextInt(3) == 0));
+        return new IndexPart(column.id(), isPrefix ? random.nextInt(1, 3) : 0, random.nextInt(4) == 0);
     }
 
     public Object[] generateRow(TableDefinition table) {

@@ -3,7 +3,7 @@ package io.quorate.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorate.schema.codec.KeyCodec;
+import io.quorate.schema.codec.KeyPart;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.codec.RowConverter;
 import io.quorate.schema.codec.ValueCodec;
@@ -167,8 +167,7 @@ class TableChangeTest {
     }
 
     private static String encodeKey(Column column, Object value) {
-        ByteWriter output = new ByteWriter();
-        KeyCodec.appendValue(column.type(), value, output);
-        return HexFormat.of().formatHex(output.toByteArray());
+        return HexFormat.of()
+                .formatHex(new KeyPart(column.type(), IndexPart.of(column.id()), false).extendKey(new byte[0], value));
     }
 }

@@ -13,10 +13,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessPathTest extends EngineTestBase {
-    private static final List<String> INDEXES = List.of("PRIMARY", "by_text", "by_decimal", "by_bytes", "by_padded");
+    private static final List<String> INDEXES = List.of(
+            "PRIMARY",
+            "by_text",
+            "by_decimal",
+            "by_bytes",
+            "by_padded",
+            "by_prefixes",
+            "by_unique_prefix",
+            "by_descending_text",
+            "by_descending_number");
     private static final List<String> NUMBERS = List.of("-1", "0", "1", "2", "3", "1.5", "1.25", "2e0", "'2'", "NULL");
     private static final List<String> STRINGS = List.of(
-            "''", "'a'", "'A'", "'a '", "'a b'", "'ab'", "'á'", "'b'", "'a\\t'", "'中'", "'a%'", "'a _'", "'%'", "NULL");
+            "''", "'a'", "'A'", "'a '", "'a b'", "'ab'", "'á'", "'b'", "'æ'", "'ae'", "'\\0a'", "'a\\t'", "'中'", "'a%'",
+            "'a _'", "'%'", "NULL");
     private static final List<String> COLUMNS = List.of("a", "b", "d", "s", "p", "v");
 
     @BeforeEach
@@ -24,7 +34,8 @@ class AccessPathTest extends EngineTestBase {
         first.executeAll("""
                 CREATE TABLE k (a INT, b INT, d DECIMAL(4,1), s VARCHAR(9), p VARCHAR(9) COLLATE utf8mb4_general_ci,
                   v VARBINARY(9), PRIMARY KEY (a, b), KEY by_text (s, d), UNIQUE KEY by_decimal (d, b),
-                  KEY by_bytes (v), KEY by_padded (p))""");
+                  KEY by_bytes (v), KEY by_padded (p), KEY by_prefixes (s(1), p(2) DESC, v(1)), UNIQUE KEY by_unique_prefix (s(1) DESC, a, b),
+                  KEY by_descending_text (p DESC, v DESC), KEY by_descending_number (d DESC, b))""");
     }
 
     @ParameterizedTest
@@ -37,6 +48,7 @@ class AccessPathTest extends EngineTestBase {
             d, b, a FROM k FORCE INDEX (by_decimal) ORDER BY d, b; index; by_decimal; Using index
             s FROM k FORCE INDEX (by_text) ORDER BY s; index; by_text; NULL
             MAX(a) FROM k; range; PRIMARY; Backward index scan
+            * FROM k ORDER BY d, b DESC LIMIT 9; index; by_descending_number; Backward index scan
             * FROM k WHERE s = 1; ALL; NULL; Using where
             """)
     void choosesIndex(String query, String type, String index, String extra) {
@@ -52,12 +64,12 @@ class AccessPathTest extends EngineTestBase {
         int nonEmptyCount = 0;
         for (int round = 0; round < 600; round++) {
             first.executeAll(generateWrite(random));
-            String direction = random.nextBoolean() ? " DESC" : "";
+            List<String> directions = List.of(random.nextBoolean() ? " DESC" : "", random.nextBoolean() ? " DESC" : "");
             String order = Stream.of(
                             selectRandomElement(random, COLUMNS), selectRandomElement(random, COLUMNS), "a", "b")
-                    .map(column -> column + direction)
+                    .map(column -> column + selectRandomElement(random, directions))
                     .collect(Collectors.joining(", "));
-            String prefix = "SELECT " + selectRandomElement(random, List.of("*", "a, b")) + " FROM k ";
+            String prefix = "SELECT " + selectRandomElement(random, List.of("*", "a, b", "d, a")) + " FROM k ";
             String suffix = " WHERE " + generatePredicate(random, 2) + " ORDER BY " + order
                     + selectRandomElement(random, List.of("", " LIMIT 3", " LIMIT 1, 2 FOR UPDATE"));
             String expected = first.execute(prefix + "USE INDEX ()" + suffix);

@@ -72,7 +72,7 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
         return index.unique()
                 && change.source().indexes().stream()
                         .noneMatch(existing -> existing.unique()
-                                && index.columnIds().containsAll(existing.columnIds())
+                                && index.containsPartsOf(existing)
                                 && change.getKeyEffect(existing) != KeyEffect.MAY_COLLIDE);
     }
 

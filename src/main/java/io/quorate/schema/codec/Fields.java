@@ -55,6 +55,15 @@ final class Fields {
         return offset + (size != 0 ? size : readExplicitSize(bytes, offset));
     }
 
+    /** Like {@link #skipField} for NULL or an integer whose bytes are complemented. */
+    static int skipComplementedField(byte[] bytes, int offset) {
+        int size = SIZES[~bytes[offset] & 0xFF];
+        return offset
+                + (size != 0
+                        ? size
+                        : readExplicitSize(new byte[] {(byte) ~bytes[offset], (byte) ~bytes[offset + 1]}, 0));
+    }
+
     private static int readExplicitSize(byte[] bytes, int offset) {
         return switch (bytes[offset] & 0xFF) {
             case BIG_NEGATIVE -> 2 + ~bytes[offset + 1];

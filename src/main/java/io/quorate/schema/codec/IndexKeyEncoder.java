@@ -27,7 +27,9 @@ public final class IndexKeyEncoder {
     public IndexKeyEncoder(TableDefinition table) {
         this.table = table;
         List<IndexDefinition> indexes = table.indexes();
-        parts = indexes.stream().map(index -> KeyPart.listParts(table, index)).toArray(KeyPart[][]::new);
+        parts = indexes.stream()
+                .map(index -> KeyPart.streamParts(table, index).toArray(KeyPart[]::new))
+                .toArray(KeyPart[][]::new);
         columnIds = indexes.stream()
                 .map(index ->
                         index.columnIds().stream().mapToInt(Integer::intValue).toArray())
@@ -70,7 +72,7 @@ public final class IndexKeyEncoder {
     public int getUniquePrefixLength(int indexNumber, byte[] key, int offset, int length) {
         int position = offset;
         for (KeyPart part : parts[indexNumber]) {
-            if (key[position] == Fields.NULL) {
+            if (part.isNull(key, position)) {
                 return HAS_NULL;
             }
             position = part.skipPart(key, position);

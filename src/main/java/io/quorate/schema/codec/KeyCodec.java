@@ -5,7 +5,6 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes values as keys of one index. Thread-safe.
  *
- * <p>The unsigned byte order of keys is the SQL order of their values, NULL first. Each column's part is
+ * <p>The unsigned byte order of keys is the SQL order of their values, NULL lowest. Each column's part is
  * self-delimiting. The key of a secondary index is its columns followed by the primary key. Every value must already
  * have the representation of its column's type, but need not be within its range or length.
  */
@@ -24,19 +23,19 @@ public final class KeyCodec {
     private final int[] positions;
 
     public KeyCodec(TableDefinition table, IndexDefinition index) {
-        List<Integer> columnIds = new ArrayList<>(index.columnIds());
-        if (!index.isPrimary()) {
-            columnIds.addAll(table.primaryKey().columnIds());
-        }
-        positions = columnIds.stream().mapToInt(table::findColumnPositionById).toArray();
-        parts = Arrays.stream(positions)
-                .mapToObj(position -> new KeyPart(table.columns().get(position).type()))
+        List<IndexDefinition> indexes = index.isPrimary() ? List.of(index) : List.of(index, table.primaryKey());
+        positions = indexes.stream()
+                .flatMap(each -> each.columnIds().stream())
+                .mapToInt(table::findColumnPositionById)
+                .toArray();
+        parts = indexes.stream()
+                .flatMap(each -> KeyPart.streamParts(table, each))
                 .toArray(KeyPart[]::new);
     }
 
-    /** Appends the key part of one value. */
-    public static void appendValue(ColumnType type, @Nullable Object value, ByteWriter output) {
-        new KeyPart(type).appendValue(value, output);
+    /** Returns the part at {@code partNumber} of a stored key. */
+    public KeyPart getPart(int partNumber) {
+        return parts[partNumber];
     }
 
     /**

@@ -30,6 +30,9 @@ public final class RowConverter {
 
     private record ConvertValue(Column source, Column target) implements Step {}
 
+    /** Converts the value of a column that gains AUTO_INCREMENT, and rejects 0 and NULL. */
+    private record RequireNumber(ConvertValue conversion) implements Step {}
+
     /** Multiplies an unscaled value from {@code minimum} to {@code maximum}; any other takes the fallback. */
     private record Rescale(long factor, long minimum, long maximum, ConvertValue fallback) implements Step {}
 
@@ -67,10 +70,14 @@ public final class RowConverter {
                     ? new WriteConstant(ValueCodec.encodeInitialValue(target))
                     : new RejectRow(target);
         }
-        if (new ColumnChange(source, target).keepsFields()) {
+        ColumnChange change = new ColumnChange(source, target);
+        if (change.keepsFields()) {
             return new CopyFields(source.id(), source.id() + 1);
         }
         ConvertValue general = new ConvertValue(source, target);
+        if (change.addsAutoIncrement()) {
+            return new RequireNumber(new ConvertValue(source, target.withNullable(true)));
+        }
         ColumnType type = target.type();
         int addedScale = type.scale() - source.type().scale();
         if (source.type().kind().isExactNumeric()
@@ -99,7 +106,8 @@ public final class RowConverter {
                     case Rescale rescale -> rescaleField(rescale, output);
                     case WriteConstant constant -> output.writeBytes(constant.field);
                     case ConvertValue convert -> convertField(convert, output);
-                    case RejectRow reject -> throw ColumnConversion.createZeroDateError(reject.addedColumn);
+                    case RequireNumber required -> convertRequiredNumber(required.conversion, output);
+                    case RejectRow reject -> throw ColumnConversion.createMissingValueError(reject.addedColumn);
                 }
             }
         } catch (SqlException e) {
@@ -123,6 +131,15 @@ public final class RowConverter {
             }
         }
         convertField(rescale.fallback, output);
+    }
+
+    private void convertRequiredNumber(ConvertValue convert, ByteWriter output) {
+        int offset = output.length();
+        convertField(convert, output);
+        byte[] field = output.array();
+        if (field[offset] == Fields.NULL || (Fields.isLong(field, offset) && Fields.readLong(field, offset) == 0)) {
+            throw ColumnConversion.createNumberingError(convert.target);
+        }
     }
 
     private void convertField(ConvertValue convert, ByteWriter output) {

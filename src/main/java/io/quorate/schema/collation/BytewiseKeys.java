@@ -30,9 +30,14 @@ final class BytewiseKeys extends CollationKeys {
     }
 
     @Override
-    public int skipKey(byte[] key, int offset) {
+    public void appendTruncatedKey(byte[] string, int offset, int length, int maxWeightCount, ByteWriter output) {
+        appendKey(string, offset, Math.min(length, maxWeightCount), output);
+    }
+
+    @Override
+    public int skipKey(byte[] key, int offset, int mask) {
         int position = offset;
-        while (key[position] != TERMINATOR) {
+        while (((key[position] ^ mask) & 0xFF) != TERMINATOR) {
             position++;
         }
         return position + 1;

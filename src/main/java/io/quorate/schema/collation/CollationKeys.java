@@ -50,8 +50,15 @@ public abstract sealed class CollationKeys permits BytewiseKeys, WeightedKeys {
     /** Appends the key of a string, which is UTF-8 unless the collation is {@link Collation#BINARY}. */
     public abstract void appendKey(byte[] string, int offset, int length, ByteWriter output);
 
-    /** Returns the offset just after the key that starts at {@code offset}. */
-    public abstract int skipKey(byte[] key, int offset);
+    /**
+     * Appends the key of the first {@code maxWeightCount} weights of a string. A longer string can get the key of a
+     * shorter one, but the order of two strings is never reversed.
+     */
+    public abstract void appendTruncatedKey(
+            byte[] string, int offset, int length, int maxWeightCount, ByteWriter output);
+
+    /** Returns the offset just after the key that starts at {@code offset}, whose bytes are XORed with {@code mask}. */
+    public abstract int skipKey(byte[] key, int offset, int mask);
 
     public final byte[] getKey(byte[] string) {
         ByteWriter output = new ByteWriter(string.length + 1);

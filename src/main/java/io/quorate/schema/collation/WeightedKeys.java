@@ -92,18 +92,26 @@ final class WeightedKeys extends CollationKeys {
         }
         if (count < length) {
             output.truncate(keyOffset + count);
-            appendWeights(string, offset + count, offset + length, output);
+            appendWeights(string, offset + count, offset + length, Integer.MAX_VALUE, output);
         }
         output.writeByte(terminator);
     }
 
-    private void appendWeights(byte[] string, int start, int end, ByteWriter output) {
+    @Override
+    public void appendTruncatedKey(byte[] string, int offset, int length, int maxWeightCount, ByteWriter output) {
+        appendWeights(string, offset, offset + length, maxWeightCount, output);
+        output.writeByte(terminator);
+    }
+
+    private void appendWeights(byte[] string, int start, int end, int maxWeightCount, ByteWriter output) {
+        int weightCount = 0;
         int pendingSpaceCount = 0;
         int position = start;
-        while (position < end) {
+        while (position < end && weightCount < maxWeightCount) {
             byte code = asciiCodes[string[position] & 0xFF];
             if (code != 0 && pendingSpaceCount == 0) {
                 output.writeByte(code);
+                weightCount++;
                 position++;
                 continue;
             }
@@ -111,7 +119,8 @@ final class WeightedKeys extends CollationKeys {
             int codePoint = decoded == Utf8.MALFORMED ? '?' : decoded;
             position += Utf8.getEncodedLength(codePoint);
             int run = table.findRun(codePoint);
-            for (int i = 0; i < table.getWeightCount(run); i++) {
+            for (int i = 0; i < table.getWeightCount(run) && weightCount < maxWeightCount; i++) {
+                weightCount++;
                 int weight = table.getWeight(run, codePoint, i);
                 if (weight == padWeight) {
                     pendingSpaceCount++;
@@ -135,10 +144,10 @@ final class WeightedKeys extends CollationKeys {
     }
 
     @Override
-    public int skipKey(byte[] key, int offset) {
+    public int skipKey(byte[] key, int offset, int mask) {
         int position = offset;
         while (true) {
-            int leadByte = key[position++] & 0xFF;
+            int leadByte = (key[position++] ^ mask) & 0xFF;
             if (leadByte == terminator) {
                 return position;
             }

@@ -63,8 +63,21 @@ public final class ColumnConversion {
         }
     }
 
-    /** Returns the error for an existing row when a NOT NULL date column without a default is added. */
-    public static SqlException createZeroDateError(Column column) {
+    /**
+     * Returns the error for a row to which MySQL would assign the next value of the counter. Nodes convert rows
+     * independently and in any order, so they cannot number them.
+     */
+    public static SqlException createNumberingError(Column column) {
+        return SqlException.unsupported(
+                "numbering existing rows; give column %s a value other than 0 and NULL in every row, then add AUTO_INCREMENT with MODIFY"
+                        .formatted(column.name()));
+    }
+
+    /** Returns the error for an existing row when a column without a valid initial value is added. */
+    public static SqlException createMissingValueError(Column column) {
+        if (column.isAutoIncrement()) {
+            return createNumberingError(column);
+        }
         String problem = "'0000-00-00' for column '" + column.name() + "'; give the column a default or allow NULL";
         return column.type().kind() == TypeKind.TIMESTAMP
                 ? SqlException.unsupported("the value " + problem)

@@ -35,4 +35,15 @@ public final class Utf8 {
         }
         return codePoint < 0x10000 ? 3 : 4;
     }
+
+    /** Returns the size of the first {@code characterCount} characters of a string, or {@code length} if it has fewer. */
+    public static int getPrefixSize(byte[] bytes, int offset, int length, int characterCount) {
+        int startedCount = 0;
+        for (int size = 0; length > characterCount && size < length; size++) {
+            if ((bytes[offset + size] & 0xC0) != 0x80 && ++startedCount > characterCount) {
+                return size;
+            }
+        }
+        return length;
+    }
 }

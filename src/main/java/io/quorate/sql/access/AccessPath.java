@@ -151,7 +151,7 @@ public final class AccessPath {
     List<KeyRange> buildRanges(EvaluationContext context) {
         List<KeyRange> ranges = new ArrayList<>(templates.size());
         for (RangeTemplate template : templates) {
-            template.appendRanges(table, context, ranges);
+            template.appendRanges(context, ranges);
         }
         List<KeyRange> merged = KeyRange.mergeRanges(ranges);
         return isDescending() ? merged.reversed() : merged;

@@ -5,6 +5,8 @@ import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.codec.KeyCodec;
+import io.quorate.schema.codec.KeyPart;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ExpressionBinder;
 import io.quorate.sql.syntax.Node;
@@ -36,6 +38,7 @@ public final class AccessPlanner {
     private static final double OPEN_RANGE_SELECTIVITY = 0.2;
     private static final double NOT_NULL_SELECTIVITY = 0.9;
     private static final double COVERING_ENTRY_COST = 0.7;
+    private static final double PREFIX_ENTRIES_PER_MATCH = 1.1;
     private static final int MAX_PROBE_ENTRIES = 100_000;
 
     /** A scan that stops at a LIMIT may be short however large its ranges are. */
@@ -117,6 +120,7 @@ public final class AccessPlanner {
             for (String name : hint.indexNames()) {
                 IndexDefinition index = definition
                         .findIndex(name)
+                        .filter(IndexDefinition::visible)
                         .orElseThrow(() -> new SqlException(
                                 ErrorCode.UNKNOWN_KEY,
                                 "Key '" + name + "' doesn't exist in table '" + definition.name() + "'"));
@@ -125,6 +129,7 @@ public final class AccessPlanner {
         }
         boolean restricted = !request.hints().stream().allMatch(TableSource.IndexHint::ignore);
         return IntStream.range(0, table.getIndexCount())
+                .filter(number -> table.getIndex(number).visible())
                 .filter(number -> !ignored.contains(number) && (!restricted || named.contains(number)))
                 .boxed()
                 .toList();
@@ -150,18 +155,22 @@ public final class AccessPlanner {
                         && alternatives.stream().allMatch(conditions -> conditions.contains(condition)))
                 .map(KeyCondition::position)
                 .collect(Collectors.toCollection(HashSet::new));
-        Deque<Integer> keyPositions = AccessPath.listKeyPositions(table, indexNumber).stream()
-                .distinct()
-                .filter(position -> !determined.contains(position))
-                .collect(Collectors.toCollection(ArrayDeque::new));
+        List<Integer> keyPositions = AccessPath.listKeyPositions(table, indexNumber);
+        KeyCodec keys = table.getKeyCodec(indexNumber);
+        Deque<Integer> partNumbers =
+                IntStream.range(0, keyPositions.size()).boxed().collect(Collectors.toCollection(ArrayDeque::new));
         Set<Boolean> directions = new HashSet<>();
         for (Statement.OrderItem item : request.order()) {
             int position = item.expression() instanceof Node.ColumnName column
                     ? table.getDefinition().findColumnPosition(column.name())
                     : -1;
-            if (!keyPositions.isEmpty() && determined.add(position)) {
-                directions.add(item.descending());
-                if (keyPositions.removeFirst() != position || directions.size() > 1) {
+            partNumbers.removeIf(number -> determined.contains(keyPositions.get(number))
+                    && keys.getPart(number).isMonotonic());
+            if (!partNumbers.isEmpty() && determined.add(position)) {
+                int partNumber = partNumbers.removeFirst();
+                KeyPart part = keys.getPart(partNumber);
+                directions.add(item.descending() != part.isDescending());
+                if (keyPositions.get(partNumber) != position || part.isPrefix() || directions.size() > 1) {
                     return AccessPath.Direction.UNORDERED;
                 }
             }
@@ -176,7 +185,8 @@ public final class AccessPlanner {
         double entryCost = path.isCovering()
                 ? COVERING_ENTRY_COST
                 : path.getIndexNumber() == TableLayout.PRIMARY ? 1 : TableWrites.LOOKUP_WORK;
-        double scanCost = estimateRowCount(path) * entryCost;
+        boolean hasPrefixPart = table.getIndex(path.getIndexNumber()).hasPrefixPart();
+        double scanCost = estimateRowCount(path) * entryCost * (hasPrefixPart ? PREFIX_ENTRIES_PER_MATCH : 1);
         if (!path.isOrdered()) {
             return scanCost + resultRowCount;
         }

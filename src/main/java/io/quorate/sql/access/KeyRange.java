@@ -23,4 +23,12 @@ record KeyRange(byte[] start, byte[] end, boolean unique) {
         }
         return merged;
     }
+
+    /** Returns the keys in both ranges; {@code start} is not below {@code end} if there are none. */
+    KeyRange intersectWith(KeyRange other) {
+        return new KeyRange(
+                Arrays.compareUnsigned(other.start, start) > 0 ? other.start : start,
+                Arrays.compareUnsigned(other.end, end) < 0 ? other.end : end,
+                false);
+    }
 }

@@ -1,10 +1,11 @@
 package io.quorate.sql.access;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 
-import io.quorate.schema.ByteWriter;
-import io.quorate.schema.ColumnType;
 import io.quorate.schema.codec.KeyCodec;
+import io.quorate.schema.codec.KeyPart;
+import io.quorate.schema.collation.CollationKeys;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.Conversions;
@@ -25,30 +26,43 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unique whether each combination of the equalities' values identifies at most one row
  */
-record RangeTemplate(List<KeyCondition> equalities, List<KeyCondition> bounds, boolean unique) {
+record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondition> bounds, boolean unique) {
     private static final int MAX_COMBINATION_COUNT = 100_000;
+
+    /** Limits the keys that are enumerated for a part that is not monotonic; their size is quadratic in their number. */
+    private static final int MAX_ENUMERATED_KEY_COUNT = 4096;
+
     private static final List<byte[]> EMPTY_PREFIX = List.<byte[]>of(new byte[0]);
 
     static RangeTemplate of(TableLayout table, int indexNumber, List<KeyCondition> conditions) {
+        KeyCodec keys = table.getKeyCodec(indexNumber);
         List<KeyCondition> equalities = new ArrayList<>();
         for (int position : AccessPath.listKeyPositions(table, indexNumber)) {
+            KeyPart part = keys.getPart(equalities.size());
             List<KeyCondition> candidates = conditions.stream()
-                    .filter(condition -> condition.position() == position)
+                    .filter(condition -> condition.position() == position && canServe(part, condition.operator()))
                     .toList();
             Optional<KeyCondition> equality = candidates.stream()
                     .filter(condition -> condition.operator().isEquality())
                     .min(Comparator.comparingInt(condition -> condition.values().size()));
             if (equality.isEmpty()) {
-                return new RangeTemplate(equalities, candidates, false);
+                return new RangeTemplate(keys, equalities, candidates, false);
             }
             equalities.add(equality.get());
+            if (!part.isMonotonic()) {
+                return new RangeTemplate(keys, equalities, List.of(), false);
+            }
             if (table.getIndex(indexNumber).unique()
                     && equalities.size() == table.getColumnPositions(indexNumber).length
                     && equalities.stream().allMatch(condition -> condition.operator() == KeyCondition.Operator.EQUAL)) {
-                return new RangeTemplate(equalities, List.of(), true);
+                return new RangeTemplate(keys, equalities, List.of(), true);
             }
         }
-        return new RangeTemplate(equalities, List.of(), true);
+        return new RangeTemplate(keys, equalities, List.of(), true);
+    }
+
+    private static boolean canServe(KeyPart part, KeyCondition.Operator operator) {
+        return part.isMonotonic() || operator.isEquality() || operator == KeyCondition.Operator.LIKE;
     }
 
     boolean isUnrestricted() {
@@ -59,24 +73,18 @@ record RangeTemplate(List<KeyCondition> equalities, List<KeyCondition> bounds, b
         return equalities.stream().allMatch(KeyCondition::hasSingleValue);
     }
 
-    void appendRanges(TableLayout table, EvaluationContext context, List<KeyRange> ranges) {
+    void appendRanges(EvaluationContext context, List<KeyRange> ranges) {
         List<byte[]> prefixes = EMPTY_PREFIX;
         boolean complete = true;
-        for (KeyCondition equality : equalities) {
-            if (prefixes.size() > 1
-                    && (long) prefixes.size() * equality.values().size() > MAX_COMBINATION_COUNT) {
-                complete = false;
-                break;
-            }
-            prefixes = extendPrefixes(
-                    prefixes, equality, table.getColumn(equality.position()).type(), context);
+        for (int partNumber = 0; complete && partNumber < equalities.size(); partNumber++) {
+            List<byte[]> extended =
+                    extendPrefixes(prefixes, equalities.get(partNumber), keys.getPart(partNumber), context);
+            complete = extended != null;
+            prefixes = requireNonNullElse(extended, prefixes);
         }
         for (byte[] prefix : prefixes) {
             KeyRange range = complete && !bounds.isEmpty()
-                    ? applyBounds(
-                            prefix,
-                            table.getColumn(bounds.getFirst().position()).type(),
-                            context)
+                    ? applyBounds(prefix, keys.getPart(equalities.size()), context)
                     : new KeyRange(prefix, KeyCodec.getPrefixEnd(prefix), unique && complete);
             if (range != null) {
                 ranges.add(range);
@@ -84,26 +92,40 @@ record RangeTemplate(List<KeyCondition> equalities, List<KeyCondition> bounds, b
         }
     }
 
-    private static List<byte[]> extendPrefixes(
-            List<byte[]> prefixes, KeyCondition equality, ColumnType type, EvaluationContext context) {
+    /** Returns each of {@code prefixes} followed by each value of {@code equality}, or null if those are too many. */
+    private static @Nullable List<byte[]> extendPrefixes(
+            List<byte[]> prefixes, KeyCondition equality, KeyPart part, EvaluationContext context) {
+        if (prefixes.size() > 1
+                && (!part.isMonotonic()
+                        || (long) prefixes.size() * equality.values().size() > MAX_COMBINATION_COUNT)) {
+            return null;
+        }
         int count = prefixes.size() * equality.values().size();
         context.recordWork(count);
         List<byte[]> extended = new ArrayList<>(count);
         for (Expression expression : equality.values()) {
             Object operand = expression.evaluate(context);
-            KeyValue value = operand == null ? null : KeyValue.of(operand, type, context.getTimeZone());
-            if (value == null ? equality.operator() == KeyCondition.Operator.NULL_SAFE_EQUAL : value.order() == 0) {
+            KeyValue value = operand == null ? null : KeyValue.of(operand, part.getType(), context.getTimeZone());
+            if (!part.isMonotonic() && operand instanceof Text text) {
+                if (extended.size()
+                                + CollationKeys.of(part.getType().collation()).getKey(text.bytes()).length
+                        > MAX_ENUMERATED_KEY_COUNT) {
+                    return null;
+                }
+                prefixes.forEach(prefix -> part.streamPossibleKeys(prefix, text).forEach(extended::add));
+            } else if (value == null
+                    ? equality.operator() == KeyCondition.Operator.NULL_SAFE_EQUAL
+                    : value.order() == 0) {
                 for (byte[] prefix : prefixes) {
-                    extended.add(appendValue(prefix, type, value == null ? null : value.value()));
+                    extended.add(part.extendKey(prefix, value == null ? null : value.value()));
                 }
             }
         }
         return extended;
     }
 
-    private @Nullable KeyRange applyBounds(byte[] prefix, ColumnType type, EvaluationContext context) {
-        byte[] start = KeyCodec.getPrefixEnd(appendValue(prefix, type, null));
-        byte[] end = KeyCodec.getPrefixEnd(prefix);
+    private @Nullable KeyRange applyBounds(byte[] prefix, KeyPart part, EvaluationContext context) {
+        KeyRange range = createHalfOpenRange(prefix, part, null, true, false);
         for (KeyCondition bound : bounds) {
             if (bound.operator() == KeyCondition.Operator.NOT_NULL) {
                 continue;
@@ -112,33 +134,46 @@ record RangeTemplate(List<KeyCondition> equalities, List<KeyCondition> bounds, b
             if (operand == null) {
                 return null;
             }
-            KeyValue value = KeyValue.of(operand, type, context.getTimeZone());
-            KeyRange range = switch (bound.operator()) {
-                case GREATER -> new KeyRange(encodeBound(prefix, type, value, true), end, false);
-                case GREATER_OR_EQUAL -> new KeyRange(encodeBound(prefix, type, value, false), end, false);
-                case LESS -> new KeyRange(start, encodeBound(prefix, type, value, false), false);
-                case LESS_OR_EQUAL -> new KeyRange(start, encodeBound(prefix, type, value, true), false);
-                default -> findPatternRange(prefix, type, operand);
-            };
-            start = Arrays.compareUnsigned(range.start(), start) > 0 ? range.start() : start;
-            end = Arrays.compareUnsigned(range.end(), end) < 0 ? range.end() : end;
+            range = range.intersectWith(
+                    bound.operator() == KeyCondition.Operator.LIKE
+                            ? findPatternRange(prefix, part, operand)
+                            : findComparisonRange(
+                                    prefix,
+                                    part,
+                                    bound.operator(),
+                                    KeyValue.of(operand, part.getType(), context.getTimeZone())));
         }
-        return Arrays.compareUnsigned(start, end) < 0 ? new KeyRange(start, end, false) : null;
+        return Arrays.compareUnsigned(range.start(), range.end()) < 0 ? range : null;
     }
 
-    /** Returns the key position directly before, or directly after, the keys that equal the operand. */
-    private static byte[] encodeBound(byte[] prefix, ColumnType type, KeyValue value, boolean after) {
-        byte[] key = appendValue(prefix, type, value.value());
-        return value.order() < 0 || (value.order() == 0 && after) ? KeyCodec.getPrefixEnd(key) : key;
+    private static KeyRange findComparisonRange(
+            byte[] prefix, KeyPart part, KeyCondition.Operator operator, KeyValue value) {
+        boolean isLowerBound =
+                operator == KeyCondition.Operator.GREATER || operator == KeyCondition.Operator.GREATER_OR_EQUAL;
+        boolean isStrict = operator == KeyCondition.Operator.GREATER || operator == KeyCondition.Operator.LESS;
+        boolean inclusive = value.order() == 0 ? !isStrict || part.isPrefix() : (value.order() > 0) == isLowerBound;
+        return createHalfOpenRange(prefix, part, value.value(), isLowerBound, inclusive);
+    }
+
+    /** Returns the keys under {@code prefix} whose next value is on one side of {@code bound}. */
+    private static KeyRange createHalfOpenRange(
+            byte[] prefix, KeyPart part, @Nullable Object bound, boolean isLowerBound, boolean inclusive) {
+        byte[] key = part.extendKey(prefix, bound);
+        return isLowerBound != part.isDescending()
+                ? new KeyRange(inclusive ? key : KeyCodec.getPrefixEnd(key), KeyCodec.getPrefixEnd(prefix), false)
+                : new KeyRange(prefix, inclusive ? KeyCodec.getPrefixEnd(key) : key, false);
     }
 
     /** The key of a string that starts with the pattern's fixed characters starts with their key, less its terminator. */
-    private static KeyRange findPatternRange(byte[] prefix, ColumnType type, Object pattern) {
-        String characters = new LikePattern(Conversions.decodeString(pattern), '\\', type.collation()).getPrefix();
-        Function<String, byte[]> encoder = text -> appendValue(
-                prefix, type, pattern instanceof Text ? Text.of(text) : new Binary(text.getBytes(ISO_8859_1)));
+    private static KeyRange findPatternRange(byte[] prefix, KeyPart part, Object pattern) {
+        String characters = new LikePattern(
+                        Conversions.decodeString(pattern), '\\', part.getType().collation())
+                .getPrefix();
+        Function<String, byte[]> encoder = text ->
+                part.extendKey(prefix, pattern instanceof Text ? Text.of(text) : new Binary(text.getBytes(ISO_8859_1)));
         byte[] key = encoder.apply(characters);
-        byte[] start = Arrays.copyOf(key, Arrays.mismatch(key, encoder.apply(characters + "z")));
+        int commonLength = Arrays.mismatch(key, encoder.apply(characters + "z"));
+        byte[] start = commonLength < 0 ? key : Arrays.copyOf(key, commonLength);
         int length = start.length;
         while (length > prefix.length && start[length - 1] == (byte) 0xFF) {
             length--;
@@ -149,12 +184,5 @@ record RangeTemplate(List<KeyCondition> equalities, List<KeyCondition> bounds, b
         byte[] end = Arrays.copyOf(start, length);
         end[length - 1]++;
         return new KeyRange(start, end, false);
-    }
-
-    private static byte[] appendValue(byte[] prefix, ColumnType type, @Nullable Object value) {
-        ByteWriter output = new ByteWriter(prefix.length + 16);
-        output.writeBytes(prefix);
-        KeyCodec.appendValue(type, value, output);
-        return output.toByteArray();
     }
 }

@@ -58,10 +58,7 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
 
     private static Column assignInitialValue(TableDefinition source, Column column, Instant now, ZoneId zone) {
         Optional<Column> previous = source.findColumnById(column.id());
-        if (column.isAutoIncrement() && previous.filter(Column::isAutoIncrement).isEmpty()) {
-            // Nodes convert rows independently and in any order, so they cannot number them.
-            throw SqlException.unsupported("adding AUTO_INCREMENT to an existing table");
-        }
+
         if (previous.isEmpty()) {
             return column.withInitialValue(computeInitialValue(column, now, zone));
         }
@@ -76,6 +73,7 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
             case ColumnDefault.Constant(Object value) -> value;
             case ColumnDefault.CurrentTimestamp() ->
                 Coercion.coerce(Temporals.truncateInstant(now, column.type().scale()), column, zone, 0);
+            case ColumnDefault.AutoIncrement() -> null;
             default -> column.nullable() || needsZeroDate ? null : Coercion.getImplicitDefault(column.type());
         };
     }

@@ -93,10 +93,10 @@ final class ColumnParser {
                     || cursor.acceptKeywords("VISIBLE");
         }
         if (primaryKey) {
-            indexes.accept(new TableClause.AddIndex(IndexDefinition.PRIMARY_NAME, true, List.of(name), ""));
+            indexes.accept(TableClause.AddIndex.ofColumnAttribute(IndexDefinition.PRIMARY_NAME, name));
         }
         if (uniqueKey) {
-            indexes.accept(new TableClause.AddIndex(null, true, List.of(name), ""));
+            indexes.accept(TableClause.AddIndex.ofColumnAttribute(null, name));
         }
         return new ColumnSpecification(name, type, collation, nullable, defaultValue, onUpdate, autoIncrement, comment);
     }

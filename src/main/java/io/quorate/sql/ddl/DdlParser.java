@@ -128,7 +128,7 @@ public final class DdlParser {
             return readCreateTable();
         }
         String name = cursor.readIdentifier();
-        clauseParser.acceptIndexType();
+        new IndexParser(cursor).acceptIndexType();
         cursor.expectKeywords("ON");
         TableName table = readTableName();
         clauseParser.readCreateIndex(name, unique);

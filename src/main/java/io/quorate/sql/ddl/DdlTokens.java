@@ -4,8 +4,10 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.parse.ReservedWords;
 import io.quorate.sql.parse.Token;
 import io.quorate.sql.parse.TokenCursor;
+import io.quorate.sql.parse.TokenType;
 import io.quorate.sql.syntax.Node;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -18,7 +20,30 @@ import java.util.function.Supplier;
 final class DdlTokens {
     private static final int MAX_NAME_LENGTH = 64;
 
+    /** Options that tune MySQL's physical storage and have no effect on any result. */
+    private static final Set<String> STORAGE_HINTS = ReservedWords.splitWords("""
+            ROW_FORMAT KEY_BLOCK_SIZE COMPRESSION AVG_ROW_LENGTH MAX_ROWS MIN_ROWS PACK_KEYS CHECKSUM DELAY_KEY_WRITE
+            STATS_PERSISTENT STATS_AUTO_RECALC STATS_SAMPLE_PAGES""");
+
     private DdlTokens() {}
+
+    /** Reads {@code keyword} and the optional equals sign after it. */
+    static boolean acceptOption(TokenCursor cursor, String keyword) {
+        return cursor.acceptKeywords(keyword, "=") || cursor.acceptKeywords(keyword);
+    }
+
+    static boolean acceptStorageHint(TokenCursor cursor) {
+        String keyword = cursor.peekToken(0).text();
+        if (!STORAGE_HINTS.contains(keyword)) {
+            return false;
+        }
+        acceptOption(cursor, keyword);
+        Token value = cursor.readToken();
+        if (value.type() == TokenType.END || value.type() == TokenType.SYMBOL) {
+            throw cursor.createSyntaxError(value);
+        }
+        return true;
+    }
 
     /** Throws error 1235 if the next token is a key of {@code featuresByKeyword}. */
     static void refuseFeatures(TokenCursor cursor, Map<String, String> featuresByKeyword) {

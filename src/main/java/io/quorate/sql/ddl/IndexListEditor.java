@@ -3,14 +3,18 @@ package io.quorate.sql.ddl;
 import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.IndexPart;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Applies the index clauses of one statement to a table whose columns are final. */
 final class IndexListEditor {
@@ -34,42 +38,75 @@ final class IndexListEditor {
                 throw ColumnListEditor.createDropError(drop.name());
             }
         }
-        for (TableClause.RenameIndex rename : clauses.listAll(TableClause.RenameIndex.class)) {
-            IndexDefinition index = source.findIndex(rename.name())
-                    .filter(indexes::contains)
-                    .filter(candidate ->
-                            !removeDroppedColumns(source, candidate).columnIds().isEmpty())
-                    .orElseThrow(() -> new SqlException(
-                            ErrorCode.UNKNOWN_KEY,
-                            "Key '%s' doesn't exist in table '%s'".formatted(rename.name(), source.name())));
-            indexes.set(indexes.indexOf(index), index.withName(rename.newName()));
+        for (TableClause.DropConstraint drop : clauses.listAll(TableClause.DropConstraint.class)) {
+            if (!indexes.removeIf(index -> index.unique() && index.name().equalsIgnoreCase(drop.name()))) {
+                throw new SqlException(
+                        ErrorCode.UNKNOWN_CONSTRAINT, "Constraint '" + drop.name() + "' does not exist.");
+            }
         }
-        indexes.replaceAll(index -> removeDroppedColumns(source, index));
-        indexes.removeIf(index -> index.columnIds().isEmpty());
+        for (TableClause.RenameIndex rename : clauses.listAll(TableClause.RenameIndex.class)) {
+            editIndex(source, rename.name(), index -> index.withName(rename.newName()));
+        }
+        for (TableClause.SetIndexVisibility clause : clauses.listAll(TableClause.SetIndexVisibility.class)) {
+            editIndex(source, clause.name(), index -> index.withVisible(clause.visible()));
+        }
+        indexes.replaceAll(index -> adaptToColumns(source, index));
+        indexes.removeIf(index -> index.parts().isEmpty());
+    }
+
+    /** Applies {@code edit} to an index of {@code source} that no other clause has changed or dropped. */
+    private void editIndex(TableDefinition source, String name, UnaryOperator<IndexDefinition> edit) {
+        IndexDefinition index = source.findIndex(name)
+                .filter(indexes::contains)
+                .filter(candidate -> !adaptToColumns(source, candidate).parts().isEmpty())
+                .orElseThrow(() -> new SqlException(
+                        ErrorCode.UNKNOWN_KEY, "Key '%s' doesn't exist in table '%s'".formatted(name, source.name())));
+        indexes.set(indexes.indexOf(index), edit.apply(index));
     }
 
     /** Adds the statement's indexes, and returns all indexes in MySQL's order. */
     List<IndexDefinition> addIndexes() {
         for (TableClause.AddIndex clause : clauses.listAll(TableClause.AddIndex.class)) {
-            List<Column> keyColumns = clause.columnNames().stream()
-                    .map(this::getKeyColumn)
-                    .map(TableValidator::checkIndexable)
-                    .toList();
+            List<IndexPart> parts =
+                    clause.columns().stream().map(this::resolvePart).toList();
             String name = requireNonNullElse(
-                    clause.name(), generateName(keyColumns.getFirst().name()));
+                    clause.name(),
+                    generateName(
+                            getKeyColumn(clause.columns().getFirst().name()).name()));
             indexes.add(new IndexDefinition(
-                    IndexDefinition.UNASSIGNED,
-                    name,
-                    clause.unique(),
-                    keyColumns.stream().map(Column::id).toList(),
-                    clause.comment()));
+                    IndexDefinition.UNASSIGNED, name, clause.unique(), parts, clause.visible(), clause.comment()));
         }
         TableValidator.validateIndexNames(indexes);
         return indexes.stream()
                 .sorted(Comparator.comparing((IndexDefinition index) -> !index.isPrimary())
                         .thenComparing(index -> !index.unique())
-                        .thenComparing(index -> index.unique() && hasNullableColumn(index)))
+                        .thenComparing(index -> index.unique() && hasNullableColumn(index))
+                        .thenComparing(index -> index.unique() && index.hasPrefixPart()))
                 .toList();
+    }
+
+    private IndexPart resolvePart(TableClause.KeyColumn keyColumn) {
+        Column column = getKeyColumn(keyColumn.name());
+        TypeKind kind = column.type().kind();
+        int maxPrefixLength = kind.isLargeObject()
+                ? Integer.MAX_VALUE
+                : kind.isString() ? column.type().length() : 0;
+        if (keyColumn.prefixLength() > maxPrefixLength) {
+            throw new SqlException(
+                    ErrorCode.INVALID_PREFIX_KEY,
+                    "Incorrect prefix key; column '%s' isn't a string, or is shorter than the prefix length %d"
+                            .formatted(column.name(), keyColumn.prefixLength()));
+        }
+        IndexPart part = createPart(column, keyColumn.prefixLength(), keyColumn.descending());
+        TableValidator.checkIndexable(column, part);
+        return part;
+    }
+
+    /** Indexes the whole column unless its values can be longer than {@code prefixLength}. */
+    private static IndexPart createPart(Column column, int prefixLength, boolean descending) {
+        ColumnType type = column.type();
+        boolean isPrefix = type.kind().isString() && (type.kind().isLargeObject() || prefixLength < type.length());
+        return new IndexPart(column.id(), isPrefix ? prefixLength : 0, descending);
     }
 
     private boolean hasNullableColumn(IndexDefinition index) {
@@ -85,16 +122,17 @@ final class IndexListEditor {
     }
 
     /** As in MySQL, a column that is dropped and added again in one statement stays in its indexes. */
-    private IndexDefinition removeDroppedColumns(TableDefinition source, IndexDefinition index) {
-        List<Integer> columnIds = new ArrayList<>();
-        for (Column oldColumn : source.getIndexColumns(index)) {
+    private IndexDefinition adaptToColumns(TableDefinition source, IndexDefinition index) {
+        List<IndexPart> parts = new ArrayList<>();
+        for (IndexPart part : index.parts()) {
+            Column oldColumn = source.findColumnById(part.columnId()).orElseThrow();
             columns.stream()
                     .filter(column -> column.id() == oldColumn.id())
                     .findFirst()
                     .or(() -> findColumn(oldColumn.name()).filter(column -> column.id() >= source.nextColumnId()))
-                    .ifPresent(column -> columnIds.add(column.id()));
+                    .ifPresent(column -> parts.add(createPart(column, part.prefixLength(), part.descending())));
         }
-        return new IndexDefinition(index.keyspaceId(), index.name(), index.unique(), columnIds, index.comment());
+        return index.withParts(parts);
     }
 
     private Optional<Column> findColumn(String name) {

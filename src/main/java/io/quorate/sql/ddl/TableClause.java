@@ -35,9 +35,22 @@ public sealed interface TableClause {
 
     record DropColumn(String name) implements TableClause {}
 
+    /** A column of an index as written; {@code prefixLength} is 0 if it is omitted. */
+    record KeyColumn(String name, int prefixLength, boolean descending) {}
+
     /** A null {@code name} is derived from the first column. */
-    record AddIndex(@Nullable String name, boolean unique, List<String> columnNames, String comment)
-            implements TableClause {}
+    record AddIndex(@Nullable String name, boolean unique, List<KeyColumn> columns, boolean visible, String comment)
+            implements TableClause {
+        /** Returns the index that the attribute PRIMARY KEY or UNIQUE of a column declares. */
+        static AddIndex ofColumnAttribute(@Nullable String name, String columnName) {
+            return new AddIndex(name, true, List.of(new KeyColumn(columnName, 0, false)), true, "");
+        }
+    }
+
+    record SetIndexVisibility(String name, boolean visible) implements TableClause {}
+
+    /** Drops a primary key or unique index, the only constraints that a table can have. */
+    record DropConstraint(String name) implements TableClause {}
 
     record DropIndex(String name) implements TableClause {}
 

@@ -4,13 +4,12 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.parse.ReservedWords;
-import io.quorate.sql.parse.Token;
 import io.quorate.sql.parse.TokenCursor;
-import io.quorate.sql.parse.TokenType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -18,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses and collects the clauses of one CREATE TABLE, ALTER TABLE, CREATE INDEX or DROP INDEX statement. */
 final class TableClauseParser {
-    private static final int MAX_INDEX_COMMENT_LENGTH = 1024;
+
     private static final int MAX_TABLE_COMMENT_LENGTH = 2048;
 
-    private static final Map<String, String> UNSUPPORTED_ELEMENTS = Map.of(
+    static final Map<String, String> UNSUPPORTED_ELEMENTS = Map.of(
             "FOREIGN",
             "foreign keys",
             "CHECK",
@@ -43,12 +42,8 @@ final class TableClauseParser {
             TABLESPACE DATA INDEX CONNECTION UNION INSERT_METHOD PASSWORD STORAGE ENGINE_ATTRIBUTE SECONDARY_ENGINE
             SECONDARY_ENGINE_ATTRIBUTE AUTOEXTEND_SIZE""");
 
-    /** Options that tune MySQL's physical storage and have no effect on any result. */
-    private static final Set<String> STORAGE_HINTS = ReservedWords.splitWords("""
-            ROW_FORMAT KEY_BLOCK_SIZE COMPRESSION AVG_ROW_LENGTH MAX_ROWS MIN_ROWS PACK_KEYS CHECKSUM DELAY_KEY_WRITE
-            STATS_PERSISTENT STATS_AUTO_RECALC STATS_SAMPLE_PAGES""");
-
     private final TokenCursor cursor;
+    private final IndexParser indexParser;
     private final List<TableClause> clauses = new ArrayList<>();
 
     private final Consumer<SqlException> errorHandler;
@@ -56,6 +51,7 @@ final class TableClauseParser {
     /** If {@code errorHandler} returns, parsing continues after the column or index definition that has the error. */
     TableClauseParser(TokenCursor cursor, Consumer<SqlException> errorHandler) {
         this.cursor = cursor;
+        this.indexParser = new IndexParser(cursor);
         this.errorHandler = errorHandler;
     }
 
@@ -107,7 +103,7 @@ final class TableClauseParser {
             cursor.acceptKeywords("COLUMN");
             clauses.add(new TableClause.ChangeColumn(cursor.readIdentifier(), readColumn(), acceptPosition()));
         } else if (cursor.acceptKeywords("ALTER")) {
-            clauses.add(readAlterColumn());
+            clauses.add(cursor.acceptKeywords("INDEX") ? readAlterIndex() : readAlterColumn());
         } else if (cursor.acceptKeywords("RENAME")) {
             clauses.add(readRename(tableNameReader));
         } else if (cursor.acceptKeywords("CONVERT", "TO")) {
@@ -124,7 +120,7 @@ final class TableClauseParser {
 
     /** Reads what follows the table name in CREATE INDEX. */
     void readCreateIndex(String name, boolean unique) {
-        readIndexBody(checkIndexName(name), unique);
+        clauses.add(indexParser.readBody(IndexParser.checkName(name), unique));
         readAlgorithmAndLock();
     }
 
@@ -132,11 +128,6 @@ final class TableClauseParser {
     void readDropIndex(String name) {
         clauses.add(new TableClause.DropIndex(name));
         readAlgorithmAndLock();
-    }
-
-    /** Reads USING BTREE or USING HASH; InnoDB builds an ordered index for both. */
-    boolean acceptIndexType() {
-        return cursor.acceptKeywords("USING", "BTREE") || cursor.acceptKeywords("USING", "HASH");
     }
 
     private ColumnSpecification readColumn() {
@@ -164,7 +155,9 @@ final class TableClauseParser {
 
     private TableClause readDrop() {
         DdlTokens.refuseFeatures(cursor, UNSUPPORTED_ELEMENTS);
-        DdlTokens.refuseKeywords(cursor, "ALTER TABLE ... DROP", Set.of("CONSTRAINT"));
+        if (cursor.acceptKeywords("CONSTRAINT")) {
+            return new TableClause.DropConstraint(cursor.readIdentifier());
+        }
         if (cursor.acceptKeywords("PRIMARY", "KEY")) {
             return new TableClause.DropIndex(IndexDefinition.PRIMARY_NAME);
         }
@@ -177,8 +170,17 @@ final class TableClauseParser {
         return new TableClause.DropColumn(name);
     }
 
+    private TableClause readAlterIndex() {
+        String name = cursor.readIdentifier();
+        boolean visible = cursor.acceptKeywords("VISIBLE");
+        if (!visible) {
+            cursor.expectKeywords("INVISIBLE");
+        }
+        return new TableClause.SetIndexVisibility(name, visible);
+    }
+
     private TableClause readAlterColumn() {
-        DdlTokens.refuseKeywords(cursor, "ALTER TABLE ... ALTER", Set.of("INDEX", "CHECK", "CONSTRAINT"));
+        DdlTokens.refuseKeywords(cursor, "ALTER TABLE ... ALTER", Set.of("CHECK", "CONSTRAINT"));
         cursor.acceptKeywords("COLUMN");
         String name = cursor.readIdentifier();
         if (cursor.acceptKeywords("DROP", "DEFAULT")) {
@@ -202,60 +204,13 @@ final class TableClauseParser {
         return isColumn
                 ? new TableClause.RenameColumn(
                         name, DdlTokens.checkName(newName, "column", ErrorCode.INVALID_COLUMN_NAME))
-                : new TableClause.RenameIndex(checkIndexName(name), checkIndexName(newName));
+                : new TableClause.RenameIndex(IndexParser.checkName(name), IndexParser.checkName(newName));
     }
 
     private boolean acceptIndex() {
-        boolean isConstraint = cursor.acceptKeywords("CONSTRAINT");
-        String name = isConstraint && TokenCursor.isIdentifier(cursor.peekToken(0)) ? cursor.readIdentifier() : null;
-        DdlTokens.refuseFeatures(cursor, UNSUPPORTED_ELEMENTS);
-        if (cursor.acceptKeywords("PRIMARY", "KEY")) {
-            acceptIndexName(null);
-            readIndexBody(IndexDefinition.PRIMARY_NAME, true);
-            return true;
-        }
-        boolean unique = cursor.acceptKeywords("UNIQUE");
-        if (isConstraint && !unique) {
-            throw cursor.createSyntaxError(cursor.peekToken(0));
-        }
-        if (!cursor.acceptAny("KEY", "INDEX") && !unique) {
-            return false;
-        }
-        readIndexBody(acceptIndexName(name), unique);
-        return true;
-    }
-
-    private @Nullable String acceptIndexName(@Nullable String constraintName) {
-        String name = TokenCursor.isIdentifier(cursor.peekToken(0)) ? cursor.readIdentifier() : constraintName;
-        return name == null ? null : checkIndexName(name);
-    }
-
-    private static String checkIndexName(String name) {
-        if (name.equalsIgnoreCase(IndexDefinition.PRIMARY_NAME)) {
-            throw new SqlException(ErrorCode.INVALID_INDEX_NAME, "Incorrect index name '" + name + "'");
-        }
-        return DdlTokens.checkName(name, "index", ErrorCode.INVALID_INDEX_NAME);
-    }
-
-    private void readIndexBody(@Nullable String name, boolean unique) {
-        acceptIndexType();
-        List<String> columnNames = DdlTokens.readParenthesizedList(cursor, this::readKeyPart);
-        String comment = "";
-        do {
-            if (cursor.acceptKeywords("COMMENT")) {
-                comment = DdlTokens.readComment(cursor, MAX_INDEX_COMMENT_LENGTH, ErrorCode.INDEX_COMMENT_TOO_LONG);
-            }
-        } while (acceptIndexType() || cursor.acceptKeywords("VISIBLE") || acceptStorageHint());
-        DdlTokens.refuseKeywords(cursor, "index option", Set.of("INVISIBLE", "ENGINE_ATTRIBUTE"));
-        clauses.add(new TableClause.AddIndex(name, unique, columnNames, comment));
-    }
-
-    private String readKeyPart() {
-        DdlTokens.refuseFeatures(cursor, Map.of("(", "indexes on expressions"));
-        String columnName = cursor.readIdentifier();
-        DdlTokens.refuseFeatures(cursor, Map.of("(", "indexes on column prefixes", "DESC", "descending indexes"));
-        cursor.acceptKeywords("ASC");
-        return columnName;
+        Optional<TableClause.AddIndex> index = indexParser.acceptDefinition();
+        index.ifPresent(clauses::add);
+        return index.isPresent();
     }
 
     private void readAlgorithmAndLock() {
@@ -265,7 +220,7 @@ final class TableClauseParser {
     }
 
     private boolean acceptAlgorithmOrLock() {
-        if (acceptOption("LOCK")) {
+        if (DdlTokens.acceptOption(cursor, "LOCK")) {
             String lock = cursor.readName().toUpperCase(Locale.ROOT);
             return switch (lock) {
                 case "NONE", "DEFAULT" -> true;
@@ -273,7 +228,7 @@ final class TableClauseParser {
                 default -> throw new SqlException(ErrorCode.UNKNOWN_ALTER_LOCK, "Unknown LOCK type '" + lock + "'");
             };
         }
-        if (!acceptOption("ALGORITHM")) {
+        if (!DdlTokens.acceptOption(cursor, "ALGORITHM")) {
             return false;
         }
         String algorithm = cursor.readName();
@@ -290,17 +245,17 @@ final class TableClauseParser {
     private void readOption() {
         DdlTokens.refuseFeatures(cursor, UNSUPPORTED_ELEMENTS);
         DdlTokens.refuseKeywords(cursor, "table option", UNSUPPORTED_OPTIONS);
-        if (acceptOption("ENGINE")) {
+        if (DdlTokens.acceptOption(cursor, "ENGINE")) {
             String engine = cursor.readName();
             if (!engine.equalsIgnoreCase("InnoDB")) {
                 throw SqlException.unsupported("ENGINE=" + engine);
             }
-        } else if (acceptOption("AUTO_INCREMENT")) {
+        } else if (DdlTokens.acceptOption(cursor, "AUTO_INCREMENT")) {
             clauses.add(new TableClause.SetAutoIncrement(DdlTokens.readUnsignedInteger(cursor)));
-        } else if (acceptOption("COMMENT")) {
+        } else if (DdlTokens.acceptOption(cursor, "COMMENT")) {
             clauses.add(new TableClause.SetComment(
                     DdlTokens.readComment(cursor, MAX_TABLE_COMMENT_LENGTH, ErrorCode.TABLE_COMMENT_TOO_LONG)));
-        } else if (!acceptStorageHint()) {
+        } else if (!DdlTokens.acceptStorageHint(cursor)) {
             clauses.add(new TableClause.SetCollation(readDatabaseOption()));
         }
     }
@@ -308,7 +263,7 @@ final class TableClauseParser {
     /** Reads one of the options that databases and tables share. */
     CollationClause readDatabaseOption() {
         cursor.acceptKeywords("DEFAULT");
-        if (acceptOption("ENCRYPTION")) {
+        if (DdlTokens.acceptOption(cursor, "ENCRYPTION")) {
             if (!DdlTokens.readString(cursor).equalsIgnoreCase("N")) {
                 throw SqlException.unsupported("ENCRYPTION");
             }
@@ -320,22 +275,5 @@ final class TableClauseParser {
             throw cursor.createSyntaxError(cursor.peekToken(0));
         }
         return collation;
-    }
-
-    private boolean acceptStorageHint() {
-        String keyword = cursor.peekToken(0).text();
-        if (!STORAGE_HINTS.contains(keyword)) {
-            return false;
-        }
-        acceptOption(keyword);
-        Token value = cursor.readToken();
-        if (value.type() == TokenType.END || value.type() == TokenType.SYMBOL) {
-            throw cursor.createSyntaxError(value);
-        }
-        return true;
-    }
-
-    private boolean acceptOption(String keyword) {
-        return cursor.acceptKeywords(keyword, "=") || cursor.acceptKeywords(keyword);
     }
 }

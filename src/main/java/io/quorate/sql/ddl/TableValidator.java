@@ -4,6 +4,7 @@ import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.IndexPart;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -47,7 +48,7 @@ final class TableValidator {
 
     /** Makes the primary key columns NOT NULL, and validates the result. */
     static TableDefinition completeTable(TableDefinition draft, TableClauses clauses) {
-        draft.indexes().forEach(index -> validateKeyColumns(draft.getIndexColumns(index)));
+        draft.indexes().forEach(index -> validateIndex(draft, index));
         Predicate<Column> isInPrimaryKey =
                 column -> draft.primaryKey().columnIds().contains(column.id());
         for (TableClause.ColumnClause clause : clauses.listAll(TableClause.ColumnClause.class)) {
@@ -78,23 +79,28 @@ final class TableValidator {
         return table;
     }
 
-    private static void validateKeyColumns(List<Column> columns) {
+    private static void validateIndex(TableDefinition table, IndexDefinition index) {
+        if (index.isPrimary() && !index.visible()) {
+            throw new SqlException(ErrorCode.INVISIBLE_PRIMARY_KEY, "A primary key index cannot be invisible");
+        }
+        List<Column> columns = table.getIndexColumns(index);
         checkLimit(columns.size(), MAX_KEY_PART_COUNT, ErrorCode.TOO_MANY_KEY_PARTS, "Too many key parts specified");
         checkDistinctNames(columns);
-        columns.forEach(TableValidator::checkIndexable);
-        long keySize = columns.stream()
-                .mapToLong(column -> getValueSize(column.type()))
-                .sum();
+        long keySize = 0;
+        for (int i = 0; i < columns.size(); i++) {
+            checkIndexable(columns.get(i), index.parts().get(i));
+            keySize += getPartSize(columns.get(i).type(), index.parts().get(i));
+        }
         checkLimit(keySize, MAX_KEY_BYTES, ErrorCode.KEY_TOO_LONG, "Specified key was too long in bytes");
     }
 
-    /** Returns {@code column} if its type can be part of an index. */
-    static Column checkIndexable(Column column) {
+    /** Throws unless {@code part} is valid for the type of {@code column}. */
+    static void checkIndexable(Column column, IndexPart part) {
         TypeKind kind = column.type().kind();
         if (kind == TypeKind.JSON) {
             throw new SqlException(ErrorCode.JSON_USED_AS_KEY, "JSON column '" + column.name() + "' cannot be indexed");
         }
-        if (kind.isLargeObject()) {
+        if (kind.isLargeObject() && !part.isPrefix()) {
             throw new SqlException(
                     ErrorCode.BLOB_KEY_WITHOUT_LENGTH,
                     "BLOB/TEXT column '" + column.name() + "' used in key specification without a key length");
@@ -104,7 +110,19 @@ final class TableValidator {
                     ErrorCode.COLUMN_NOT_INDEXABLE,
                     "The used storage engine can't index column '" + column.name() + "'");
         }
-        return column;
+        int maxSize = (int) Math.min(MAX_KEY_BYTES, getValueSize(column.type()));
+        checkLimit(
+                getPartSize(column.type(), part),
+                maxSize,
+                ErrorCode.KEY_TOO_LONG,
+                "Specified key was too long in bytes");
+    }
+
+    private static long getPartSize(ColumnType type, IndexPart part) {
+        return part.isPrefix()
+                ? (long) part.prefixLength()
+                        * type.collation().getCharacterSet().getMaxBytesPerCharacter()
+                : getValueSize(type);
     }
 
     private static void validateAutoIncrement(TableDefinition table) {

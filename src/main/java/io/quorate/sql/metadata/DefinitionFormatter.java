@@ -8,6 +8,7 @@ import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.IndexPart;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -104,10 +105,19 @@ public final class DefinitionFormatter {
 
     private static String formatIndex(TableDefinition table, IndexDefinition index) {
         String key = (index.unique() ? "UNIQUE KEY " : "KEY ") + SqlQuoting.quoteIdentifier(index.name());
-        String columns = table.getIndexColumns(index).stream()
-                .map(column -> SqlQuoting.quoteIdentifier(column.name()))
-                .collect(joining(",", " (", ")"));
-        return (index.isPrimary() ? "PRIMARY KEY" : key) + columns + formatComment(" COMMENT ", index.comment());
+        String columns =
+                index.parts().stream().map(part -> formatIndexPart(table, part)).collect(joining(",", " (", ")"));
+        return (index.isPrimary() ? "PRIMARY KEY" : key)
+                + columns
+                + formatComment(" COMMENT ", index.comment())
+                + (index.visible() ? "" : " /*!80000 INVISIBLE */");
+    }
+
+    private static String formatIndexPart(TableDefinition table, IndexPart part) {
+        return SqlQuoting.quoteIdentifier(
+                        table.findColumnById(part.columnId()).orElseThrow().name())
+                + (part.isPrefix() ? "(" + part.prefixLength() + ")" : "")
+                + (part.descending() ? " DESC" : "");
     }
 
     private static String formatComment(String keyword, String comment) {

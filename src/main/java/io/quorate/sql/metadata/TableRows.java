@@ -5,6 +5,7 @@ import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.IndexPart;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
@@ -86,19 +87,21 @@ record TableRows(TableDefinition table) {
     }
 
     private MetadataRow describeIndexColumn(IndexDefinition index, Column column) {
-        long position = index.columnIds().indexOf(column.id()) + 1L;
-        return createRow()
-                .setAll(index.name(), "INDEX_NAME", "CONSTRAINT_NAME")
+        int partNumber = index.columnIds().indexOf(column.id());
+        IndexPart part = index.parts().get(partNumber);
+        long position = partNumber + 1L;
+        MetadataRow row = part.isPrefix() ? createRow().set("SUB_PART", part.prefixLength()) : createRow();
+        return row.setAll(index.name(), "INDEX_NAME", "CONSTRAINT_NAME")
                 .set("NON_UNIQUE", index.unique() ? 0 : 1)
                 .set("SEQ_IN_INDEX", position)
                 .set("ORDINAL_POSITION", position)
                 .set("COLUMN_NAME", column.name())
-                .set("COLLATION", "A")
+                .set("COLLATION", part.descending() ? "D" : "A")
                 .set("NULLABLE", column.nullable() ? "YES" : "")
                 .set("INDEX_TYPE", "BTREE")
                 .set("COMMENT", "")
                 .set("INDEX_COMMENT", index.comment())
-                .set("IS_VISIBLE", "YES");
+                .set("IS_VISIBLE", index.visible() ? "YES" : "NO");
     }
 
     private MetadataRow createRow() {

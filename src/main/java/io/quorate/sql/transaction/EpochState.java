@@ -1,6 +1,5 @@
 package io.quorate.sql.transaction;
 
-import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -11,7 +10,7 @@ record EpochState(long epoch, long startNanos, LockTable locks, ConcurrentMap<Lo
         this(epoch, System.nanoTime(), new LockTable(), new ConcurrentHashMap<>());
     }
 
-    AutoIncrementCounter getCounter(TableLayout table, Store store, ReadView view) {
+    AutoIncrementCounter getCounter(TableLayout table, Store store) {
         long tableId = table.getDefinition().id();
         AutoIncrementCounter counter = counters.get(tableId);
         if (counter != null && counter.getLayoutVersion() >= table.getVersion()) {
@@ -20,7 +19,7 @@ record EpochState(long epoch, long startNanos, LockTable locks, ConcurrentMap<Lo
         counters.keySet().removeIf(id -> store.getCatalog().findTable(id) == null);
         return counters.merge(
                 tableId,
-                new AutoIncrementCounter(table, store, view),
+                new AutoIncrementCounter(table, store),
                 (existing, loaded) -> existing.getLayoutVersion() >= loaded.getLayoutVersion() ? existing : loaded);
     }
 }

@@ -57,9 +57,7 @@ public final class TableWrites {
 
     public AutoIncrementCounter getAutoIncrementCounter() {
         if (counter == null) {
-            try (ReadView view = openLatestView()) {
-                counter = epochState.getCounter(table, store, view);
-            }
+            counter = epochState.getCounter(table, store);
         }
         return counter;
     }

@@ -32,6 +32,7 @@ class MigrationChangeIT {
             "MODIFY quantity VARCHAR(12), MODIFY zip INT NOT NULL",
             "ADD KEY by_price (price, channel)",
             "ADD UNIQUE KEY by_zip (zip)",
+            "ADD KEY by_prefix (code(2), price DESC), ADD UNIQUE KEY by_zip (zip(6) DESC)",
             "ADD COLUMN priority SMALLINT NOT NULL DEFAULT 3, ADD KEY by_priority (priority, zip)",
             "MODIFY id BIGINT UNSIGNED NOT NULL",
             "DROP PRIMARY KEY, ADD PRIMARY KEY (channel, code), ADD UNIQUE KEY by_id (id)");

@@ -43,6 +43,22 @@ class MigrationValuesIT {
     }
 
     @Test
+    void addsAutoIncrementAboveTheLargestValueOnceNoRowHasZero() throws SQLException {
+        String change = "MODIFY id INT NOT NULL AUTO_INCREMENT";
+        MigratingTable table = new MigratingTable(CLUSTER, change);
+        table.executeOnBothTables("UPDATE items SET id = 0 WHERE id = 1");
+        table.startMigration(change, POSTPONE, "--on-conflict=wait");
+        assertThat(table.waitForState(State.BLOCKED).conflicts().toString())
+                .contains("numbering existing rows", "primary key 0");
+
+        table.executeOnBothTables("UPDATE items SET id = 9000 WHERE id = 0");
+        failOverAndComplete(table);
+        table.executeOnBothTables("DELETE FROM items WHERE id = 9000");
+
+        table.assertEqualsExpected();
+    }
+
+    @Test
     void keepsValuesOfColumnsThatSwapNames() throws SQLException {
         String change = REWRITE + ", RENAME COLUMN code TO zip, RENAME COLUMN zip TO code";
         MigratingTable table = new MigratingTable(CLUSTER);

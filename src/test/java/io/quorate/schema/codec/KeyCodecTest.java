@@ -6,8 +6,10 @@ import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.IndexPart;
 import io.quorate.schema.RandomSchemas;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.collation.CollationKeys;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.EnumValue;
@@ -29,8 +31,9 @@ class KeyCodecTest {
         Column column = Column.of(0, "c", schemas.generateIndexableType(), true);
         Object left = schemas.generateValue(column);
         Object right = schemas.generateValue(column);
-        byte[] leftKey = encodeValue(column.type(), left);
-        byte[] rightKey = encodeValue(column.type(), right);
+        KeyPart part = new KeyPart(column.type(), new IndexPart(0, 0, random.nextBoolean()), false);
+        byte[] leftKey = part.extendKey(new byte[0], part.isDescending() ? right : left);
+        byte[] rightKey = part.extendKey(new byte[0], part.isDescending() ? left : right);
         int expectedOrder = Comparator.nullsFirst((a, b) -> compareValues(column.type(), a, b))
                 .compare(left, right);
 
@@ -69,10 +72,24 @@ class KeyCodecTest {
                 .isEqualTo(new KeyCodec(table, table.primaryKey()).encodeKey(row));
     }
 
-    private static byte[] encodeValue(ColumnType type, Object value) {
-        ByteWriter output = new ByteWriter();
-        KeyCodec.appendValue(type, value, output);
-        return output.toByteArray();
+    @Property(tries = 20_000)
+    void neverReversesTheOrderOfValuesInAMonotonicPrefix(@ForAll Random random) {
+        RandomSchemas schemas = new RandomSchemas(random);
+        ColumnType type = schemas.generateType(random.nextInt(5) == 0 ? TypeKind.BLOB : TypeKind.TEXT);
+        KeyPart part = new KeyPart(type, new IndexPart(0, random.nextInt(1, 4), false), random.nextBoolean());
+        Object left = schemas.generateValue(type);
+        Object right = schemas.generateValue(type);
+        byte[] leftKey = part.extendKey(new byte[0], left);
+
+        if (part.isMonotonic()) {
+            assertThat(Integer.signum(Arrays.compareUnsigned(leftKey, part.extendKey(new byte[0], right))))
+                    .as("%s, %s", left, right)
+                    .isIn(0, Integer.signum(compareValues(type, left, right)));
+        } else {
+            assertThat(part.streamPossibleKeys(new byte[0], (Text) left))
+                    .as("%s", left)
+                    .contains(leftKey);
+        }
     }
 
     private static int compareValues(ColumnType type, Object left, Object right) {

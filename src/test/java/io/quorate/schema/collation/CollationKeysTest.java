@@ -45,6 +45,6 @@ class CollationKeysTest {
     @Property
     void delimitsKeyOfMalformedInput(@ForAll Collation collation, @ForAll byte[] string) {
         byte[] key = CollationKeys.of(collation).getKey(string);
-        assertThat(CollationKeys.of(collation).skipKey(key, 0)).isEqualTo(key.length);
+        assertThat(CollationKeys.of(collation).skipKey(key, 0, 0)).isEqualTo(key.length);
     }
 }

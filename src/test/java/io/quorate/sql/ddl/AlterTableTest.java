@@ -46,6 +46,10 @@ class AlterTableTest {
             MODIFY state ENUM('paid', 'new')                            | PRIMARY by_reference by_customer
             ADD day DATE NOT NULL                                       | PRIMARY by_reference by_customer
             DROP PRIMARY KEY, ADD PRIMARY KEY (id, customer_id)         | PRIMARY by_reference by_customer
+            ALTER INDEX by_customer INVISIBLE                           | ""
+            ADD KEY by_prefix (reference(4))                            | by_prefix
+            DROP PRIMARY KEY, ADD PRIMARY KEY (id DESC)                 | PRIMARY by_reference by_customer
+            MODIFY id INT, MODIFY customer_id INT AUTO_INCREMENT        | PRIMARY by_reference by_customer
             ALGORITHM=COPY                                              | PRIMARY by_reference by_customer
             """)
     void buildsOnlyAffectedIndexes(String actions, String expectedIndexNames) {
@@ -75,16 +79,12 @@ class AlterTableTest {
                 "ADD c FLOAT(5,2)",
                 "ADD c YEAR",
                 "ADD c CHAR(1) COLLATE utf8mb4_0900_as_cs",
-                "ADD KEY (reference(4))",
-                "ADD KEY (amount DESC)",
-                "ADD KEY (amount) INVISIBLE",
                 "ADD FOREIGN KEY (customer_id) REFERENCES other (id)",
                 "DROP PRIMARY KEY",
                 "ENGINE=MyISAM",
                 "ORDER BY amount",
                 "PARTITION BY HASH (id)",
-                "ADD c INT, RENAME TO other",
-                "MODIFY id INT, MODIFY customer_id INT AUTO_INCREMENT"
+                "ADD c INT, RENAME TO other"
             })
     void refusesUnsupportedClause(String actions) {
         assertThatThrownBy(() -> planTarget(actions)).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_SUPPORTED);

@@ -1,0 +1,93 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.parse.TokenCursor;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses index definitions. */
+final class IndexParser {
+    private static final int MAX_COMMENT_LENGTH = 1024;
+
+    private final TokenCursor cursor;
+
+    IndexParser(TokenCursor cursor) {
+        this.cursor = cursor;
+    }
+
+    /** Returns {@code name} if a secondary index can have it. */
+    static String checkName(String name) {
+        if (name.equalsIgnoreCase(IndexDefinition.PRIMARY_NAME)) {
+            throw new SqlException(ErrorCode.INVALID_INDEX_NAME, "Incorrect index name '" + name + "'");
+        }
+        return DdlTokens.checkName(name, "index", ErrorCode.INVALID_INDEX_NAME);
+    }
+
+    /** Reads an index or constraint definition, if one is next. */
+    Optional<TableClause.AddIndex> acceptDefinition() {
+        boolean isConstraint = cursor.acceptKeywords("CONSTRAINT");
+        String name = isConstraint && TokenCursor.isIdentifier(cursor.peekToken(0)) ? cursor.readIdentifier() : null;
+        DdlTokens.refuseFeatures(cursor, TableClauseParser.UNSUPPORTED_ELEMENTS);
+        if (cursor.acceptKeywords("PRIMARY", "KEY")) {
+            acceptName(null);
+            return Optional.of(readBody(IndexDefinition.PRIMARY_NAME, true));
+        }
+        boolean unique = cursor.acceptKeywords("UNIQUE");
+        if (isConstraint && !unique) {
+            throw cursor.createSyntaxError(cursor.peekToken(0));
+        }
+        return cursor.acceptAny("KEY", "INDEX") || unique
+                ? Optional.of(readBody(acceptName(name), unique))
+                : Optional.empty();
+    }
+
+    /** Reads USING BTREE or USING HASH; InnoDB builds an ordered index for both. */
+    boolean acceptIndexType() {
+        return cursor.acceptKeywords("USING", "BTREE") || cursor.acceptKeywords("USING", "HASH");
+    }
+
+    /** Reads the columns and options of an index. */
+    TableClause.AddIndex readBody(@Nullable String name, boolean unique) {
+        acceptIndexType();
+        List<TableClause.KeyColumn> columns = DdlTokens.readParenthesizedList(cursor, this::readKeyColumn);
+        String comment = "";
+        boolean visible = true;
+        while (true) {
+            if (cursor.acceptKeywords("COMMENT")) {
+                comment = DdlTokens.readComment(cursor, MAX_COMMENT_LENGTH, ErrorCode.INDEX_COMMENT_TOO_LONG);
+            } else if (cursor.acceptKeywords("VISIBLE")) {
+                visible = true;
+            } else if (cursor.acceptKeywords("INVISIBLE")) {
+                visible = false;
+            } else if (!acceptIndexType() && !DdlTokens.acceptStorageHint(cursor)) {
+                DdlTokens.refuseKeywords(cursor, "index option", Set.of("ENGINE_ATTRIBUTE"));
+                return new TableClause.AddIndex(name, unique, columns, visible, comment);
+            }
+        }
+    }
+
+    private @Nullable String acceptName(@Nullable String constraintName) {
+        String name = TokenCursor.isIdentifier(cursor.peekToken(0)) ? cursor.readIdentifier() : constraintName;
+        return name == null ? null : checkName(name);
+    }
+
+    private TableClause.KeyColumn readKeyColumn() {
+        DdlTokens.refuseFeatures(cursor, Map.of("(", "indexes on expressions"));
+        String name = cursor.readIdentifier();
+        int prefixLength = 0;
+        if (cursor.acceptKeywords("(")) {
+            prefixLength = Math.clamp(DdlTokens.readUnsignedInteger(cursor), 0, Integer.MAX_VALUE);
+            cursor.expectKeywords(")");
+            if (prefixLength == 0) {
+                throw new SqlException(ErrorCode.ZERO_LENGTH_KEY_PART, "Key part '" + name + "' length cannot be 0");
+            }
+        }
+        return new TableClause.KeyColumn(
+                name, prefixLength, !cursor.acceptKeywords("ASC") && cursor.acceptKeywords("DESC"));
+    }
+}
