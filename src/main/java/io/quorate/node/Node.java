@@ -7,6 +7,7 @@ import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.PeriodicTask;
 import io.quorate.cluster.WitnessDirectory;
+import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.HttpServer;
 import io.quorate.cluster.security.TlsContexts;
@@ -14,6 +15,7 @@ import io.quorate.migration.DiskSpace;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.node.account.AccountEndpoints;
 import io.quorate.node.account.AccountRegistry;
+import io.quorate.node.account.Authenticator;
 import io.quorate.node.admin.AdminService;
 import io.quorate.node.admin.DrainMarker;
 import io.quorate.node.admin.RecoveryEndpoints;
@@ -134,7 +136,7 @@ public final class Node implements AutoCloseable {
 
         startReplication();
         migrations.start();
-        startSqlListener(engine, accounts);
+        startSqlListener(engine, accounts, routes);
         startAdminServer(routes);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             startWarmUp();
@@ -145,6 +147,7 @@ public final class Node implements AutoCloseable {
         Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
                 WritePathWarmUp.runWarmUp(options.getDataDirectory().getWarmUpDirectory());
+                Authenticator.runWarmUp();
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             } catch (SqlException | StoreException e) {
@@ -186,13 +189,16 @@ public final class Node implements AutoCloseable {
         return engine;
     }
 
-    private void startSqlListener(SqlEngine engine, AccountRegistry accounts) {
-
+    private void startSqlListener(SqlEngine engine, AccountRegistry accounts, HttpRoutes routes) {
         SqlListener.Backend backend = new SqlListener.Backend(
                 engine, driver.getCommitService(), driver.getReplica(), store, accounts, pacer, traffic, drainMarker);
-        resources
-                .register(new SqlListener(backend, options.credentials(), options.getSqlThreadCount(), registry))
-                .bindAddress(options.config().sqlAddress(), tls);
+        SqlListener listener = resources.register(
+                new SqlListener(backend, options.credentials(), options.getSqlThreadCount(), registry));
+        listener.bindAddress(options.config().sqlAddress(), tls);
+        if (options.faultInjectionEnabled()) {
+            routes.addEndpoint(
+                    NodeApi.RESET_ROUTER_CONNECTIONS, _ -> new NodeApi.ResetResult(listener.resetRouterConnections()));
+        }
     }
 
     private void startReplication() {

@@ -117,7 +117,7 @@ final class GroupMonitor {
         }
         memberDescriptors.forEach((id, descriptor) -> {
             if (!descriptor.equals(descriptors.get(id))) {
-                requireNonNull(watchers.remove(id)).closeConnection();
+                requireNonNull(watchers.remove(id)).closeStream();
             }
         });
         descriptors.forEach((id, descriptor) -> watchers.computeIfAbsent(
@@ -142,9 +142,9 @@ final class GroupMonitor {
         }
     }
 
-    private final class MemberWatcher implements NodeConnection.Listener {
+    private final class MemberWatcher implements NodeStream.Listener {
         private final GroupMember member;
-        private @Nullable NodeConnection connection;
+        private @Nullable NodeStream stream;
         private int silentTicks;
         private boolean failureLogged;
 
@@ -154,19 +154,19 @@ final class GroupMonitor {
 
         /** Also replaces a silent connection, whose TCP retransmission backoff could outlast a partition. */
         void connectIfNeeded() {
-            if (connection == null || ++silentTicks > RECONNECT_TIMEOUT_TICKS) {
-                closeConnection();
+            if (stream == null || ++silentTicks > RECONNECT_TIMEOUT_TICKS) {
+                closeStream();
                 silentTicks = 0;
                 Route route = new Route(
                         member.id(), member.zone(), member.sqlAddress().toSocketAddress(), 0);
-                connection = NodeConnection.open(eventLoop, router, route, new RelayMessage.Watch(), this);
+                stream = NodeStream.open(eventLoop, router, route, new RelayMessage.Watch(), this);
             }
         }
 
-        void closeConnection() {
-            if (connection != null) {
-                connection.close();
-                connection = null;
+        void closeStream() {
+            if (stream != null) {
+                stream.close();
+                stream = null;
                 state.removeReport(member.id());
             }
         }
@@ -176,7 +176,7 @@ final class GroupMonitor {
             NodeState reported = (NodeState) message;
             silentTicks = 0;
             failureLogged = false;
-            InetSocketAddress address = requireNonNull(connection).getRoute().address();
+            InetSocketAddress address = requireNonNull(stream).getRoute().address();
             state.recordReport(new Route(member.id(), member.zone(), address, reported.writableEpoch()), reported);
             if (reported.writableEpoch() != 0 || reported.appliedIndex() == state.getCommittedIndex()) {
                 setMembers(reported.members());
@@ -188,7 +188,7 @@ final class GroupMonitor {
 
         @Override
         public void handleDisconnect(Throwable cause) {
-            closeConnection();
+            closeStream();
             if (!failureLogged) {
                 failureLogged = true;
                 publishTable();

@@ -7,11 +7,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.quorate.cluster.NettyTransport;
 import io.quorate.cluster.security.TlsContexts;
@@ -19,101 +19,74 @@ import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketAssembler;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
-import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.LoginRequest;
-import io.quorate.mysql.relay.RelayCodec;
+import io.quorate.mysql.multiplex.Multiplexer;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.server.ConnectionInitializer;
-import io.quorate.schema.ServerProperties;
 import java.io.EOFException;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.channels.NotYetConnectedException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.nio.channels.ClosedChannelException;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The router's connection to a node: logs in, over TLS unless on loopback, and then exchanges relay messages. */
-final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
+/**
+ * The connection from one event loop of the router to one node. It logs in, over TLS unless on loopback, and then
+ * carries that loop's {@link NodeStream}s. It closes with its last stream. Confined to the event loop.
+ */
+final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implements Multiplexer.Listener {
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
-    private static final int LOGIN_TIMEOUT_SECONDS = 5;
-    private static final int MAX_MESSAGE_BYTES = 2 * ServerProperties.MAX_PACKET_BYTES;
-    private static final Logger LOG = LoggerFactory.getLogger(NodeConnection.class);
+    private static final int MAX_LOGIN_PACKET_BYTES = 16 << 10;
 
-    /** Called on the event loop, never from within {@link #open} and never after {@link #close}. */
-    interface Listener {
-        void handleMessage(RelayMessage message);
-
-        /** {@code cause} is a {@code SqlException} if the node sent an error, which a retry would repeat. */
-        void handleDisconnect(Throwable cause);
+    private enum ExpectedPacket {
+        GREETING,
+        CHALLENGE,
+        ACCEPTANCE
     }
 
-    private final Route route;
+    private final EventLoop eventLoop;
     private final RouterContext router;
-    private final RelayMessage firstMessage;
-    private final Listener listener;
+    private final Route route;
+    private final Consumer<NodeConnection> evictionAction;
+    private final LoginRequest loginRequest;
+    private final Multiplexer multiplexer;
     private final PacketAssembler assembler =
-            new PacketAssembler(size -> PacketAssembler.checkLimit(size, MAX_MESSAGE_BYTES));
+            new PacketAssembler(size -> PacketAssembler.checkLimit(size, MAX_LOGIN_PACKET_BYTES));
     private @Nullable Channel channel;
-    private boolean greeted;
-    private boolean authenticated;
+    private ExpectedPacket expectedPacket = ExpectedPacket.GREETING;
     private boolean closed;
 
-    private NodeConnection(Route route, RouterContext router, RelayMessage firstMessage, Listener listener) {
-        this.route = route;
+    /** {@code evictionAction} removes the connection from its pool. */
+    NodeConnection(EventLoop eventLoop, RouterContext router, Route route, Consumer<NodeConnection> evictionAction) {
+        this.eventLoop = eventLoop;
         this.router = router;
-        this.firstMessage = firstMessage;
-        this.listener = listener;
+        this.route = route;
+        this.evictionAction = evictionAction;
+        loginRequest = LoginRequest.create(RelayMessage.ROUTER_USER, route.nodeId());
+        multiplexer = new Multiplexer(eventLoop, this);
     }
 
-    /** Starts connecting, and sends {@code firstMessage} after the login. Call it on {@code eventLoop}. */
-    static NodeConnection open(
-            EventLoop eventLoop, RouterContext router, Route route, RelayMessage firstMessage, Listener listener) {
-        NodeConnection connection = new NodeConnection(route, router, firstMessage, listener);
-        ChannelFuture connected = new Bootstrap()
-                .group(eventLoop)
-                .channel(NettyTransport.getSocketChannelClass())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .option(ChannelOption.SO_KEEPALIVE, true)
-                .option(ChannelOption.RECVBUF_ALLOCATOR, ConnectionInitializer.createReceiveBufferAllocator())
-                .handler(connection)
-                .connect(route.address());
-        connection.channel = connected.channel();
-        connected.addListener(result -> {
-            if (!result.isSuccess()) {
-                eventLoop.execute(() -> connection.failConnection(result.cause()));
-            }
-        });
-        var _ = eventLoop.schedule(connection::checkLogin, LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        return connection;
-    }
-
-    Route getRoute() {
-        return route;
-    }
-
-    void sendMessage(RelayMessage message) {
-        sendPackets(RelayCodec.encodeMessage(message));
-    }
-
-    /** Sends {@code message} if the socket takes it at once, and reports no further event to the listener. */
-    void sendFinalMessage(RelayMessage message) {
-        closed = true;
-        sendMessage(message);
-    }
-
-    void setReading(boolean reading) {
-        getChannel().config().setAutoRead(reading);
-    }
-
-    void close() {
-        closed = true;
-        if (getChannel().isRegistered()) {
-            var _ = getChannel().close();
+    /** Opens a stream, whose writes are sent after the login. The first call starts connecting. */
+    Channel openStream(ChannelHandler handler) {
+        if (channel == null) {
+            connectToNode();
         }
+        return multiplexer.openStream(handler);
+    }
+
+    /** Makes later streams use a new connection. */
+    void evictFromPool() {
+        evictionAction.accept(this);
+    }
+
+    @Override
+    public ChannelHandler acceptStream(Channel stream) {
+        throw new IllegalStateException("node " + route.nodeId() + " opened a stream");
+    }
+
+    @Override
+    public void handleIdle() {
+        closeConnection(new ClosedChannelException());
     }
 
     @Override
@@ -121,50 +94,66 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         Packet packet;
         while (!closed && (packet = assembler.readPacket(input)) != null) {
             if (packet.getType() == Responses.ERROR) {
-                failConnection(Responses.readError(packet));
-            } else if (authenticated) {
-                listener.handleMessage(RelayCodec.decodeMessage(packet));
-            } else if (greeted) {
-                authenticated = true;
-                sendMessage(firstMessage);
+                closeConnection(Responses.readError(packet));
             } else {
-                greeted = true;
-                answerGreeting(packet);
+                continueLogin(context, new PacketWriter().setSequenceId(packet.nextSequenceId()));
             }
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        failConnection(new EOFException("the node closed the connection"));
+        closeConnection(new EOFException("the node closed the connection"));
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException
-                || cause instanceof NotYetConnectedException
-                || cause instanceof DecoderException)) {
-            LOG.warn("closing connection: node={}", route.nodeId(), cause);
-        }
-        failConnection(cause);
+        // A failed write is reported inside the call of the session that made it.
+        eventLoop.execute(() -> closeConnection(cause));
     }
 
-    private void answerGreeting(Packet packet) {
-        LoginRequest request = LoginRequest.create(
-                Greeting.read(packet),
-                RelayMessage.ROUTER_USER,
-                router.credentials().adminToken(),
-                route.nodeId());
-        PacketWriter out = new PacketWriter().setSequenceId(packet.nextSequenceId());
+    private void connectToNode() {
+        ChannelFuture connected = new Bootstrap()
+                .group(eventLoop)
+                .channel(NettyTransport.getSocketChannelClass())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.SO_KEEPALIVE, true)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, ConnectionInitializer.createReceiveBufferAllocator())
+                .handler(this)
+                .connect(route.address());
+        channel = connected.channel();
+        connected.addListener(result -> {
+            if (!result.isSuccess()) {
+                eventLoop.execute(() -> closeConnection(result.cause()));
+            }
+        });
+    }
+
+    private void continueLogin(ChannelHandlerContext context, PacketWriter out) {
+        switch (expectedPacket) {
+            case GREETING -> {
+                expectedPacket = ExpectedPacket.CHALLENGE;
+                answerGreeting(out);
+            }
+            case CHALLENGE -> {
+                expectedPacket = ExpectedPacket.ACCEPTANCE;
+                loginRequest.writeProof(out, router.credentials().adminToken());
+                sendPackets(out);
+            }
+            case ACCEPTANCE -> context.pipeline().addBefore(context.name(), null, multiplexer);
+        }
+    }
+
+    private void answerGreeting(PacketWriter out) {
         Runnable sendLogin = () -> {
-            request.writeHandshakeResponse(out);
-            sendPackets(out.drainBytes());
+            loginRequest.writeHandshakeResponse(out);
+            sendPackets(out);
         };
         if (((InetSocketAddress) getChannel().remoteAddress()).getAddress().isLoopbackAddress()) {
             sendLogin.run();
         } else {
-            request.writeTlsRequest(out);
-            sendPackets(out.drainBytes());
+            loginRequest.writeTlsRequest(out);
+            sendPackets(out);
             startTls(sendLogin);
         }
     }
@@ -176,34 +165,33 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         handler.handshakeFuture().addListener(result -> {
             try {
                 if (!result.isSuccess()) {
-                    failConnection(result.cause());
+                    closeConnection(result.cause());
                 } else if (TlsContexts.getPeerId(handler.engine().getSession()).equals(route.nodeId())) {
                     continuation.run();
                 } else {
                     throw new SSLPeerUnverifiedException("the certificate is not that of node " + route.nodeId());
                 }
             } catch (SSLPeerUnverifiedException e) {
-                failConnection(e);
+                closeConnection(e);
             }
         });
     }
 
-    private void checkLogin() {
-        if (!authenticated) {
-            failConnection(new TimeoutException("no login within timeout=" + LOGIN_TIMEOUT_SECONDS + " s"));
-        }
-    }
-
-    private void failConnection(Throwable cause) {
+    private void closeConnection(Throwable cause) {
         if (!closed) {
-            close();
-            listener.handleDisconnect(cause);
+            closed = true;
+            evictFromPool();
+            multiplexer.failStreams(cause);
+            if (getChannel().isRegistered()) {
+                var _ = getChannel().close();
+            }
         }
     }
 
-    private void sendPackets(byte[] packets) {
+    private void sendPackets(PacketWriter out) {
         var _ = getChannel()
-                .writeAndFlush(Unpooled.wrappedBuffer(packets), getChannel().voidPromise());
+                .writeAndFlush(
+                        Unpooled.wrappedBuffer(out.drainBytes()), getChannel().voidPromise());
     }
 
     private Channel getChannel() {

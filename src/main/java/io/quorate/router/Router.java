@@ -12,9 +12,9 @@ import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.HttpServer;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.cluster.security.TlsContexts;
-import io.quorate.mysql.server.CommandHandler;
 import io.quorate.mysql.server.ConnectionInitializer;
 import io.quorate.mysql.server.ListenerLimits;
+import io.quorate.mysql.server.LoginHandler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -58,33 +58,29 @@ public final class Router implements AutoCloseable {
         closeActions.push(tls::close);
         PrometheusRegistry registry = new PrometheusRegistry();
         ListenerLimits limits = ListenerLimits.fromHeapSize();
-        RouterContext context =
-                new RouterContext(config, credentials, tls, limits, RouterMetrics.register(registry, limits));
+        RouterContext context = new RouterContext(
+                config, credentials, tls, limits, RouterMetrics.register(registry, limits), new NodeConnectionPool());
         EventLoopGroup sessionLoops = startEventLoops(
                 "router", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS));
         GroupDirectory groups = new GroupDirectory(cluster, context, startEventLoops("monitor", MONITOR_EVENT_LOOPS));
         closeActions.push(PeriodicTask.start("reload cluster file", RELOAD_INTERVAL, groups::reloadClusterFile)::close);
         int connectionIdRange = 2 * cluster.routers().indexOf(config);
         for (Address address : List.of(config.writeAddress(), config.readAddress())) {
-            CommandHandler.Factory sessions =
-                    createSessionFactory(context, groups, address.equals(config.writeAddress()));
+            LoginHandler logins = createLoginHandler(context, groups, address.equals(config.writeAddress()));
             ConnectionInitializer initializer = new ConnectionInitializer(
-                    new ConnectionInitializer.Settings(++connectionIdRange, limits, tls::getServerContext, sessions));
+                    new ConnectionInitializer.Settings(++connectionIdRange, limits, tls::getServerContext, logins));
             NettyTransport.bindListener(
                     new ServerBootstrap().group(sessionLoops).childHandler(initializer), address);
         }
         closeActions.push(HttpServer.start(config.httpAddress(), tls, new HttpRoutes(credentials, registry))::close);
     }
 
-    private static CommandHandler.Factory createSessionFactory(
-            RouterContext context, GroupDirectory groups, boolean writable) {
-        return (connection, login, proof) -> {
+    private static LoginHandler createLoginHandler(RouterContext context, GroupDirectory groups, boolean writable) {
+        return (handshake, login, proof) -> {
             String[] userAndGroup = login.user().split("@", 2);
             GroupMonitor group = groups.getMonitor(userAndGroup.length == 2 ? userAndGroup[1] : null);
-            RouterSession session =
-                    new RouterSession(context, group, connection, login.withUser(userAndGroup[0]), proof, writable);
-            session.start();
-            return session;
+            handshake.startSession(
+                    new RouterSession(context, group, handshake, login.withUser(userAndGroup[0]), proof, writable));
         };
     }
 

@@ -7,4 +7,9 @@ import io.quorate.mysql.server.ListenerLimits;
 
 /** What the sessions and monitors of one router share. */
 record RouterContext(
-        RouterConfig config, Credentials credentials, TlsContexts tls, ListenerLimits limits, RouterMetrics metrics) {}
+        RouterConfig config,
+        Credentials credentials,
+        TlsContexts tls,
+        ListenerLimits limits,
+        RouterMetrics metrics,
+        NodeConnectionPool nodeConnections) {}

@@ -3,7 +3,6 @@ package io.quorate.router;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
@@ -15,6 +14,7 @@ import io.quorate.mysql.relay.RelayMessage.Attach;
 import io.quorate.mysql.relay.RelayMessage.Request;
 import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.server.CommandHandler;
+import io.quorate.mysql.server.Handshake;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import java.security.SecureRandom;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * One client's session, which outlives its connections to nodes. It keeps the state that the last response reported
  * and the unanswered request, and gives both to the next node. Confined to the client's event loop.
  */
-final class RouterSession implements CommandHandler, NodeConnection.Listener {
+final class RouterSession implements CommandHandler, NodeStream.Listener {
     /** How long a request waits for a node that can serve it. */
     static final Duration HOLD_TIMEOUT = Duration.ofSeconds(15);
 
@@ -37,6 +37,7 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
 
     private final RouterContext router;
     private final GroupMonitor group;
+    private final Handshake handshake;
     private final ClientConnection client;
     private final EventLoop eventLoop;
     private final Login login;
@@ -49,7 +50,7 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
     private final Set<Route> failedRoutes = new HashSet<>();
 
     private @Nullable PendingRequest request;
-    private @Nullable NodeConnection node;
+    private @Nullable NodeStream node;
 
     /** The route of {@code node} once it has attached the session. KILL reads it from other event loops. */
     private volatile @Nullable Route attachedRoute;
@@ -68,13 +69,14 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
     RouterSession(
             RouterContext router,
             GroupMonitor group,
-            ClientConnection client,
+            Handshake handshake,
             Login login,
             PasswordProof proof,
             boolean writable) {
         this.router = router;
         this.group = group;
-        this.client = client;
+        this.handshake = handshake;
+        client = handshake.getConnection();
         this.login = login;
         this.proof = proof;
         state = new RetainedState(router.limits().getRequestMemory());
@@ -85,7 +87,8 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
     }
 
     /** Has a node check the login. */
-    void start() {
+    @Override
+    public void start() {
         group.addSession(login.connectionId(), this);
         routeRequest();
     }
@@ -111,7 +114,8 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
         switch (message) {
             case RelayMessage.Response response -> handleResponse(requireNonNull(request), response);
             case RelayMessage.ResponsePart part ->
-                forwardPackets(requireNonNull(request).addResponsePart(part.packets()));
+                requireNonNull(node)
+                        .pauseUntil(client.sendPackets(requireNonNull(request).addResponsePart(part.packets())));
             case RelayMessage.Attached attached -> handleAttached(attached);
             case RelayMessage.Refusal refusal -> {
                 if (attachedRoute != null) {
@@ -193,7 +197,7 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
                 login,
                 proof,
                 state.createSnapshot());
-        node = NodeConnection.open(eventLoop, router, route, attach, this);
+        node = NodeStream.open(eventLoop, router, route, attach, this);
         nodeIsNew = true;
     }
 
@@ -207,7 +211,7 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
         endHold();
         if (!loginAccepted) {
             loginAccepted = true;
-            client.acceptLogin(attached.certificateSignature());
+            handshake.acceptLogin(attached.certificateSignature());
         }
     }
 
@@ -227,19 +231,12 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
         if (response.nextStatementOffset() == 0) {
             finishRequest(packets);
         } else {
-            forwardPackets(packets);
-            request = answered.createContinuation(response, lastSequence += Request.SEQUENCE_STEP);
-            routeRequest();
-        }
-    }
-
-    /** Reads no more from the node until the client's socket has taken {@code packets}. */
-    private void forwardPackets(byte[] packets) {
-        NodeConnection source = requireNonNull(node);
-        ChannelFuture written = client.sendPackets(packets);
-        if (!written.isDone()) {
-            source.setReading(false);
-            written.addListener(_ -> source.setReading(true));
+            // The next statement waits until the client's socket has taken this response, which bounds the memory.
+            request = null;
+            client.sendPackets(packets).addListener(_ -> {
+                request = answered.createContinuation(response, lastSequence += Request.SEQUENCE_STEP);
+                routeRequest();
+            });
         }
     }
 
@@ -251,7 +248,7 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
 
     private void handleNodeFailure(String cause) {
         lastFailure = "node " + requireNonNull(node).getRoute().nodeId() + ": " + cause;
-        closeNodeConnection();
+        closeNodeStream();
         if (request == null || request.canRetry()) {
             routeRequest();
         } else {
@@ -323,12 +320,12 @@ final class RouterSession implements CommandHandler, NodeConnection.Listener {
 
     private void detachFromNode() {
         if (node != null && attachedRoute != null && state.holdsResources()) {
-            node.sendFinalMessage(new RelayMessage.Detach());
+            node.sendMessage(new RelayMessage.Detach());
         }
-        closeNodeConnection();
+        closeNodeStream();
     }
 
-    private void closeNodeConnection() {
+    private void closeNodeStream() {
         if (node != null) {
             node.close();
             node = null;

@@ -151,7 +151,8 @@ public enum ErrorCode {
     LOCK_NOWAIT(3572, "HY000"),
     REGULAR_EXPRESSION_SYNTAX(3688, "HY000"),
     PATTERN_MATCH_TIMEOUT(3699, "HY000"),
-    UNKNOWN_CONSTRAINT(3940, "HY000");
+    UNKNOWN_CONSTRAINT(3940, "HY000"),
+    ACCOUNT_BLOCKED(3955, "HY000");
 
     private final int number;
     private final String sqlState;

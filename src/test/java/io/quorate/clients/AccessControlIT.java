@@ -4,6 +4,7 @@ import static io.quorate.testing.SqlAssertions.assertSqlError;
 import static io.quorate.testing.SqlAssertions.executeSql;
 import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.quorate.cluster.local.LocalProcess;
 import io.quorate.cluster.security.Credentials;
@@ -16,6 +17,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -76,11 +78,35 @@ class AccessControlIT {
         assertSqlError(1045, () -> connectAs(target, RelayMessage.ROUTER_USER, password));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void limitsPasswordGuessesAndKeepsOpenSessions(ClientTarget target) throws SQLException {
+        String user = "guessed-" + target;
+        String password = runPasswordCommand("user", "add", user);
+        try (Connection open = connectAs(target, user, password)) {
+            ClusterFixture.waitUntil(
+                    "the user is blocked",
+                    () -> IntStream.range(0, 8)
+                            .parallel()
+                            .mapToObj(_ -> catchThrowableOfType(
+                                    SQLException.class, () -> connectAs(target, user, Credentials.generateSecret())))
+                            .anyMatch(error -> error.getErrorCode() == 3955));
+
+            // A routed session must attach again, which the limit does not refuse.
+            CLUSTER.createAdmin("g1").resetRouterConnections(CLUSTER.waitForPrimary("g1"));
+            assertThat(queryLong(open, "SELECT COUNT(*) FROM items")).isZero();
+            target.connectAsAdmin(CLUSTER, "").close();
+        }
+    }
+
     @Test
     void keepsAccountsAcrossRestartWithoutLoggingSecrets(@TempDir Path directory) throws Exception {
         String password = "a password with spaces, 'quotes' and é";
         Path file = Files.writeString(directory.resolve("password"), password + "\n");
-        CLUSTER.runCommand("user", "add", "durable", "--password-file=" + file).assertExitCode(0);
+        for (int repetition = 0; repetition < 2; repetition++) {
+            CLUSTER.runCommand("user", "add", "durable", "--password-file=" + file)
+                    .assertExitCode(0);
+        }
         CLUSTER.getCluster().listProcesses().forEach(LocalProcess::kill);
         CLUSTER.getCluster().startAll(ClusterFixture.TIMEOUT);
         connectAs(ClientTarget.ROUTER, "durable", password).close();

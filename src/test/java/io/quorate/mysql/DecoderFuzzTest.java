@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.quorate.mysql.auth.AuthenticationPlugin;
-import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.LoginRequest;
 import io.quorate.mysql.auth.PasswordProof;
@@ -73,8 +72,7 @@ class DecoderFuzzTest {
     @Test
     void decodesMutatedLoginRequests() {
         PacketWriter out = new PacketWriter();
-        LoginRequest.create(new Greeting(1, new byte[20]), "user", "password", "shop")
-                .writeHandshakeResponse(out);
+        LoginRequest.create("user", "shop").writeHandshakeResponse(out);
         int refusedCount = fuzzDecoder(List.of(out.drainBytes()), frames -> {
             Packet packet = new PacketAssembler(size -> PacketAssembler.checkLimit(size, 1024))
                     .readPacket(Unpooled.wrappedBuffer(frames));

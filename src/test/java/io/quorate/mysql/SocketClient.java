@@ -2,7 +2,6 @@ package io.quorate.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.LoginRequest;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,19 +17,17 @@ public final class SocketClient implements AutoCloseable {
     public SocketClient(int port, String user, String password, String database) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(READ_TIMEOUT_MILLIS);
-        PacketWriter out = new PacketWriter().setSequenceId(1);
-        LoginRequest.create(Greeting.read(readPacket()), user, password, database)
-                .writeHandshakeResponse(out);
+        LoginRequest request = LoginRequest.create(user, database);
+        PacketWriter out = new PacketWriter();
+        request.writeHandshakeResponse(out.setSequenceId(readPacket().nextSequenceId()));
+        sendBytes(out.drainBytes());
+        request.writeProof(out.setSequenceId(readPacket().nextSequenceId()), password);
         sendBytes(out.drainBytes());
         assertThat(readPacket().getType()).isEqualTo(Responses.OK);
     }
 
     public void sendBytes(byte[] bytes) throws IOException {
         socket.getOutputStream().write(bytes);
-    }
-
-    public boolean hasInput() throws IOException {
-        return socket.getInputStream().available() > 0;
     }
 
     /** Returns the next packet, or null if the server has closed the connection. */

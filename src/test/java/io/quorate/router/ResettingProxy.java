@@ -10,14 +10,18 @@ import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketAssembler;
 import io.quorate.mysql.Responses;
 import io.quorate.mysql.TestPackets;
+import io.quorate.mysql.multiplex.TestFrame;
 import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,10 +29,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /**
- * Stands between a router and every node of a group, and resets relayed sessions' connections on request. It puts its
+ * Stands between a router and every node of a group, and resets their connections on request. It puts its
  * own addresses into the membership that nodes report, since the router would otherwise connect to them directly.
  */
 final class ResettingProxy implements AutoCloseable {
+    private static final int LENGTH_MASK = 0xFF_FFFF;
+
     private final Map<String, NodeConfig> proxiedNodes = new TreeMap<>();
     private final List<ServerSocket> listeners = new ArrayList<>();
     private final AtomicInteger resetCount = new AtomicInteger();
@@ -77,8 +83,8 @@ final class ResettingProxy implements AutoCloseable {
             while (true) {
                 Socket router = listener.accept();
                 Socket node = new Socket(target.host(), target.port());
-                Thread.startVirtualThread(() -> relayPackets(router, node, 1));
-                Thread.startVirtualThread(() -> relayPackets(node, router, 2));
+                Thread.startVirtualThread(() -> relayPackets(router, node, 2));
+                Thread.startVirtualThread(() -> relayPackets(node, router, 3));
             }
         } catch (IOException e) {
             // The listener or the node has been closed.
@@ -86,31 +92,46 @@ final class ResettingProxy implements AutoCloseable {
     }
 
     private void relayPackets(Socket source, Socket destination, int loginPacketCount) {
-        PacketAssembler assembler = new PacketAssembler(_ -> {});
-        byte[] buffer = new byte[16_384];
-        int packetCount = 0;
         try (source;
                 destination) {
             destination.setTcpNoDelay(true);
             destination.setSoLinger(true, 0);
-            for (int length; (length = source.getInputStream().read(buffer)) > 0; ) {
-                ByteBuf input = Unpooled.wrappedBuffer(buffer, 0, length);
-                for (Packet packet; (packet = assembler.readPacket(input)) != null; ) {
-                    if (packetCount++ < loginPacketCount || packet.getType() == Responses.ERROR) {
-                        destination.getOutputStream().write(TestPackets.encodePacket(packet.payload()));
-                    } else if (!relayMessage(RelayCodec.decodeMessage(packet), destination.getOutputStream())) {
-                        resetCount.incrementAndGet();
-                        return;
-                    }
-                }
+            DataInputStream input = new DataInputStream(new BufferedInputStream(source.getInputStream()));
+            for (int count = 0; count < loginPacketCount; count++) {
+                int length = Integer.reverseBytes(input.readInt()) & LENGTH_MASK;
+                destination.getOutputStream().write(TestPackets.encodePacket(input.readNBytes(length)));
             }
+            relayFrames(input, destination.getOutputStream());
+            resetCount.incrementAndGet();
         } catch (IOException e) {
             // The other direction has closed both sockets.
         }
     }
 
+    /** Returns when the connection is to be reset. */
+    private void relayFrames(DataInputStream input, OutputStream output) throws IOException {
+        Map<Integer, PacketAssembler> assemblers = new HashMap<>();
+        while (true) {
+            TestFrame frame = TestFrame.readFrame(input);
+            if (frame.getData().length == 0) {
+                output.write(frame.encode());
+            }
+            PacketAssembler assembler =
+                    assemblers.computeIfAbsent(frame.getStreamId(), _ -> new PacketAssembler(_ -> {}));
+            ByteBuf data = Unpooled.wrappedBuffer(frame.getData());
+            for (Packet packet; (packet = assembler.readPacket(data)) != null; ) {
+                if (packet.getType() == Responses.ERROR) {
+                    output.write(TestFrame.ofData(frame.getStreamId(), TestPackets.encodePacket(packet.payload()))
+                            .encode());
+                } else if (!relayMessage(frame.getStreamId(), RelayCodec.decodeMessage(packet), output)) {
+                    return;
+                }
+            }
+        }
+    }
+
     /** Returns whether the connection stays open. */
-    private boolean relayMessage(RelayMessage message, OutputStream output) throws IOException {
+    private boolean relayMessage(int streamId, RelayMessage message, OutputStream output) throws IOException {
         if (message instanceof RelayMessage.NodeState state) {
             state.members()
                     .replaceAll((id, _) ->
@@ -119,7 +140,8 @@ final class ResettingProxy implements AutoCloseable {
         boolean isResponse = message instanceof RelayMessage.Response;
         boolean resets = (isResponse || message instanceof RelayMessage.Request) && resetCondition.test(message);
         if (!(resets && isResponse)) {
-            output.write(RelayCodec.encodeMessage(message));
+            output.write(TestFrame.ofData(streamId, RelayCodec.encodeMessage(message))
+                    .encode());
         }
         return !resets;
     }

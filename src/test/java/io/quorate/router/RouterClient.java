@@ -43,6 +43,14 @@ record RouterClient(ClusterFixture cluster) {
                 cluster.getCluster().getCredentials().adminPassword());
     }
 
+    /** Connects to the write address as {@code user}, with the admin password and no database. */
+    Connection connectAs(String user) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:mysql://" + cluster.getConfig().getRouter(null).writeAddress(),
+                user,
+                cluster.getCluster().getCredentials().adminPassword());
+    }
+
     Connection connectForWrites() throws SQLException {
         return connectTo(cluster.getConfig().getRouter(null).writeAddress());
     }
@@ -67,12 +75,6 @@ record RouterClient(ClusterFixture cluster) {
         }
         cluster.startProcess(previous);
         cluster.waitUntilHealthy(GROUP);
-    }
-
-    /** Starts {@code statement} as a migration that waits for {@code quorate migration complete}. */
-    void startPostponedMigration(String id, String statement) {
-        cluster.runCommand("migration", "start", statement, "--database=shop", "--id=" + id, "--postpone-cut-over")
-                .assertExitCode(0);
     }
 
     /** Waits until a session on the primary runs a statement that starts with {@code prefix}, for {@code caller}. */

@@ -7,11 +7,9 @@ import static io.quorate.testing.SqlAssertions.queryLong;
 import static io.quorate.testing.SqlAssertions.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.cluster.security.Credentials;
 import io.quorate.router.RouterClient.Promotion;
 import io.quorate.testing.ClusterFixture;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import io.quorate.workload.group.GroupAdmin;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -19,13 +17,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.flywaydb.core.Flyway;
-import org.flywaydb.core.api.output.MigrateResult;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -54,6 +50,18 @@ class RouterFailoverIT {
                 router.replacePrimary(promotion);
             }
         });
+    }
+
+    @Test
+    void appliesAutocommitStatementsExactlyOnceWhilePrimaryResetsConnections() throws Exception {
+        GroupAdmin admin = CLUSTER.createAdmin(GROUP);
+        AtomicInteger resetCount = new AtomicInteger();
+
+        CounterLoad.assertExactlyOnceDuring(
+                router::connectForWrites,
+                () -> ClusterFixture.waitUntil(
+                        "enough connections are reset",
+                        () -> resetCount.addAndGet(admin.resetRouterConnections(admin.waitForPrimary())) >= 50));
     }
 
     @Test
@@ -97,37 +105,6 @@ class RouterFailoverIT {
             router.replacePrimary(Promotion.SWITCHOVER);
             ClusterFixture.waitUntil("the direct connection is closed", () -> !direct.isValid(0));
             assertThat(queryLong(routed, READ_COUNTER)).isZero();
-        }
-    }
-
-    @Test
-    void completesFlywayMigrationWhilePrimaryIsKilled(@TempDir Path scripts) throws Exception {
-        // A postponed migration of the same table keeps Flyway's ALTER TABLE waiting until after the kill.
-        router.startPostponedMigration("earlier", "ALTER TABLE counters ADD KEY by_value (value)");
-        Files.writeString(scripts.resolve("V2__rewrite.sql"), """
-                ALTER TABLE counters MODIFY value BIGINT NOT NULL, ADD COLUMN priority INT NOT NULL DEFAULT 1;
-                UPDATE counters SET priority = priority + 1;
-                """);
-        Flyway flyway = Flyway.configure()
-                .dataSource(
-                        "jdbc:mysql://" + CLUSTER.getConfig().getRouter(null).writeAddress() + "/shop",
-                        Credentials.ADMIN_USER,
-                        CLUSTER.getCluster().getCredentials().adminPassword())
-                .locations("filesystem:" + scripts)
-                .baselineOnMigrate(true)
-                .load();
-        Future<MigrateResult> result = executor.submit(flyway::migrate);
-        router.waitForStatement("ALTER TABLE", result);
-
-        router.replacePrimary(Promotion.KILL);
-        assertThat(result).isNotDone();
-        CLUSTER.runCommand("migration", "complete", "earlier").assertExitCode(0);
-
-        assertThat(result.get().migrationsExecuted).isEqualTo(1);
-        assertThat(flyway.migrate().migrationsExecuted).isZero();
-        try (Connection connection = router.connectForWrites()) {
-            assertThat(queryLong(connection, "SELECT SUM(priority) FROM counters"))
-                    .isEqualTo(20);
         }
     }
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.testing.ClusterFixture;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,22 +22,15 @@ class RouterGroupsIT {
 
     private final RouterClient router = new RouterClient(CLUSTER);
 
-    private static Connection connectAs(String user) throws SQLException {
-        return DriverManager.getConnection(
-                "jdbc:mysql://" + CLUSTER.getConfig().getRouter(null).writeAddress(),
-                user,
-                CLUSTER.getCluster().getCredentials().adminPassword());
-    }
-
     @Test
     void requiresGroupInUserName() {
-        assertSqlError(1045, () -> connectAs("admin")).hasMessageContaining("USER@GROUP");
+        assertSqlError(1045, () -> router.connectAs("admin")).hasMessageContaining("USER@GROUP");
     }
 
     @Test
     void keepsConnectionsWhenThePrimariesOfAllGroupsFailTogether() throws SQLException {
-        try (Connection first = connectAs("admin@g1");
-                Connection second = connectAs("admin@g2")) {
+        try (Connection first = router.connectAs("admin@g1");
+                Connection second = router.connectAs("admin@g2")) {
             List<Connection> connections = List.of(first, second);
             for (Connection connection : connections) {
                 executeSql(
@@ -70,7 +62,7 @@ class RouterGroupsIT {
             String primary = CLUSTER.waitForPrimary(GROUP);
             Stream.concat(CLUSTER.listReplicas(GROUP).stream().limit(2), Stream.of(primary))
                     .forEach(id -> CLUSTER.getProcess(id).kill());
-            try (Connection otherGroup = connectAs("admin@g2")) {
+            try (Connection otherGroup = router.connectAs("admin@g2")) {
                 executeSql(otherGroup, "CREATE DATABASE shop");
             }
             assertSqlError(1290, router::connectForWrites).hasMessageContaining("no majority, reachable=2/5");

@@ -15,6 +15,7 @@ import io.quorate.cluster.local.LocalProcess;
 import io.quorate.cluster.local.LocalTopology;
 import io.quorate.cluster.local.PortReservation;
 import io.quorate.cluster.security.Credentials;
+import io.quorate.workload.group.GroupAdmin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.Connection;
@@ -100,6 +101,10 @@ public final class ClusterFixture
         cluster.startProcess(id, TIMEOUT);
     }
 
+    public GroupAdmin createAdmin(String group) {
+        return new GroupAdmin(cluster.getClient(), getConfig().getGroup(group));
+    }
+
     public GroupView readGroup(String group) {
         return cluster.getClient().readGroup(getConfig().getGroup(group));
     }
@@ -179,6 +184,25 @@ public final class ClusterFixture
         earlierProcesses.addAll(cluster.listProcesses());
         cluster.close();
         cluster = LocalCluster.open(cluster.getDirectory(), LaunchOptions.forTemporaryCluster());
+    }
+
+    /** Replaces {@code oldId} in the cluster file, which must have one group, by a node with new addresses. */
+    public void replaceNodeConfig(String oldId, String newId) {
+        NodeConfig oldNode = getConfig().getNode(oldId);
+        NodeConfig spare = getSpareGroup().nodes().getFirst();
+        NodeConfig newNode = new NodeConfig(
+                newId,
+                oldNode.group(),
+                oldNode.zone(),
+                spare.peerAddress(),
+                spare.sqlAddress(),
+                spare.httpAddress(),
+                spare.dataDirectory());
+        replaceGroups(List.of(new GroupConfig(
+                oldNode.group(),
+                getConfig().listNodes().stream()
+                        .map(node -> node.equals(oldNode) ? newNode : node)
+                        .toList())));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.quorate.cli.bench;
 
+import static io.quorate.cli.bench.WorkloadCommand.requireAtLeast;
+
+import io.quorate.cluster.OperationException;
 import io.quorate.workload.Report;
 import io.quorate.workload.bench.BenchSettings;
 import io.quorate.workload.bench.FailoverBench;
@@ -22,7 +25,7 @@ final class FailoverGapCommand extends GroupBenchCommand {
             description = "${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     private FailoverBench.Variant variant = FailoverBench.Variant.KILL;
 
-    @Option(names = "--runs", paramLabel = "N", description = "Promotions measured (default: ${DEFAULT-VALUE}).")
+    @Option(names = "--runs", paramLabel = "N", description = "Faults measured (default: ${DEFAULT-VALUE}).")
     private int runCount = 20;
 
     @Override
@@ -31,6 +34,9 @@ final class FailoverGapCommand extends GroupBenchCommand {
         requireAtLeast("--runs", runCount, 1);
         if (variant != FailoverBench.Variant.SWITCHOVER) {
             requireTemporaryGroup("pass --variant switchover");
+        }
+        if (variant == FailoverBench.Variant.RESET && !isThroughRouter()) {
+            throw OperationException.ofInvalidInput("--variant reset needs --router");
         }
         try (TargetGroup group = openGroup()) {
             return FailoverBench.measureGaps(group, settings, variant, runCount);

@@ -45,6 +45,10 @@ abstract class GroupBenchCommand extends WorkloadCommand {
             description = "Of a temporary group: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     private MemoryProfile memoryProfile = MemoryProfile.STANDARD;
 
+    final boolean isThroughRouter() {
+        return throughRouter;
+    }
+
     final TargetGroup openGroup() {
         if (!servers.isEmpty()) {
             return new TargetGroup.Servers(new GroupEndpoints(

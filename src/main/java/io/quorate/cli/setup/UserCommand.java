@@ -14,7 +14,6 @@ import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.security.ClientOptionFile;
 import io.quorate.cluster.security.Credentials;
-import io.quorate.mysql.auth.PasswordVerifier;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,7 +38,6 @@ import picocli.CommandLine.Parameters;
             UserCommand.ListUsers.class
         })
 public final class UserCommand {
-    /** The MySQL protocol's password hashes are fast and unsalted, so they protect only long passwords. */
     private static final int MIN_PASSWORD_LENGTH = 16;
 
     private abstract static class GroupsCommand extends ClusterCommand {
@@ -96,13 +94,12 @@ public final class UserCommand {
                         "Read the password from the first line of FILE or /dev/stdin (default: generate and print one).")
         private @Nullable Path passwordFile;
 
-        abstract SortedMap<String, OperationException> storePassword(String passwordHashes);
+        abstract SortedMap<String, OperationException> storePassword(AccountApi.Password password);
 
         @Override
         protected final void runCommand() {
             String password = passwordFile == null ? Credentials.generateSecret() : readPassword(passwordFile);
-            SortedMap<String, OperationException> failures =
-                    storePassword(PasswordVerifier.fromPassword(password).formatHashes());
+            SortedMap<String, OperationException> failures = storePassword(new AccountApi.Password(password));
             if (passwordFile == null && !isEveryGroupUnchanged(failures)) {
                 printResult(Map.of("user", user, "password", password), "user=" + user + "\npassword=" + password);
             } else if (failures.isEmpty()) {
@@ -140,16 +137,16 @@ public final class UserCommand {
         private AccountRole role = AccountRole.READER;
 
         @Override
-        SortedMap<String, OperationException> storePassword(String passwordHashes) {
-            return changeAccount(AccountApi.ADD, new AccountApi.NewAccount(user, role, passwordHashes));
+        SortedMap<String, OperationException> storePassword(AccountApi.Password password) {
+            return changeAccount(AccountApi.ADD, new AccountApi.NewAccount(user, role, password));
         }
     }
 
     @Command(name = "set-password", description = "Change an account's password and close its connections.")
     static final class SetPassword extends PasswordCommand {
         @Override
-        SortedMap<String, OperationException> storePassword(String passwordHashes) {
-            return changeAccount(AccountApi.SET_PASSWORD, new AccountApi.NewPassword(user, passwordHashes));
+        SortedMap<String, OperationException> storePassword(AccountApi.Password password) {
+            return changeAccount(AccountApi.SET_PASSWORD, new AccountApi.NewPassword(user, password));
         }
     }
 

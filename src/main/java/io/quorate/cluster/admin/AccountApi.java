@@ -23,10 +23,17 @@ public final class AccountApi {
         ADMIN
     }
 
-    /** The caller hashes the password, so no node ever receives it. */
-    public record NewAccount(String user, AccountRole role, String passwordHashes) {}
+    /** A password in transit to the primary, which stores only its hash. */
+    public record Password(String text) {
+        @Override
+        public String toString() {
+            return "Password[redacted]";
+        }
+    }
 
-    public record NewPassword(String user, String passwordHashes) {}
+    public record NewAccount(String user, AccountRole role, Password password) {}
+
+    public record NewPassword(String user, Password password) {}
 
     public record AccountName(String user) {}
 

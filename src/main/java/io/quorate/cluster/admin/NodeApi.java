@@ -34,7 +34,12 @@ public final class NodeApi {
     public static final Endpoint<BlockPeersRequest, Empty> BLOCK_PEERS =
             Endpoint.ofCommand("fault/block-peers", BlockPeersRequest.class, Empty.class);
 
+    public static final Endpoint<Empty, ResetResult> RESET_ROUTER_CONNECTIONS =
+            Endpoint.ofCommand("fault/reset-router-connections", Empty.class, ResetResult.class);
+
     private NodeApi() {}
+
+    public record ResetResult(int connectionCount) {}
 
     public record EventList(List<GroupEvent> events) {}
 

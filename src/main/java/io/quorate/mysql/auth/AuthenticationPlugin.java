@@ -1,5 +1,7 @@
 package io.quorate.mysql.auth;
 
+import static io.quorate.mysql.auth.AuthenticationPlugin.CACHING_SHA2_PASSWORD;
+import static io.quorate.mysql.auth.AuthenticationPlugin.NATIVE_PASSWORD;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
@@ -8,8 +10,8 @@ import java.util.Arrays;
 import java.util.Optional;
 
 /**
- * The challenge-response methods that a client may choose. In both, the server stores H(H(password)) and the client
- * sends H(password) masked with a hash of that verifier and the connection's nonce.
+ * The challenge-response methods that a client may choose. In both, the client sends H(password) masked with a hash of
+ * the challenge and the verifier H(H(password)).
  */
 public enum AuthenticationPlugin {
     NATIVE_PASSWORD("mysql_native_password", "SHA-1"),
@@ -29,22 +31,27 @@ public enum AuthenticationPlugin {
                 .findFirst();
     }
 
+    /**
+     * Returns the challenge of {@code user}, whose suffix {@code @GROUP} is ignored. It is the same on every connection,
+     * which lets {@link PasswordHash} store a salted hash of the answer (journal/client-authentication.md).
+     */
+    public static byte[] computeChallenge(String user) {
+        String accountName = user.split("@", 2)[0];
+        return Greeting.encodeNonce(CACHING_SHA2_PASSWORD.computeHash(("quorate:" + accountName).getBytes(UTF_8)));
+    }
+
     public String getProtocolName() {
         return protocolName;
     }
 
     /** Computes what a client sends to prove that it knows the password. */
-    public byte[] computeProof(String password, byte[] nonce) {
-        return applyMask(computeHash(password.getBytes(UTF_8)), computeMask(computeVerifier(password), nonce));
+    public byte[] computeProof(String user, String password) {
+        return applyMask(
+                computeHash(password.getBytes(UTF_8)), computeMask(computeVerifier(password), computeChallenge(user)));
     }
 
     byte[] computeVerifier(String password) {
         return computeHash(computeHash(password.getBytes(UTF_8)));
-    }
-
-    boolean verifyProof(byte[] verifier, byte[] nonce, byte[] proof) {
-        return proof.length == verifier.length
-                && MessageDigest.isEqual(verifier, computeHash(applyMask(proof, computeMask(verifier, nonce))));
     }
 
     byte[] computeHash(byte[]... parts) {
@@ -59,11 +66,11 @@ public enum AuthenticationPlugin {
         }
     }
 
-    private byte[] computeMask(byte[] verifier, byte[] nonce) {
-        return this == NATIVE_PASSWORD ? computeHash(nonce, verifier) : computeHash(verifier, nonce);
+    private byte[] computeMask(byte[] verifier, byte[] challenge) {
+        return this == NATIVE_PASSWORD ? computeHash(challenge, verifier) : computeHash(verifier, challenge);
     }
 
-    private static byte[] applyMask(byte[] bytes, byte[] mask) {
+    static byte[] applyMask(byte[] bytes, byte[] mask) {
         byte[] result = new byte[bytes.length];
         for (int index = 0; index < result.length; index++) {
             result[index] = (byte) (bytes[index] ^ mask[index]);

@@ -1,13 +1,10 @@
 package io.quorate.mysql.auth;
 
 import io.quorate.mysql.Capabilities;
-import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketWriter;
-import io.quorate.mysql.PayloadReader;
 import io.quorate.mysql.ServerStatus;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ServerProperties;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
@@ -21,25 +18,19 @@ public record Greeting(int connectionId, byte[] nonce) {
     private static final int PROTOCOL_VERSION = 10;
     private static final int NONCE_BYTES = 20;
     private static final int NONCE_PREFIX_BYTES = 8;
-    private static final int BYTES_BETWEEN_NONCE_PARTS = 19;
+
     private static final int RESERVED_BYTES = 10;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** Creates a greeting with a random nonce of printable characters, since some clients read it as text. */
     public static Greeting create(int connectionId) {
-        byte[] entropy = new byte[NONCE_BYTES * 3 / 4];
+        byte[] entropy = new byte[NONCE_BYTES];
         RANDOM.nextBytes(entropy);
-        return new Greeting(connectionId, Base64.getEncoder().encode(entropy));
+        return new Greeting(connectionId, encodeNonce(entropy));
     }
 
-    public static Greeting read(Packet packet) {
-        PayloadReader reader = packet.readBody();
-        reader.readTerminatedString();
-        int connectionId = reader.readInt();
-        ByteBuffer nonce = ByteBuffer.allocate(NONCE_BYTES).put(reader.readBytes(NONCE_PREFIX_BYTES));
-        reader.skipBytes(BYTES_BETWEEN_NONCE_PARTS);
-        return new Greeting(
-                connectionId, nonce.put(reader.readBytes(nonce.remaining())).array());
+    /** Converts {@code entropy} to a nonce of printable characters, since some clients read it as text. */
+    static byte[] encodeNonce(byte[] entropy) {
+        return Arrays.copyOf(Base64.getEncoder().encode(entropy), NONCE_BYTES);
     }
 
     public void write(PacketWriter out) {

@@ -9,23 +9,23 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
 
-/** The content of a handshake response or of COM_CHANGE_USER. {@code database} may be empty. */
-public record LoginRequest(
-        int capabilities, int collationId, String user, String database, String pluginName, byte[] response) {
+/**
+ * The content of a handshake response or of COM_CHANGE_USER, without its answer to the greeting's nonce, which cannot
+ * be checked against a salted hash. {@code database} may be empty.
+ */
+public record LoginRequest(int capabilities, int collationId, String user, String database, String pluginName) {
     private static final int RESERVED_BYTES = 23;
     private static final int TLS_REQUEST_BYTES = 32;
     private static final int REQUIRED_CAPABILITIES = Capabilities.PROTOCOL_41 | Capabilities.SECURE_CONNECTION;
 
-    /** Returns the smallest request with which a client can answer {@code greeting}. */
-    public static LoginRequest create(Greeting greeting, String user, String password, String database) {
-        AuthenticationPlugin plugin = AuthenticationPlugin.NATIVE_PASSWORD;
+    /** Returns the smallest request with which a client can log in. It selects mysql_native_password. */
+    public static LoginRequest create(String user, String database) {
         return new LoginRequest(
                 REQUIRED_CAPABILITIES | Capabilities.CONNECT_WITH_DB | Capabilities.PLUGIN_AUTH,
                 Collation.DEFAULT.getId(),
                 user,
                 database,
-                plugin.getProtocolName(),
-                plugin.computeProof(password, greeting.nonce()));
+                AuthenticationPlugin.NATIVE_PASSWORD.getProtocolName());
     }
 
     /** Returns whether {@code packet} asks to start TLS, after which the client sends its full request. */
@@ -44,23 +44,23 @@ public record LoginRequest(
         int collationId = reader.readByte();
         reader.skipBytes(RESERVED_BYTES);
         String user = reader.readTerminatedString();
-        byte[] response = Capabilities.hasFlag(capabilities, Capabilities.PLUGIN_AUTH_LENENC_DATA)
-                ? reader.readLengthEncodedBytes()
-                : reader.readBytes(reader.readByte());
+        if (Capabilities.hasFlag(capabilities, Capabilities.PLUGIN_AUTH_LENENC_DATA)) {
+            reader.readLengthEncodedBytes();
+        } else {
+            reader.skipBytes(reader.readByte());
+        }
         String database =
                 Capabilities.hasFlag(capabilities, Capabilities.CONNECT_WITH_DB) ? reader.readTerminatedString() : "";
-        return new LoginRequest(
-                capabilities, collationId, user, database, readPluginName(reader, capabilities), response);
+        return new LoginRequest(capabilities, collationId, user, database, readPluginName(reader, capabilities));
     }
 
     public static LoginRequest readChangeUser(Packet packet, int capabilities) {
         PayloadReader reader = packet.readBody();
         String user = reader.readTerminatedString();
-        byte[] response = reader.readBytes(reader.readByte());
+        reader.skipBytes(reader.readByte());
         String database = reader.readTerminatedString();
         int collationId = reader.hasRemaining() ? reader.readShort() : Collation.DEFAULT.getId();
-        return new LoginRequest(
-                capabilities, collationId, user, database, readPluginName(reader, capabilities), response);
+        return new LoginRequest(capabilities, collationId, user, database, readPluginName(reader, capabilities));
     }
 
     public void writeTlsRequest(PacketWriter out) {
@@ -69,8 +69,15 @@ public record LoginRequest(
 
     /** Writes a request from {@link #create} as a handshake response. */
     public void writeHandshakeResponse(PacketWriter out) {
-        writeFixedFields(out, capabilities).writeTerminatedString(user).writeLengthEncodedBytes(response);
+        writeFixedFields(out, capabilities).writeTerminatedString(user).writeLengthEncodedString("");
         out.writeTerminatedString(database).writeTerminatedString(pluginName).endPacket();
+    }
+
+    /** Writes the answer to the challenge with which the server follows a request from {@link #create}. */
+    public void writeProof(PacketWriter out, String password) {
+        out.beginPacket()
+                .writeBytes(AuthenticationPlugin.NATIVE_PASSWORD.computeProof(user, password))
+                .endPacket();
     }
 
     private PacketWriter writeFixedFields(PacketWriter out, int flags) {

@@ -1,8 +1,37 @@
 package io.quorate.mysql.auth;
 
+import java.util.HexFormat;
+
 /**
- * A client's answer to the challenge of one connection.
+ * A client's answer to its account's challenge, with the context of its connection.
  *
+ * @param nonce the nonce of the connection's greeting
+ * @param response as secret as the password, because it is valid on every connection
  * @param serverCertificate the DER encoding of the certificate that the client was shown; empty without TLS
  */
-public record PasswordProof(AuthenticationPlugin plugin, byte[] nonce, byte[] response, byte[] serverCertificate) {}
+public record PasswordProof(AuthenticationPlugin plugin, byte[] nonce, byte[] response, byte[] serverCertificate) {
+    private static final String SHA256_SIGNATURE_PREFIX = "\u0001";
+
+    /** Returns a text that identifies {@code response} and does not suffice to log in. */
+    public String computeFingerprint() {
+        return plugin + ":" + HexFormat.of().formatHex(computeSha256(response));
+    }
+
+    /**
+     * Returns the info text of the OK packet that ends the login. It binds the server certificate to the password,
+     * which lets MariaDB's connectors verify the server without a trust store. Empty where that does not apply.
+     *
+     * @param signingKey the result of {@link PasswordHash#verifyProof}
+     */
+    public String signCertificate(byte[] signingKey) {
+        if (plugin != AuthenticationPlugin.NATIVE_PASSWORD || serverCertificate.length == 0) {
+            return "";
+        }
+        byte[] signature = computeSha256(signingKey, nonce, computeSha256(serverCertificate));
+        return SHA256_SIGNATURE_PREFIX + HexFormat.of().withUpperCase().formatHex(signature);
+    }
+
+    private static byte[] computeSha256(byte[]... parts) {
+        return AuthenticationPlugin.CACHING_SHA2_PASSWORD.computeHash(parts);
+    }
+}

@@ -21,7 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Encodes each {@link RelayMessage} as one packet. The first message of a connection has the format version. */
+/** Encodes each {@link RelayMessage} as one packet. The first message of a stream has the format version. */
 public final class RelayCodec {
     private static final String FORMAT_NAME = "router protocol";
     private static final int FORMAT_VERSION = 1;

@@ -8,8 +8,9 @@ import java.util.Map;
 
 /**
  * A message between a router and a node. The router logs in to the node's SQL port as {@link #ROUTER_USER}, with the
- * node's id as the database, and then sends either {@link Watch} or {@link Attach}. A MySQL error packet from the node
- * ends the client's session; any other end of the connection lets the router attach the session again.
+ * node's id as the database. It then opens streams on that connection, and starts each with {@link Watch} or {@link
+ * Attach}. A MySQL error packet from the node ends the client's session; any other end of a stream lets the router
+ * attach the session again.
  */
 public sealed interface RelayMessage {
     String ROUTER_USER = "quorate_router";
@@ -37,7 +38,7 @@ public sealed interface RelayMessage {
      * Opens or continues a client's session. The node answers {@link Attached} or {@link Refusal}.
      *
      * @param generation grows with each attachment of the session, so that a delayed one cannot replace a later one
-     * @param epoch the only epoch in which this connection may run statements, or {@link #READ_ONLY}
+     * @param epoch the only epoch in which this stream may run statements, or {@link #READ_ONLY}
      * @param proof checked at each attachment, so that a revoked password ends the session on every node
      */
     record Attach(long sessionId, int generation, long epoch, Login login, PasswordProof proof, SessionState state)
@@ -56,7 +57,7 @@ public sealed interface RelayMessage {
      * @param sequence identifies the statement's commit; {@code sequence - 1} identifies an implicit commit before it
      * @param retryAfterIndex {@link #FIRST_ATTEMPT}, or a log index that was committed before the first attempt
      * @param statementOffset 0, or the {@link Response#nextStatementOffset} of the previous statement
-     * @param command has an empty payload when it continues the previous command of this connection
+     * @param command has an empty payload when it continues the previous command of this stream
      */
     record Request(long sequence, long retryAfterIndex, int statementOffset, Packet command) implements RelayMessage {
         public static final long FIRST_ATTEMPT = -1;

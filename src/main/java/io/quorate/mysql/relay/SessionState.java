@@ -1,6 +1,5 @@
 package io.quorate.mysql.relay;
 
-import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -18,19 +17,8 @@ public record SessionState(
         long lastInsertId,
         long observedIndex,
         Map<Long, byte[]> entries) {
-    /** Returns the state of a new session, with a mutable map for {@link #applyUpdate}. */
-    public static SessionState createInitial() {
-        return new SessionState(false, false, 0, 0, new HashMap<>());
-    }
-
-    /** Returns the state after a node's {@code update}. It modifies and takes over this state's entries. */
-    public SessionState applyUpdate(SessionState update) {
-        update.entries.forEach((key, value) -> entries.compute(key, (_, _) -> value.length == 0 ? null : value));
-        return new SessionState(
-                update.inTransaction,
-                update.holdsResources,
-                update.lastInsertId,
-                Math.max(observedIndex, update.observedIndex),
-                entries);
+    /** Returns whether no node has attached the session yet. Every attachment reports at least one entry. */
+    public boolean isNewSession() {
+        return entries.isEmpty();
     }
 }

@@ -11,42 +11,33 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketAssembler;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
-import io.quorate.mysql.auth.Greeting;
-import io.quorate.mysql.auth.Login;
-import io.quorate.mysql.auth.LoginRequest;
-import io.quorate.schema.ErrorCode;
 import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateEncodingException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's socket: runs the handshake, then passes one command at a time to a {@link CommandHandler}.
+ * A client's socket or a router's stream. Passes one command at a time to a {@link CommandHandler}.
  *
  * <p>No command starts while the socket is unwritable, and reading stops while commands are queued, so a client that
  * does not read holds a bounded amount of memory. Methods are confined to the event loop unless they say otherwise.
  */
 public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
-    private static final int LOGIN_TIMEOUT_SECONDS = 30;
     private static final int WRITE_TIMEOUT_SECONDS = 60;
     private static final int MAX_QUEUED_COMMANDS = 4;
 
@@ -54,17 +45,17 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     private static final int SMALL_PACKET_BYTES = 16 << 10;
 
     private final Channel channel;
-    private final InetAddress clientAddress;
-    private final Greeting greeting;
+    private final String description;
     private final ListenerLimits limits;
-    private final Supplier<SslContext> tlsContext;
-    private final CommandHandler.Factory handlerFactory;
+    private final Function<ClientConnection, CommandHandler> handlerFactory;
     private final PacketAssembler assembler = new PacketAssembler(this::reserveMemory);
     private final Queue<Packet> queue = new ArrayDeque<>(MAX_QUEUED_COMMANDS);
-    private @Nullable LoginExchange exchange;
+
+    /** Not null while the connection counts toward the limit on connections. */
     private @Nullable CommandHandler handler;
-    private @Nullable Future<?> loginTimeout;
-    private boolean authenticated;
+
+    private boolean largePacketsAllowed = true;
+    private boolean tlsStarting;
     private boolean commandRunning;
     private boolean dispatching;
     private boolean closeAfterCommand;
@@ -75,14 +66,16 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     private int incompletePacketReservation;
     private int runningPacketReservation;
 
-    ClientConnection(
-            Channel channel, InetAddress clientAddress, int connectionId, ConnectionInitializer.Settings settings) {
+    /** {@code description} identifies the connection in log messages. */
+    public ClientConnection(
+            Channel channel,
+            String description,
+            ListenerLimits limits,
+            Function<ClientConnection, CommandHandler> handlerFactory) {
         this.channel = channel;
-        this.clientAddress = clientAddress;
-        greeting = Greeting.create(connectionId);
-        limits = settings.limits();
-        tlsContext = settings.tlsContext();
-        handlerFactory = settings.handlerFactory();
+        this.description = description;
+        this.limits = limits;
+        this.handlerFactory = handlerFactory;
     }
 
     public Channel getChannel() {
@@ -116,11 +109,21 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         return written;
     }
 
-    /** Completes the login; see {@code PasswordVerifier.signCertificate}. */
-    public void acceptLogin(String certificateSignature) {
-        authenticated = true;
-        requireNonNull(loginTimeout).cancel(false);
-        finishCommand(encodeReply(out -> requireNonNull(exchange).writeAcceptance(out, certificateSignature)));
+    /**
+     * Continues the running command on the event loop with the value of {@code result}, unless the connection has been
+     * closed by then. A failure of either argument closes the connection.
+     */
+    public <T> void continueCommand(CompletableFuture<T> result, Consumer<T> continuation) {
+        Runnable task = () -> {
+            try {
+                if (!closed) {
+                    continuation.accept(result.join());
+                }
+            } catch (RuntimeException e) {
+                handleFailure(result.isCompletedExceptionally() ? result.exceptionNow() : e);
+            }
+        };
+        var _ = result.whenCompleteAsync((_, _) -> task.run(), channel.eventLoop());
     }
 
     /** Sends the last packets of the running command's response, if it has any, and starts the next command. */
@@ -160,32 +163,31 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        PacketWriter out = new PacketWriter();
         try {
             limits.acquireConnection();
         } catch (SqlException e) {
+            PacketWriter out = new PacketWriter();
             Responses.writeError(out, e);
             sendAndClose(out.drainBytes());
             return;
         }
-        loginTimeout = channel.eventLoop().schedule(this::close, LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        greeting.write(out);
-        finishCommand(out.drainBytes());
+        handler = handlerFactory.apply(this);
+        handler.start();
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
         Packet packet;
         while (!closed && (packet = assembler.readPacket(input)) != null) {
-            if (exchange == null && findTlsHandler() == null && LoginRequest.isTlsRequest(packet)) {
-                // The rest of the input already belongs to the TLS handshake.
-                channel.pipeline().addFirst(tlsContext.get().newHandler(channel.alloc()));
-                channel.pipeline().fireChannelRead(input.retain());
-                return;
-            }
             incompletePacketReservation = 0;
             queue.add(packet);
             dispatchQueuedPackets();
+            if (tlsStarting) {
+                tlsStarting = false;
+                // The rest of the input already belongs to the TLS handshake.
+                channel.pipeline().fireChannelRead(input.retain());
+                return;
+            }
         }
     }
 
@@ -197,13 +199,13 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         closed = true;
-        if (loginTimeout != null) {
-            loginTimeout.cancel(false);
-            limits.releaseConnection();
-        }
         runningPacketReservation = 0;
         releaseMemory(reservedBytes);
-        closeHandler();
+        if (handler != null) {
+            limits.releaseConnection();
+            handler.close();
+            handler = null;
+        }
     }
 
     @Override
@@ -211,8 +213,19 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         handleFailure(cause);
     }
 
+    /** Finishes the running command, which is the client's first packet, and encrypts all that follows it. */
+    void startTls(SslContext tlsContext) {
+        channel.pipeline().addFirst(tlsContext.newHandler(channel.alloc()));
+        tlsStarting = true;
+        finishCommand(new byte[0]);
+    }
+
+    void setLargePacketsAllowed(boolean allowed) {
+        largePacketsAllowed = allowed;
+    }
+
     private void closeWithWarning(String cause) {
-        LOG.warn("closing connection: id={}, client={}: {}", greeting.connectionId(), clientAddress, cause);
+        LOG.warn("closing connection: {}: {}", description, cause);
         close();
     }
 
@@ -222,7 +235,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
             return;
         }
         if (!(cause instanceof IOException || cause instanceof DecoderException)) {
-            LOG.warn("closing connection: id={}, client={}", greeting.connectionId(), clientAddress, cause);
+            LOG.warn("closing connection: {}", description, cause);
         }
         closed = true;
         close();
@@ -238,7 +251,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
                 Packet packet = queue.remove();
                 commandRunning = true;
                 runningPacketReservation = computeReservation(packet.payload().length);
-                dispatchPacket(packet);
+                requireNonNull(handler).handleCommand(packet);
             }
         } catch (RuntimeException e) {
             handleFailure(e);
@@ -248,70 +261,13 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         channel.config().setAutoRead(queue.size() < MAX_QUEUED_COMMANDS);
     }
 
-    private void dispatchPacket(Packet packet) {
-        if (exchange == null) {
-            startExchange(LoginRequest.readHandshakeResponse(packet));
-        } else if (handler == null) {
-            startLogin(exchange, packet.payload());
-        } else if (packet.getType() == Command.QUIT) {
-            sendAndClose(new byte[0]);
-        } else if (packet.getType() == Command.CHANGE_USER) {
-            closeHandler();
-            startExchange(
-                    LoginRequest.readChangeUser(packet, exchange.getRequest().capabilities()));
-        } else {
-            handler.handleCommand(packet);
-        }
-    }
-
-    private void startExchange(LoginRequest request) {
-        if (findTlsHandler() == null && !clientAddress.isLoopbackAddress()) {
-            throw new SqlException(
-                    ErrorCode.SECURE_TRANSPORT_REQUIRED,
-                    "Connections from non-loopback address %s require TLS; enable it in the client"
-                            .formatted(clientAddress.getHostAddress()));
-        }
-        exchange = new LoginExchange(request, greeting.nonce());
-        if (exchange.hasProof()) {
-            startLogin(exchange, request.response());
-        } else {
-            finishCommand(encodeReply(exchange::writeChallenge));
-        }
-    }
-
-    private void startLogin(LoginExchange current, byte[] response) {
-        Login login = current.createLogin(greeting.connectionId(), clientAddress.getHostAddress());
-        handler = handlerFactory.startLogin(this, login, current.createProof(response, encodeServerCertificate()));
-    }
-
-    private void closeHandler() {
-        if (handler != null) {
-            handler.close();
-            handler = null;
-        }
-    }
-
-    private @Nullable SslHandler findTlsHandler() {
-        return channel.pipeline().get(SslHandler.class);
-    }
-
-    private byte[] encodeServerCertificate() {
-        SslHandler tls = findTlsHandler();
-        Certificate[] chain = tls == null ? null : tls.engine().getSession().getLocalCertificates();
-        try {
-            return chain == null ? new byte[0] : chain[0].getEncoded();
-        } catch (CertificateEncodingException e) {
-            throw new IllegalStateException("cannot encode the server certificate", e);
-        }
-    }
-
-    private byte[] encodeReply(Consumer<PacketWriter> encoder) {
+    byte[] encodeReply(Consumer<PacketWriter> encoder) {
         PacketWriter out = new PacketWriter().setSequenceId(assembler.getNextSequenceId());
         encoder.accept(out);
         return out.drainBytes();
     }
 
-    private void sendAndClose(byte[] packets) {
+    void sendAndClose(byte[] packets) {
         if (!closed) {
             closed = true;
             sendPackets(packets).addListener(ChannelFutureListener.CLOSE);
@@ -320,7 +276,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     private void reserveMemory(int payloadBytes) {
         PacketAssembler.checkLimit(
-                payloadBytes, authenticated ? ServerProperties.MAX_PACKET_BYTES : SMALL_PACKET_BYTES);
+                payloadBytes, largePacketsAllowed ? ServerProperties.MAX_PACKET_BYTES : SMALL_PACKET_BYTES);
         int additionalBytes = computeReservation(payloadBytes) - incompletePacketReservation;
         limits.getRequestMemory().reserveMemory(additionalBytes);
         reservedBytes += additionalBytes;

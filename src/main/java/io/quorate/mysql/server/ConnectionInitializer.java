@@ -24,10 +24,7 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
      * @param connectionIdRange 0 on a node, and a distinct number from 1 to 2,047 on each listener of each router
      */
     public record Settings(
-            int connectionIdRange,
-            ListenerLimits limits,
-            Supplier<SslContext> tlsContext,
-            CommandHandler.Factory handlerFactory) {}
+            int connectionIdRange, ListenerLimits limits, Supplier<SslContext> tlsContext, LoginHandler loginHandler) {}
 
     private final Settings settings;
     private final AtomicInteger connectionCounter = new AtomicInteger();
@@ -44,7 +41,12 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
         InetAddress clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         channel.config().setRecvByteBufAllocator(createReceiveBufferAllocator());
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        channel.pipeline().addLast(new ClientConnection(channel, clientAddress, connectionId, settings));
+        channel.pipeline()
+                .addLast(new ClientConnection(
+                        channel,
+                        "id=" + connectionId + ", client=" + clientAddress,
+                        settings.limits(),
+                        connection -> new Handshake(connection, clientAddress, connectionId, settings)));
     }
 
     /** Netty reads again whenever it has filled a buffer, so buffers stay larger than a typical message. */

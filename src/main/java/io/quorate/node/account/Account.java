@@ -1,17 +1,13 @@
 package io.quorate.node.account;
 
-import io.quorate.mysql.auth.PasswordVerifier;
+import io.quorate.mysql.auth.PasswordHash;
 import io.quorate.sql.Role;
 
-/** A SQL account; {@code passwordHashes} is the text of a {@link PasswordVerifier}. */
-public record Account(String user, Role role, String passwordHashes) {
-    static Account createAdmin(String user, String password) {
+/** A SQL account; {@code passwordHash} is the text form of a {@link PasswordHash}. */
+public record Account(String user, Role role, String passwordHash) {
+    static Account createBuiltIn(String user, String secret) {
         return new Account(
-                user, Role.ADMIN, PasswordVerifier.fromPassword(password).formatHashes());
-    }
-
-    public PasswordVerifier getVerifier() {
-        return PasswordVerifier.parseHashes(passwordHashes);
+                user, Role.ADMIN, PasswordHash.fromGeneratedSecret(user, secret).formatText());
     }
 
     @Override

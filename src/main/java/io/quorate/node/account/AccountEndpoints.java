@@ -6,7 +6,7 @@ import io.quorate.cluster.admin.AccountApi;
 import io.quorate.cluster.admin.AccountApi.AccountRole;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.http.HttpRoutes;
-import io.quorate.mysql.auth.PasswordVerifier;
+import io.quorate.mysql.auth.PasswordHash;
 import io.quorate.node.account.AccountRegistry.Operation;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
@@ -32,11 +32,15 @@ public final class AccountEndpoints {
                 AccountApi.ADD,
                 request -> commitChange(
                         Operation.ADD,
-                        new Account(request.user(), Role.valueOf(request.role().name()), request.passwordHashes())));
+                        new Account(
+                                request.user(),
+                                Role.valueOf(request.role().name()),
+                                hashPassword(request.user(), request.password()))));
         routes.addEndpoint(
                 AccountApi.SET_PASSWORD,
                 request -> commitChange(
-                        Operation.SET_PASSWORD, new Account(request.user(), Role.READER, request.passwordHashes())));
+                        Operation.SET_PASSWORD,
+                        new Account(request.user(), Role.READER, hashPassword(request.user(), request.password()))));
         routes.addEndpoint(
                 AccountApi.REMOVE,
                 request -> commitChange(Operation.REMOVE, new Account(request.user(), Role.READER, "")));
@@ -52,12 +56,18 @@ public final class AccountEndpoints {
         return new AccountApi.AccountList(roles);
     }
 
+    /** Keeps the hash of an unchanged password, so that a repeated command changes nothing. */
+    private String hashPassword(String user, AccountApi.Password password) {
+        Account existing = accounts.findAccount(user);
+        return existing != null
+                        && PasswordHash.parseText(existing.passwordHash()).matchesPassword(user, password.text())
+                ? existing.passwordHash()
+                : PasswordHash.fromPassword(user, password.text()).formatText();
+    }
+
     private Empty commitChange(Operation operation, Account account) {
         try {
             Names.validateName(account.user());
-            if (operation != Operation.REMOVE) {
-                PasswordVerifier.parseHashes(account.passwordHashes());
-            }
         } catch (IllegalArgumentException e) {
             throw OperationException.ofInvalidInput("invalid account: " + e.getMessage());
         }

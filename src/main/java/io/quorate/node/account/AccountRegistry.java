@@ -45,8 +45,8 @@ public final class AccountRegistry implements EntryHandler {
     private AccountRegistry(Store store, Credentials credentials) {
         this.store = store;
         initialAccounts = List.of(
-                Account.createAdmin(Credentials.ADMIN_USER, credentials.adminPassword()),
-                Account.createAdmin(Credentials.INTERNAL_USER, credentials.adminToken()));
+                Account.createBuiltIn(Credentials.ADMIN_USER, credentials.adminPassword()),
+                Account.createBuiltIn(Credentials.INTERNAL_USER, credentials.adminToken()));
     }
 
     /** Loads the accounts and registers their entry handler. Call it before the store applies any entry. */
@@ -131,7 +131,7 @@ public final class AccountRegistry implements EntryHandler {
         if (existing == null) {
             throw new SqlException(ErrorCode.OBJECT_DOES_NOT_EXIST, "user '" + user + "' does not exist");
         }
-        return operation == Operation.REMOVE ? null : new Account(user, existing.role(), argument.passwordHashes());
+        return operation == Operation.REMOVE ? null : new Account(user, existing.role(), argument.passwordHash());
     }
 
     private void publishAccounts(Map<String, Account> changed) {
@@ -144,7 +144,7 @@ public final class AccountRegistry implements EntryHandler {
         out.writeByte(FORMAT_VERSION);
         out.writeString(account.user());
         out.writeString(account.role().name());
-        out.writeString(account.passwordHashes());
+        out.writeString(account.passwordHash());
         return out.toByteArray();
     }
 

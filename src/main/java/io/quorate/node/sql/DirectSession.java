@@ -6,11 +6,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.auth.Login;
-import io.quorate.mysql.auth.PasswordProof;
 import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.server.CommandHandler;
+import io.quorate.mysql.server.Handshake;
 import io.quorate.node.account.Account;
-import io.quorate.schema.SqlException;
+import io.quorate.node.account.Authenticator;
 import io.quorate.sql.Session;
 import org.jspecify.annotations.Nullable;
 
@@ -37,21 +37,17 @@ final class DirectSession implements CommandHandler, ResponseTarget {
         idleTimer.markIdle(session.getIdleTimeout());
     }
 
-    /** Authenticates the client and opens its session. */
-    static DirectSession open(ListenerContext context, ClientConnection connection, Login login, PasswordProof proof) {
-        Account account = context.authenticateClient(login, proof);
+    /** Opens the session of an authenticated client, and completes its login. */
+    static void open(ListenerContext context, Handshake handshake, Login login, Authenticator.Acceptance acceptance) {
+        ClientConnection connection = handshake.getConnection();
+        Account account = acceptance.account();
         DirectSession direct = new DirectSession(context, connection, login, account);
-        try {
-            if (!login.database().isEmpty()) {
-                direct.session.useDatabase(login.database());
-            }
-        } catch (SqlException e) {
-            direct.close();
-            throw e;
+        handshake.startSession(direct);
+        if (!login.database().isEmpty()) {
+            direct.session.useDatabase(login.database());
         }
         context.openLogins().addLogin(connection, new OpenLogins.Entry(account, false));
-        connection.acceptLogin(account.getVerifier().signCertificate(proof));
-        return direct;
+        handshake.acceptLogin(acceptance.certificateSignature());
     }
 
     @Override

@@ -3,35 +3,51 @@ package io.quorate.node.sql;
 import io.quorate.mysql.Capabilities;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.PasswordProof;
+import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.server.ListenerLimits;
-import io.quorate.node.account.Account;
+import io.quorate.node.account.Authenticator;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.Role;
 import io.quorate.sql.Session;
 import io.quorate.sql.SessionOptions;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** The parts of a node that its SQL connections share. {@code relaySessions} has each session's latest attachment. */
 record ListenerContext(
         SqlListener.Backend backend,
         ListenerLimits limits,
         ListenerStatistics statistics,
+        Authenticator authenticator,
         OpenLogins openLogins,
         ConcurrentMap<Long, RelaySession> relaySessions) {
-    /** Returns the account of {@code login}, or throws error 1045. */
-    Account authenticateClient(Login login, PasswordProof proof) {
-        Account account = backend.accounts().findAccount(login.user());
-        if (account != null && account.getVerifier().verifyProof(proof)) {
-            return account;
+    /** Checks a login, and then either runs {@code continuation} or closes {@code connection} with an error. */
+    void authenticateClient(
+            ClientConnection connection,
+            Login login,
+            PasswordProof proof,
+            boolean isNewSession,
+            Consumer<Authenticator.Acceptance> continuation) {
+        CompletableFuture<Optional<Authenticator.Acceptance>> outcome;
+        try {
+            outcome = isNewSession ? authenticator.checkLogin(login, proof) : authenticator.recheckLogin(login, proof);
+        } catch (SqlException e) {
+            statistics.countDeniedLogin();
+            throw e;
         }
-        if (!backend.replica().isServingReads()) {
-            throw new SqlException(
-                    ErrorCode.WRITE_REFUSED, "This node cannot check the login until it has caught up with its group");
-        }
-        throw denyLogin(login);
+        connection.continueCommand(
+                outcome,
+                acceptance -> continuation.accept(
+                        acceptance.orElseThrow(() -> backend.replica().isServingReads()
+                                ? denyLogin(login)
+                                : new SqlException(
+                                        ErrorCode.WRITE_REFUSED,
+                                        "This node cannot check the login until it has caught up with its group"))));
     }
 
     SqlException denyLogin(Login login) {

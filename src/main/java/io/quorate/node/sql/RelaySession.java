@@ -11,6 +11,7 @@ import io.quorate.mysql.relay.SessionState;
 import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.statement.StatementScanner;
 import io.quorate.node.account.Account;
+import io.quorate.node.account.Authenticator;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
@@ -83,15 +84,14 @@ final class RelaySession implements ResponseTarget {
     }
 
     /** Restores the session's state, replaces its previous attachment, and then answers the router. */
-    void start(Account account) {
+    void start(Authenticator.Acceptance acceptance) {
         restoreState();
         replacePredecessor();
-        context.openLogins().addLogin(connection, new OpenLogins.Entry(account, true));
-        String signature = account.getVerifier().signCertificate(attach.proof());
+        context.openLogins().addLogin(connection, new OpenLogins.Entry(acceptance.account(), true));
         var _ = predecessorReleased.thenRunAsync(
                 () -> {
                     if (!terminated) {
-                        sendReply(new RelayMessage.Attached(signature, collectUpdate()));
+                        sendReply(new RelayMessage.Attached(acceptance.certificateSignature(), collectUpdate()));
                     }
                 },
                 eventLoop);
@@ -179,7 +179,7 @@ final class RelaySession implements ResponseTarget {
     private void restoreState() {
         SessionState state = attach.state();
         session.requireEpoch(attach.epoch());
-        if (state.entries().isEmpty() && !attach.login().database().isEmpty()) {
+        if (state.isNewSession() && !attach.login().database().isEmpty()) {
             session.useDatabase(attach.login().database());
         }
         processor.restoreState(state.entries());

@@ -10,13 +10,12 @@ import io.quorate.cluster.security.TlsContexts;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.PasswordProof;
-import io.quorate.mysql.auth.PasswordVerifier;
 import io.quorate.mysql.relay.RelayMessage;
-import io.quorate.mysql.server.ClientConnection;
-import io.quorate.mysql.server.CommandHandler;
 import io.quorate.mysql.server.ConnectionInitializer;
+import io.quorate.mysql.server.Handshake;
 import io.quorate.mysql.server.ListenerLimits;
 import io.quorate.node.account.AccountRegistry;
+import io.quorate.node.account.Authenticator;
 import io.quorate.node.admin.DrainMarker;
 import io.quorate.node.admin.TrafficMonitor;
 import io.quorate.node.replica.Replica;
@@ -45,7 +44,7 @@ public final class SqlListener implements AutoCloseable {
 
     private final ListenerContext context;
     private final NodeStatePublisher publisher;
-    private final PasswordVerifier routerVerifier;
+    private final RouterConnections routers;
     private final EventLoopGroup eventLoops;
 
     /** Confined to the replication thread. */
@@ -58,10 +57,12 @@ public final class SqlListener implements AutoCloseable {
                 backend,
                 limits,
                 new ListenerStatistics(backend, limits, registry),
+                new Authenticator(backend.accounts()::findAccount, System::nanoTime),
                 openLogins,
                 new ConcurrentHashMap<>());
         publisher = new NodeStatePublisher(backend);
-        routerVerifier = PasswordVerifier.fromPassword(credentials.adminToken());
+        routers = new RouterConnections(
+                context, publisher, backend.replica().getNodeId().name(), credentials.adminToken());
         // Few busy event loops need fewer wake-ups for each statement than many idle ones.
         eventLoops = NettyTransport.createEventLoopGroup(
                 "sql",
@@ -82,24 +83,30 @@ public final class SqlListener implements AutoCloseable {
                 new ServerBootstrap().group(eventLoops).childHandler(new ConnectionInitializer(settings)), address);
     }
 
+    /** Injects a fault: resets the connections of all routers, and returns their number. */
+    public int resetRouterConnections() {
+        return routers.resetConnections();
+    }
+
     @Override
     public void close() {
+        context.authenticator().close();
         eventLoops
                 .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
-    private CommandHandler startLogin(ClientConnection connection, Login login, PasswordProof proof) {
-        if (!login.user().equals(RelayMessage.ROUTER_USER)) {
-            return DirectSession.open(context, connection, login, proof);
+    private void startLogin(Handshake handshake, Login login, PasswordProof proof) {
+        if (login.user().equals(RelayMessage.ROUTER_USER)) {
+            routers.startLogin(handshake, login, proof);
+        } else {
+            context.authenticateClient(
+                    handshake.getConnection(),
+                    login,
+                    proof,
+                    true,
+                    acceptance -> DirectSession.open(context, handshake, login, acceptance));
         }
-        if (!routerVerifier.verifyProof(proof)
-                || !login.database()
-                        .equals(context.backend().replica().getNodeId().name())) {
-            throw context.denyLogin(login);
-        }
-        connection.acceptLogin("");
-        return new RouterConnection(context, connection, publisher);
     }
 
     private void handleStateChange() {

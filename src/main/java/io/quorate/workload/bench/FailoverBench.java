@@ -1,6 +1,7 @@
 package io.quorate.workload.bench;
 
 import io.quorate.cluster.Names;
+import io.quorate.cluster.OperationException;
 import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.workload.Check;
@@ -27,14 +28,20 @@ public final class FailoverBench {
     private static final Duration TIME_AFTER_PROMOTION = Duration.ofSeconds(1);
     private static final Duration SETTLE_TIME = Duration.ofSeconds(3);
 
-    /** How the primary is lost. In all but a switchover, one replica is already dead. */
+    /** How the primary is lost. */
     public enum Variant {
         KILL,
         FREEZE,
         ISOLATE,
         /** Killed while every replica has an apply backlog of 2 s. */
         BACKLOG,
-        SWITCHOVER
+        SWITCHOVER,
+        /** The primary stays, and only its connections from the router are reset. */
+        RESET;
+
+        boolean hasDeadReplica() {
+            return this != SWITCHOVER && this != RESET;
+        }
     }
 
     public record Result(
@@ -110,7 +117,7 @@ public final class FailoverBench {
     private double measureGap() {
         NodeObservation primary = monitor.waitForPrimary();
         List<NodeObservation> replicas = new ArrayList<>(monitor.listReplicas());
-        if (variant == Variant.SWITCHOVER) {
+        if (!variant.hasDeadReplica()) {
             Timing.sleep(SETTLE_TIME);
             return replacePrimary(primary, replicas);
         }
@@ -134,10 +141,12 @@ public final class FailoverBench {
     private double replacePrimary(NodeObservation primary, List<NodeObservation> replicas) {
         long faultNanos = Timing.getNanos();
         Runnable recovery = injectFault(primary, replicas);
-        Timing.waitUntil(
-                "another node is primary",
-                RECOVERY_TIMEOUT,
-                () -> !monitor.waitForPrimary().equals(primary));
+        if (variant != Variant.RESET) {
+            Timing.waitUntil(
+                    "another node is primary",
+                    RECOVERY_TIMEOUT,
+                    () -> !monitor.waitForPrimary().equals(primary));
+        }
         long promotionNanos = Timing.getNanos();
         Timing.sleep(TIME_AFTER_PROMOTION);
         Timing.waitUntil(
@@ -189,7 +198,19 @@ public final class FailoverBench {
                 group.getAdmin().switchOver(null);
                 yield () -> {};
             }
+            case RESET -> {
+                resetRouterConnections(primary.getEndpoint().getName());
+                yield () -> {};
+            }
         };
+    }
+
+    private void resetRouterConnections(String nodeId) {
+        int connectionCount = group.getAdmin().resetRouterConnections(nodeId);
+        if (connectionCount == 0) {
+            throw OperationException.ofFailure("node %s has no connection from a router".formatted(nodeId));
+        }
+        log.accept("reset %d router connections of primary %s".formatted(connectionCount, nodeId));
     }
 
     private void waitForStepDown(String nodeId) {

@@ -75,6 +75,13 @@ public record GroupAdmin(ClusterClient client, GroupConfig config) {
         callNode(nodeId, NodeApi.DELAY_APPLY, new NodeApi.DelayApplyRequest(delay.toMillis()));
     }
 
+    /** Makes the node reset its connections from routers, and returns their number. */
+    public int resetRouterConnections(String nodeId) {
+        return client.getAdminClient()
+                .call(getNode(nodeId).httpAddress(), NodeApi.RESET_ROUTER_CONNECTIONS, Empty.INSTANCE, TIMEOUT)
+                .connectionCount();
+    }
+
     /** Makes the node discard the messages of exactly {@code peers}. */
     public void blockPeers(String nodeId, List<String> peers) {
         blockPeers(nodeId, peers, 0);

@@ -3,7 +3,6 @@ package io.quorate.cli.recovery;
 import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.security.Credentials;
@@ -22,24 +21,6 @@ class MembershipIT {
     @RegisterExtension
     final ClusterFixture cluster = new ClusterFixture(1).withRouters(1);
 
-    /** Puts a node with new addresses in the place of {@code oldId} in the cluster file. */
-    private void editClusterFile(String oldId, String newId) {
-        NodeConfig spare = cluster.getSpareGroup().nodes().getFirst();
-        NodeConfig node = new NodeConfig(
-                newId,
-                GROUP,
-                cluster.getConfig().getNode(oldId).zone(),
-                spare.peerAddress(),
-                spare.sqlAddress(),
-                spare.httpAddress(),
-                spare.dataDirectory());
-        cluster.replaceGroups(List.of(new GroupConfig(
-                GROUP,
-                cluster.getConfig().listNodes().stream()
-                        .map(old -> old.id().equals(oldId) ? node : old)
-                        .toList())));
-    }
-
     private Connection connectToRouter() throws SQLException {
         return DriverManager.getConnection(
                 "jdbc:mysql://" + cluster.getConfig().getRouter(null).writeAddress() + "/",
@@ -56,7 +37,7 @@ class MembershipIT {
                         .assertExitCode(3)
                         .stderr())
                 .contains("has no replacement");
-        editClusterFile(oldId, "g1-n6");
+        cluster.replaceNodeConfig(oldId, "g1-n6");
         assertThat(cluster.runCommand("node", "replace", oldId)
                         .assertExitCode(3)
                         .stderr())
@@ -86,7 +67,7 @@ class MembershipIT {
         List<String> replicas = cluster.listReplicas(GROUP);
         String movedId = replicas.getFirst();
         cluster.getProcess(movedId).kill();
-        editClusterFile(movedId, movedId);
+        cluster.replaceNodeConfig(movedId, movedId);
         cluster.startProcess(movedId);
 
         cluster.runCommand("node", "replace", movedId, "--timeout=2m").assertExitCode(0);

@@ -22,10 +22,9 @@ class ClientConnectionTest {
     private final List<Packet> commands = new ArrayList<>();
     private ClientConnection lastConnection;
 
-    private CommandHandler startLogin(ClientConnection connection) {
-        lastConnection = connection;
-        connection.acceptLogin("");
-        return new CommandHandler() {
+    private void startLogin(Handshake handshake) {
+        lastConnection = handshake.getConnection();
+        handshake.startSession(new CommandHandler() {
             @Override
             public void handleCommand(Packet packet) {
                 commands.add(packet);
@@ -33,11 +32,12 @@ class ClientConnectionTest {
 
             @Override
             public void close() {}
-        };
+        });
+        handshake.acceptLogin("");
     }
 
     private EmbeddedClient connectFrom(InetAddress address) {
-        return new EmbeddedClient(address, limits, (connection, _, _) -> startLogin(connection));
+        return new EmbeddedClient(address, limits, (handshake, _, _) -> startLogin(handshake));
     }
 
     private EmbeddedClient connectAndLogIn() {

@@ -7,8 +7,8 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketWriter;
+import io.quorate.mysql.Responses;
 import io.quorate.mysql.TestPackets;
-import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.LoginRequest;
 import io.quorate.schema.SqlException;
 import java.net.InetAddress;
@@ -18,13 +18,14 @@ import java.util.function.Supplier;
 final class EmbeddedClient {
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
-    EmbeddedClient(InetAddress address, ListenerLimits limits, CommandHandler.Factory handlerFactory) {
+    EmbeddedClient(InetAddress address, ListenerLimits limits, LoginHandler loginHandler) {
         Supplier<SslContext> noTls = () -> {
             throw SqlException.unsupported("TLS");
         };
-        ConnectionInitializer.Settings settings = new ConnectionInitializer.Settings(0, limits, noTls, handlerFactory);
+        ConnectionInitializer.Settings settings = new ConnectionInitializer.Settings(0, limits, noTls, loginHandler);
         channel.pipeline()
-                .addLast(new ClientConnection(channel, address, 1, settings))
+                .addLast(new ClientConnection(
+                        channel, "test", limits, connection -> new Handshake(connection, address, 1, settings)))
                 .fireChannelActive();
     }
 
@@ -32,11 +33,17 @@ final class EmbeddedClient {
         return channel;
     }
 
-    /** Answers the greeting and returns the server's response. */
+    /** Answers the greeting and the challenge, if there is one, and returns the server's last response. */
     Packet sendLogin(String user, String password, String database) {
-        PacketWriter out = new PacketWriter().setSequenceId(1);
-        LoginRequest.create(Greeting.read(pollPacket()), user, password, database)
-                .writeHandshakeResponse(out);
+        LoginRequest request = LoginRequest.create(user, database);
+        PacketWriter out = new PacketWriter();
+        request.writeHandshakeResponse(out.setSequenceId(pollPacket().nextSequenceId()));
+        sendBytes(out.drainBytes());
+        Packet response = pollPacket();
+        if (response.getType() == Responses.ERROR) {
+            return response;
+        }
+        request.writeProof(out.setSequenceId(response.nextSequenceId()), password);
         sendBytes(out.drainBytes());
         return pollPacket();
     }

@@ -3,6 +3,8 @@ package io.quorate.node.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.cluster.Address;
@@ -12,11 +14,11 @@ import io.quorate.cluster.security.Credentials;
 import io.quorate.mysql.Capabilities;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.Responses;
-import io.quorate.mysql.SocketClient;
 import io.quorate.mysql.TestPackets;
 import io.quorate.mysql.auth.AuthenticationPlugin;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.PasswordProof;
+import io.quorate.mysql.multiplex.Multiplexer;
 import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.relay.RelayMessage.Attached;
@@ -24,9 +26,10 @@ import io.quorate.mysql.relay.RelayMessage.Refusal;
 import io.quorate.mysql.relay.RelayMessage.Request;
 import io.quorate.mysql.relay.RelayMessage.Response;
 import io.quorate.mysql.relay.SessionState;
-import io.quorate.mysql.server.ConnectionInitializer;
+import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.server.ListenerLimits;
 import io.quorate.node.account.AccountRegistry;
+import io.quorate.node.account.Authenticator;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.sql.TestEngine;
@@ -34,10 +37,7 @@ import io.quorate.sql.TestLog;
 import io.quorate.store.SessionResult;
 import io.quorate.store.WriteEntryBuilder;
 import io.quorate.testing.ClusterFixture;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,10 +55,10 @@ class RelaySessionTest {
     private static final long INITIAL_LAST_INSERT_ID = 99;
     private static final String PASSWORD = "password";
 
-    private final List<SocketClient> connections = new ArrayList<>();
     private final EventLoopGroup eventLoops = NettyTransport.createEventLoopGroup("test", 2);
     private TestEngine engine;
     private TestLog log;
+    private Authenticator authenticator;
     private PortReservation ports;
 
     @BeforeEach
@@ -71,18 +71,28 @@ class RelaySessionTest {
                 engine.getStore(), new Credentials(directory, UUID.randomUUID(), "token", PASSWORD));
         SqlListener.Backend backend =
                 new SqlListener.Backend(engine.getEngine(), log, null, engine.getStore(), accounts, null, null, null);
+        authenticator = new Authenticator(accounts::findAccount, System::nanoTime);
         ListenerLimits limits = ListenerLimits.fromHeapSize();
         ListenerContext context = new ListenerContext(
                 backend,
                 limits,
                 new ListenerStatistics(backend, limits, registry),
+                authenticator,
                 new OpenLogins(accounts),
                 new ConcurrentHashMap<>());
-        ConnectionInitializer initializer =
-                new ConnectionInitializer(new ConnectionInitializer.Settings(0, limits, null, (connection, _, _) -> {
-                    connection.acceptLogin("");
-                    return new RouterConnection(context, connection, null);
-                }));
+        ChannelInitializer<Channel> initializer = new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channel.pipeline()
+                        .addLast(new Multiplexer(
+                                channel.eventLoop(),
+                                stream -> new ClientConnection(
+                                        stream,
+                                        "test",
+                                        limits,
+                                        connection -> new RouterStream(context, connection, null))));
+            }
+        };
         ports = PortReservation.reservePorts(1);
         NettyTransport.bindListener(
                 new ServerBootstrap().group(eventLoops).childHandler(initializer),
@@ -90,10 +100,8 @@ class RelaySessionTest {
     }
 
     @AfterEach
-    void stopListener() throws IOException {
-        for (SocketClient connection : connections) {
-            connection.close();
-        }
+    void stopListener() {
+        authenticator.close();
         eventLoops.shutdownGracefully(0, 1, TimeUnit.MINUTES).syncUninterruptibly();
         ports.close();
         engine.close();
@@ -101,11 +109,11 @@ class RelaySessionTest {
 
     @Test
     void waitsForPendingCommitOfPreviousAttachment() throws Exception {
-        SocketClient first = attachSession(1, 1);
+        StreamClient first = attachSession(1, 1);
         startUncommittedIncrement(first);
-        SocketClient abandoned = sendAttach(2, 1);
+        StreamClient abandoned = sendAttach(2, 1);
         assertThat(first.readPacket()).isNull();
-        SocketClient current = sendAttach(3, 1);
+        StreamClient current = sendAttach(3, 1);
         assertThat(abandoned.readPacket()).isNull();
         Thread.sleep(100);
         assertThat(current.hasInput()).isFalse();
@@ -117,8 +125,8 @@ class RelaySessionTest {
     }
 
     @Test
-    void runsRetryThatEarlierEpochDidNotCommit() throws IOException {
-        SocketClient first = attachSession(1, 1);
+    void runsRetryThatEarlierEpochDidNotCommit() throws InterruptedException {
+        StreamClient first = attachSession(1, 1);
         startUncommittedIncrement(first);
         log.stepDown();
         assertThat(first.readPacket()).isNull();
@@ -130,8 +138,8 @@ class RelaySessionTest {
     }
 
     @Test
-    void refusesRequestThatWasDelayedIntoLaterEpoch() throws IOException {
-        SocketClient first = attachSession(1, 1);
+    void refusesRequestThatWasDelayedIntoLaterEpoch() throws InterruptedException {
+        StreamClient first = attachSession(1, 1);
         log.stepDown();
         log.startNextEpoch();
 
@@ -141,22 +149,22 @@ class RelaySessionTest {
     }
 
     @Test
-    void refusesDelayedAttachmentAndKeepsLaterOne() throws IOException {
-        SocketClient current = attachSession(2, 1);
+    void refusesDelayedAttachmentAndKeepsLaterOne() throws InterruptedException {
+        StreamClient current = attachSession(2, 1);
         assertThat(sendAttach(1, 1).readPacket().getType()).isEqualTo(Responses.ERROR);
         assertThat(retryIncrement(current).getType()).isEqualTo(Responses.OK);
     }
 
     @Test
-    void refusesRetryWithoutMajorityConfirmation() throws IOException {
-        SocketClient connection = attachSession(2, 1);
+    void refusesRetryWithoutMajorityConfirmation() throws InterruptedException {
+        StreamClient connection = attachSession(2, 1);
         log.loseMajority();
         sendIncrement(connection, 0);
         assertThat(readMessage(connection)).isInstanceOf(Refusal.class);
     }
 
     @Test
-    void reportsUnknownOutcomeAfterResultHasExpired() throws IOException {
+    void reportsUnknownOutcomeAfterResultHasExpired() throws InterruptedException {
         assertThat(retryIncrement(attachSession(1, 1)).getType()).isEqualTo(Responses.OK);
         for (long otherSessionId = 1; engine.getStore().getExpiredSessionIndex() == 0; otherSessionId++) {
             log.submit(1, new WriteEntryBuilder().build(new SessionResult(otherSessionId, 2, 0, 0)), _ -> {});
@@ -174,7 +182,7 @@ class RelaySessionTest {
             UPDATE t SET n = LAST_INSERT_ID(n + 5); 5
             UPDATE t SET n = LAST_INSERT_ID(n) + 1; 0
             """)
-    void recoversLastInsertIdOfCommittedStatement(String statement, long expected) throws IOException {
+    void recoversLastInsertIdOfCommittedStatement(String statement, long expected) throws InterruptedException {
         engine.openSession().executeAll("CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY)");
 
         Response original = executeQuery(attachSession(1, 1), statement, Request.FIRST_ATTEMPT);
@@ -185,57 +193,55 @@ class RelaySessionTest {
         assertThat(recovered.update().lastInsertId()).isEqualTo(expected);
     }
 
-    private SocketClient sendAttach(int generation, long epoch) throws IOException {
-        SocketClient connection =
-                new SocketClient(ports.getLayout().nodeBasePort(), RelayMessage.ROUTER_USER, "token", "");
-        connections.add(connection);
+    private StreamClient sendAttach(int generation, long epoch) {
+        StreamClient connection =
+                StreamClient.openStream(eventLoops.next(), ports.getLayout().nodeBasePort());
         AuthenticationPlugin plugin = AuthenticationPlugin.CACHING_SHA2_PASSWORD;
-        byte[] nonce = new byte[20];
-        connection.sendBytes(RelayCodec.encodeMessage(new RelayMessage.Attach(
+        connection.sendMessage(new RelayMessage.Attach(
                 SESSION_ID,
                 generation,
                 epoch,
                 new Login(
                         100, Credentials.ADMIN_USER, "host", "test", Capabilities.SUPPORTED, Collation.DEFAULT.getId()),
-                new PasswordProof(plugin, nonce, plugin.computeProof(PASSWORD, nonce), new byte[0]),
-                new SessionState(false, false, INITIAL_LAST_INSERT_ID, 0, Map.of()))));
+                new PasswordProof(
+                        plugin, new byte[20], plugin.computeProof(Credentials.ADMIN_USER, PASSWORD), new byte[0]),
+                new SessionState(false, false, INITIAL_LAST_INSERT_ID, 0, Map.of())));
         return connection;
     }
 
-    private SocketClient attachSession(int generation, long epoch) throws IOException {
-        SocketClient connection = sendAttach(generation, epoch);
+    private StreamClient attachSession(int generation, long epoch) throws InterruptedException {
+        StreamClient connection = sendAttach(generation, epoch);
         assertThat(readMessage(connection)).isInstanceOf(Attached.class);
         return connection;
     }
 
-    private void startUncommittedIncrement(SocketClient connection) throws IOException {
+    private void startUncommittedIncrement(StreamClient connection) {
         log.pauseCommits();
         sendIncrement(connection, Request.FIRST_ATTEMPT);
         ClusterFixture.waitUntil("the write is submitted", () -> log.getPendingCount() == 1);
     }
 
-    private static void sendIncrement(SocketClient connection, long retryAfterIndex) throws IOException {
+    private static void sendIncrement(StreamClient connection, long retryAfterIndex) {
         sendQuery(connection, "UPDATE t SET n = n + 1", retryAfterIndex);
     }
 
-    private static void sendQuery(SocketClient connection, String query, long retryAfterIndex) throws IOException {
-        connection.sendBytes(
-                RelayCodec.encodeMessage(new Request(2, retryAfterIndex, 0, TestPackets.createQuery(query))));
+    private static void sendQuery(StreamClient connection, String query, long retryAfterIndex) {
+        connection.sendMessage(new Request(2, retryAfterIndex, 0, TestPackets.createQuery(query)));
     }
 
-    private static Response executeQuery(SocketClient connection, String query, long retryAfterIndex)
-            throws IOException {
+    private static Response executeQuery(StreamClient connection, String query, long retryAfterIndex)
+            throws InterruptedException {
         sendQuery(connection, query, retryAfterIndex);
         return (Response) readMessage(connection);
     }
 
     /** Returns the packet that the client would receive. */
-    private static Packet retryIncrement(SocketClient connection) throws IOException {
+    private static Packet retryIncrement(StreamClient connection) throws InterruptedException {
         sendIncrement(connection, 0);
         return TestPackets.decodePacket(((Response) readMessage(connection)).packets());
     }
 
-    private static RelayMessage readMessage(SocketClient connection) throws IOException {
+    private static RelayMessage readMessage(StreamClient connection) throws InterruptedException {
         return RelayCodec.decodeMessage(connection.readPacket());
     }
 

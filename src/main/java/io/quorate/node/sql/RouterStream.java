@@ -8,17 +8,16 @@ import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.server.CommandHandler;
-import io.quorate.node.account.Account;
 import org.jspecify.annotations.Nullable;
 
-/** A router's connection, which either watches this node's state or relays one client's session. */
-final class RouterConnection implements CommandHandler {
+/** One stream of a router's connection, which either watches this node's state or relays one client's session. */
+final class RouterStream implements CommandHandler {
     private final ListenerContext context;
     private final ClientConnection connection;
     private final NodeStatePublisher publisher;
     private @Nullable RelaySession session;
 
-    RouterConnection(ListenerContext context, ClientConnection connection, NodeStatePublisher publisher) {
+    RouterStream(ListenerContext context, ClientConnection connection, NodeStatePublisher publisher) {
         this.context = context;
         this.connection = connection;
         this.publisher = publisher;
@@ -50,9 +49,11 @@ final class RouterConnection implements CommandHandler {
             connection.finishCommand(RelayCodec.encodeMessage(new RelayMessage.Refusal(refusal)));
             return;
         }
-        Account account = context.authenticateClient(attach.login(), attach.proof());
-        session = new RelaySession(context, connection, attach, account);
-        session.start(account);
+        context.authenticateClient(
+                connection, attach.login(), attach.proof(), attach.state().isNewSession(), acceptance -> {
+                    session = new RelaySession(context, connection, attach, acceptance.account());
+                    session.start(acceptance);
+                });
     }
 
     private @Nullable String findRefusal(RelayMessage.Attach attach) {

@@ -1,0 +1,105 @@
+package io.quorate.mysql.auth;
+
+import static io.quorate.mysql.auth.AuthenticationPlugin.CACHING_SHA2_PASSWORD;
+import static io.quorate.mysql.auth.AuthenticationPlugin.NATIVE_PASSWORD;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
+
+/**
+ * The stored form of a password: for each {@link AuthenticationPlugin}, the salted PBKDF2-HMAC-SHA512 of the proof
+ * that a client sends. The first 32 bytes of a hash check the proof. The other 20 encrypt the key of {@link
+ * PasswordProof#signCertificate}, which is a fast hash of the password and must therefore not be stored as it is.
+ */
+public record PasswordHash(int iterationCount, byte[] salt, byte[] nativeHash, byte[] sha2Hash) {
+    private static final int ITERATION_COUNT = 10_000;
+    private static final int SALT_BYTES = 16;
+    private static final int CHECK_BYTES = 32;
+    private static final int HASH_BYTES = CHECK_BYTES + 20;
+    private static final String ALGORITHM = "PBKDF2WithHmacSHA512";
+    private static final Pattern TEXT_FORM =
+            Pattern.compile("pbkdf2-sha512:(\\d{1,9}):([0-9a-f]{32}):([0-9a-f]{104}):([0-9a-f]{104})");
+    private static final HexFormat HEX = HexFormat.of();
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** Hashes {@code password} with a new salt, which takes tens of milliseconds. */
+    public static PasswordHash fromPassword(String user, String password) {
+        return createHash(user, password, ITERATION_COUNT);
+    }
+
+    /** Hashes a random secret of the cluster. It cannot be guessed, so one iteration suffices. */
+    public static PasswordHash fromGeneratedSecret(String user, String secret) {
+        return createHash(user, secret, 1);
+    }
+
+    /** The inverse of {@link #formatText}. */
+    public static PasswordHash parseText(String text) {
+        Matcher matcher = TEXT_FORM.matcher(text);
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException("malformed password hash, expected pattern=" + TEXT_FORM);
+        }
+        return new PasswordHash(
+                Integer.parseInt(matcher.group(1)),
+                HEX.parseHex(matcher.group(2)),
+                HEX.parseHex(matcher.group(3)),
+                HEX.parseHex(matcher.group(4)));
+    }
+
+    public String formatText() {
+        return String.join(
+                ":",
+                "pbkdf2-sha512",
+                Integer.toString(iterationCount),
+                HEX.formatHex(salt),
+                HEX.formatHex(nativeHash),
+                HEX.formatHex(sha2Hash));
+    }
+
+    /** Returns the key for {@link PasswordProof#signCertificate} if {@code proof} is right. Too slow for an event loop. */
+    public Optional<byte[]> verifyProof(PasswordProof proof) {
+        byte[] plaintext = AuthenticationPlugin.applyMask(
+                proof.plugin() == NATIVE_PASSWORD ? nativeHash : sha2Hash,
+                deriveKey(proof.response(), salt, iterationCount));
+        return MessageDigest.isEqual(new byte[CHECK_BYTES], Arrays.copyOf(plaintext, CHECK_BYTES))
+                ? Optional.of(Arrays.copyOfRange(plaintext, CHECK_BYTES, HASH_BYTES))
+                : Optional.empty();
+    }
+
+    public boolean matchesPassword(String user, String password) {
+        byte[] response = NATIVE_PASSWORD.computeProof(user, password);
+        return verifyProof(new PasswordProof(NATIVE_PASSWORD, new byte[0], response, new byte[0]))
+                .isPresent();
+    }
+
+    private static PasswordHash createHash(String user, String password, int iterationCount) {
+        byte[] salt = new byte[SALT_BYTES];
+        RANDOM.nextBytes(salt);
+        byte[] plaintext = ByteBuffer.allocate(HASH_BYTES)
+                .put(CHECK_BYTES, NATIVE_PASSWORD.computeVerifier(password))
+                .array();
+        Function<AuthenticationPlugin, byte[]> hashProof = plugin -> AuthenticationPlugin.applyMask(
+                plaintext, deriveKey(plugin.computeProof(user, password), salt, iterationCount));
+        return new PasswordHash(
+                iterationCount, salt, hashProof.apply(NATIVE_PASSWORD), hashProof.apply(CACHING_SHA2_PASSWORD));
+    }
+
+    private static byte[] deriveKey(byte[] proof, byte[] salt, int iterationCount) {
+        PBEKeySpec input =
+                new PBEKeySpec(HEX.formatHex(proof).toCharArray(), salt, iterationCount, HASH_BYTES * Byte.SIZE);
+        try {
+            return SecretKeyFactory.getInstance(ALGORITHM).generateSecret(input).getEncoded();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK has no key derivation function " + ALGORITHM, e);
+        }
+    }
+}

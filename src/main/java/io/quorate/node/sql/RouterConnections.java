@@ -1,0 +1,67 @@
+package io.quorate.node.sql;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.quorate.mysql.auth.AuthenticationPlugin;
+import io.quorate.mysql.auth.Login;
+import io.quorate.mysql.auth.PasswordProof;
+import io.quorate.mysql.multiplex.Multiplexer;
+import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.mysql.server.ClientConnection;
+import io.quorate.mysql.server.Handshake;
+import io.quorate.mysql.server.LoginHandler;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Authenticates the connections of routers, and serves each of their streams with a {@link RouterStream}. Thread-safe. */
+final class RouterConnections implements LoginHandler {
+    private final ListenerContext context;
+    private final NodeStatePublisher publisher;
+    private final String nodeId;
+    private final byte[] expectedProof;
+    private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+
+    RouterConnections(ListenerContext context, NodeStatePublisher publisher, String nodeId, String adminToken) {
+        this.context = context;
+        this.publisher = publisher;
+        this.nodeId = nodeId;
+        expectedProof = AuthenticationPlugin.NATIVE_PASSWORD.computeProof(RelayMessage.ROUTER_USER, adminToken);
+    }
+
+    @Override
+    public void startLogin(Handshake handshake, Login login, PasswordProof proof) {
+        if (!MessageDigest.isEqual(expectedProof, proof.response())
+                || !login.database().equals(nodeId)) {
+            throw context.denyLogin(login);
+        }
+        Channel channel = handshake.getConnection().getChannel();
+        channels.add(channel);
+        channel.closeFuture().addListener(_ -> channels.remove(channel));
+        Multiplexer multiplexer = new Multiplexer(
+                channel.eventLoop(),
+                stream -> new ClientConnection(
+                        stream,
+                        "router=" + login.host(),
+                        context.limits(),
+                        connection -> new RouterStream(context, connection, publisher)));
+        // The multiplexer consumes all further input. The connection still handles errors and counts toward the limit.
+        channel.pipeline()
+                .addBefore(channel.pipeline().context(handshake.getConnection()).name(), null, multiplexer);
+        handshake.acceptLogin("");
+    }
+
+    /** Aborts every connection with a TCP reset, which discards the messages in transit, and returns their number. */
+    int resetConnections() {
+        List<Channel> openChannels = List.copyOf(channels);
+        openChannels.forEach(channel -> channel.eventLoop().execute(() -> {
+            if (channel.isOpen()) {
+                channel.config().setOption(ChannelOption.SO_LINGER, 0);
+                // Closing from the first handler skips the orderly shutdown of TLS.
+                var _ = channel.pipeline().firstContext().close();
+            }
+        }));
+        return openChannels.size();
+    }
+}
