@@ -8,17 +8,26 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Opens real files, fails from a chosen operation on, and can drop any subset of the sectors that were not fsynced. */
+/**
+ * Opens real files, and fails from a chosen operation on. A power loss drops any subset of the sectors and the new files
+ * that were not fsynced. As on Linux, the sectors of a failed fsync stay in the page cache and no later fsync writes them.
+ */
 final class FaultyDisk implements FileOpener {
     private static final int SECTOR_BYTES = 512;
 
     private record Sector(Path path, long offset) {}
 
     private final Map<Sector, byte[]> durableSectors = new LinkedHashMap<>();
+    private final Map<Sector, byte[]> sectorsOfFailedSyncs = new LinkedHashMap<>();
+    private final Set<Path> unsyncedFiles = new LinkedHashSet<>();
     private long remainingOperationCount = Long.MAX_VALUE;
     private int syncCount;
     private volatile boolean full;
@@ -37,20 +46,44 @@ final class FaultyDisk implements FileOpener {
     }
 
     synchronized void losePower(Random random) throws IOException {
-        for (Map.Entry<Sector, byte[]> entry : durableSectors.entrySet()) {
-            if (random.nextInt(3) == 0 && Files.exists(entry.getKey().path())) {
-                try (FileChannel channel = FileChannel.open(entry.getKey().path(), StandardOpenOption.WRITE)) {
-                    channel.write(
-                            ByteBuffer.wrap(entry.getValue()), entry.getKey().offset());
-                }
+        durableSectors.putAll(sectorsOfFailedSyncs);
+        sectorsOfFailedSyncs.clear();
+        revertSectors(durableSectors, _ -> random.nextInt(3) == 0);
+        for (Path path : unsyncedFiles) {
+            if (random.nextBoolean()) {
+                Files.deleteIfExists(path);
             }
         }
         durableSectors.clear();
+        unsyncedFiles.clear();
         remainingOperationCount = Long.MAX_VALUE;
+    }
+
+    /** Restores the durable content of the selected sectors, and removes them from {@code sectors}. */
+    private static void revertSectors(Map<Sector, byte[]> sectors, Predicate<Sector> selector) throws IOException {
+        for (Sector sector : sectors.keySet().stream().filter(selector).toList()) {
+            byte[] content = sectors.remove(sector);
+            if (Files.exists(sector.path())) {
+                try (FileChannel channel = FileChannel.open(sector.path(), StandardOpenOption.WRITE)) {
+                    channel.write(ByteBuffer.wrap(content), sector.offset());
+                }
+            }
+        }
+    }
+
+    /** Direct I/O, the only option that is not a standard one, bypasses the page cache. */
+    private synchronized void recordOpen(Path path, OpenOption... options) throws IOException {
+        if (Files.notExists(path)) {
+            unsyncedFiles.add(path);
+        }
+        if (!Stream.of(options).allMatch(StandardOpenOption.class::isInstance)) {
+            revertSectors(sectorsOfFailedSyncs, sector -> sector.path().equals(path));
+        }
     }
 
     @Override
     public FileChannel openFile(Path path, OpenOption... options) throws IOException {
+        recordOpen(path, options);
         FileChannel channel = FileChannel.open(
                 path,
                 Stream.of(options).filter(StandardOpenOption.class::isInstance).toArray(OpenOption[]::new));
@@ -79,15 +112,25 @@ final class FaultyDisk implements FileOpener {
                     offset += SECTOR_BYTES) {
                 ByteBuffer content = ByteBuffer.allocate(SECTOR_BYTES);
                 channel.read(content, offset);
-                durableSectors.putIfAbsent(new Sector(path, offset), content.array());
+                Sector sector = new Sector(path, offset);
+                durableSectors.putIfAbsent(
+                        sector, Objects.requireNonNullElse(sectorsOfFailedSyncs.remove(sector), content.array()));
             }
         }
     }
 
     private synchronized void recordSync(Path path) throws IOException {
         syncCount++;
+        for (Sector sector : durableSectors.keySet().stream()
+                .filter(dirty -> dirty.path().equals(path))
+                .toList()) {
+            byte[] content = durableSectors.remove(sector);
+            if (remainingOperationCount <= 0) {
+                sectorsOfFailedSyncs.put(sector, content);
+            }
+        }
         countOperation();
-        durableSectors.keySet().removeIf(sector -> sector.path().equals(path));
+        unsyncedFiles.removeIf(file -> file.getParent().equals(path));
     }
 
     private void countOperation() throws IOException {

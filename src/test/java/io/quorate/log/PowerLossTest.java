@@ -47,7 +47,16 @@ class PowerLossTest {
     @ParameterizedTest
     @MethodSource("generateSeeds")
     void recoversPrefixWithEveryAcknowledgedChangeAndNoDamage(long seed) throws Exception {
-        Random random = new Random(seed);
+        runWithRestarts(new Random(seed), 1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void recoversNothingThatAFailedFsyncLeftInThePageCache(long seed) throws Exception {
+        runWithRestarts(new Random(~seed), 2);
+    }
+
+    private void runWithRestarts(Random random, int restartsPerPowerLoss) throws Exception {
         try (LogHarness harness = new LogHarness(root, disk, OptionalLong.of(0))) {
             harness.log.saveState(LogHarness.VERIFIED_STATE);
             assertThat(harness.syncChanges()).isTrue();
@@ -59,7 +68,10 @@ class PowerLossTest {
                 disk.failAfter(random.nextInt(40));
                 runUntilFailure(harness, random);
             }
-            disk.losePower(random);
+            if (restart % restartsPerPowerLoss == 0) {
+                disk.losePower(random);
+            }
+            disk.failAfter(Long.MAX_VALUE);
         }
     }
 

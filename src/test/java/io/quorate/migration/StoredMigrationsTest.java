@@ -88,11 +88,20 @@ class StoredMigrationsTest implements ApplyExecutor {
     }
 
     @Test
-    void rejectsCutOverThatFollowsAPause() {
+    void rejectsCutOverThatFollowsAPauseAndKeepsCapturingWrites() {
         CutOver cutOver = submitRewrite("m1", Controls.DEFAULT);
+        runTasksUntil(
+                "the build is ready", () -> builds.listReports().getFirst().isReady());
         applyEntry(new MigrationEntry.Control("m1", Controls.Action.PAUSE, 0));
 
         assertRejected(applyEntry(cutOver), ErrorCode.INVALID_ARGUMENTS);
+
+        fixture.changeRow(null, fixture.encodeRow(99, 0, "later"));
+        fixture.changeRow(fixture.encodeRow(1, 1, "label1"), null);
+        List<String> expectedRows = fixture.readRows();
+        applyEntry(new MigrationEntry.Control("m1", Controls.Action.RESUME, 0));
+        applyWhenUnblocked(cutOver);
+        assertThat(fixture.readRows()).isEqualTo(expectedRows).contains("[99, 0, later]");
     }
 
     @Test

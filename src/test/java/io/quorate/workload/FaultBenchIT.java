@@ -36,6 +36,24 @@ class FaultBenchIT {
     }
 
     @Test
+    void checksHistoryAndReportsNodeThatExitsBeforeTheFinalReads() {
+        try (TemporaryGroup group = TestGroups.startGroup(directory, LaunchOptions.forTemporaryCluster())) {
+            FaultReport report = FaultBench.runWithExternalFaults(
+                    group, new FaultSettings(2000, 450, 450, 1, 0, 0, List.of(), null, System.err::println), () -> {
+                        group.getFaultInjector().killNode("g1-n3");
+                        return true;
+                    });
+
+            assertThat(report.checks())
+                    .hasSizeGreaterThan(Promise.values().length)
+                    .filteredOn(check -> !check.passed())
+                    .singleElement()
+                    .asString()
+                    .contains("recovery_after_faults", "node g1-n3 exited");
+        }
+    }
+
+    @Test
     void detectsDroppedTombstone() throws IOException {
         SeededDefect defect = new SeededDefect(
                 "io.quorate.migration.shadow.ChangeRecorder",
@@ -122,7 +140,7 @@ class FaultBenchIT {
         try (TemporaryGroup group = TestGroups.startGroup(directory, launchOptions)) {
             return FaultBench.runWithFaults(
                     group,
-                    new FaultSettings(2000, 450, 1, faults.length, 75, List.of(faults), null, System.err::println));
+                    new FaultSettings(2000, 450, 0, 1, faults.length, 75, List.of(faults), null, System.err::println));
         }
     }
 }

@@ -52,6 +52,12 @@ final class FaultsCommand extends WorkloadCommand {
             description = "On the primary; the replicas share as many (default: ${DEFAULT-VALUE}).")
     private int requestsPerSecond = 2000;
 
+    @Option(
+            names = "--additional-writes-per-second",
+            paramLabel = "N",
+            description = "From clients that only write (default: ${DEFAULT-VALUE}).")
+    private int additionalWritesPerSecond;
+
     @Option(names = "--history", paramLabel = "FILE", description = "Write the recorded history as JSON.")
     private @Nullable Path historyFile;
 
@@ -72,6 +78,7 @@ final class FaultsCommand extends WorkloadCommand {
         FaultSettings settings = new FaultSettings(
                 requireAtLeast("--rows", rowCount, 1),
                 requireAtLeast("--requests-per-second", requestsPerSecond, 1),
+                requireAtLeast("--additional-writes-per-second", additionalWritesPerSecond, 0),
                 seed,
                 requireAtLeast("--rounds", roundCount, 1),
                 cutOverPercent,

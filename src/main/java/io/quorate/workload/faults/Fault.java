@@ -27,6 +27,12 @@ public enum Fault {
     DROP_LARGE_MESSAGES_FROM_PRIMARY,
     /** Two pairs of nodes cannot reach each other, and the fifth node reaches both. */
     PARTIAL_PARTITION,
+    /** Two of the three remaining nodes have a longer log of an earlier epoch, which lacks an acknowledged write. */
+    LONGER_LOG_OF_EARLIER_EPOCH,
+    /** Three primaries in a row are cut off with uncommitted entries, and successive majorities share one node. */
+    SUCCESSIVE_UNCOMMITTED_TAILS,
+    /** The last sectors that a node wrote to its log are partly undone, and its witness is deleted. */
+    TORN_LOG_TAIL,
     /** One byte is inverted in each of a node's log segments. */
     DAMAGED_LOG,
     EMPTY_DISK,
@@ -35,6 +41,8 @@ public enum Fault {
     OLD_DISK_IN_MAJORITY,
     /** As {@link #OLD_DISK_IN_MAJORITY}, with the witness deleted too, as when a machine is restored from an image. */
     RESTORED_MACHINE_IN_MAJORITY,
+    /** As {@link #OLD_DISK_IN_MAJORITY}, but the node keeps its log, and its tables predate a rebuild from peers. */
+    OLD_TABLES_IN_MAJORITY,
     SWITCHOVER,
     /** A switchover and a failover are requested while the primary is killed. */
     CONCURRENT_PROMOTIONS,

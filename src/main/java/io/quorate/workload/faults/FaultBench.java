@@ -4,14 +4,11 @@ import io.quorate.cluster.Deadline;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.Json;
-import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.workload.Findings;
 import io.quorate.workload.Tasks;
 import io.quorate.workload.Timing;
-import io.quorate.workload.client.SqlEndpoint;
-import io.quorate.workload.group.FaultInjector;
 import io.quorate.workload.group.GroupAdmin;
 import io.quorate.workload.group.TargetGroup;
 import io.quorate.workload.history.History;
@@ -65,20 +62,19 @@ public final class FaultBench {
         settings.log().accept("recording with seed=" + settings.seed());
         try (ListWorkload workload =
                 new ListWorkload(group, settings.rowCount(), settings.requestsPerSecond(), settings.seed())) {
+            workload.addWriteLoad(settings.additionalWritesPerSecond());
             FaultBench bench = new FaultBench(group, settings, workload);
             Findings recoveryFailures = new Findings();
-            List<SqlEndpoint> finalNodes = group.getEndpoints().nodes();
+            Consumer<OperationException> failureHandler = failure -> {
+                settings.log().accept(failure.getMessage());
+                recoveryFailures.add(failure.getMessage());
+            };
             try {
                 driver.accept(bench);
             } catch (OperationException e) {
-                settings.log().accept(e.getMessage());
-                recoveryFailures.add(e.getMessage());
-                finalNodes = bench.listServingNodes();
-                if (finalNodes.isEmpty()) {
-                    throw e;
-                }
+                failureHandler.accept(e);
             }
-            History history = bench.finishHistory(finalNodes, recoveryFailures);
+            History history = workload.finishHistory(failureHandler);
             FaultReport report = FaultReport.checkHistory(
                     history, recoveryFailures.summarize(), settings.seed(), bench.injectedFaults);
             if (settings.historyFile() != null) {
@@ -86,27 +82,6 @@ public final class FaultBench {
             }
             return report;
         }
-    }
-
-    /** A node that exits during the final reads fails the recovery check, and the history is still checked. */
-    private History finishHistory(List<SqlEndpoint> nodes, Findings recoveryFailures) {
-        try {
-            return workload.finishHistory(nodes);
-        } catch (OperationException e) {
-            List<SqlEndpoint> servingNodes = listServingNodes();
-            if (servingNodes.isEmpty() || servingNodes.size() >= nodes.size()) {
-                throw e;
-            }
-            recoveryFailures.add(e.getMessage());
-            return finishHistory(servingNodes, recoveryFailures);
-        }
-    }
-
-    private List<SqlEndpoint> listServingNodes() {
-        return group.getAdmin().readGroup().listStatuses().stream()
-                .filter(NodeStatus::isServing)
-                .map(status -> group.getEndpoints().getNode(status.id()))
-                .toList();
     }
 
     private void runRounds() {
@@ -193,16 +168,11 @@ public final class FaultBench {
     /** Fails at once if a node has exited by itself. */
     private void waitForHealthyGroup() {
         GroupAdmin admin = group.getAdmin();
-        FaultInjector injector = group.getFaultInjector();
+
         boolean isHealthy = Deadline.after(ListWorkload.RECOVERY_TIMEOUT)
                 .waitUntil(
                         () -> {
-                            for (String nodeId : admin.listNodeIds()) {
-                                if (!injector.isRunning(nodeId)) {
-                                    throw OperationException.ofFailure("node %s exited; its log ends with:%n%s"
-                                            .formatted(nodeId, injector.readLogTail(nodeId)));
-                                }
-                            }
+                            admin.listNodeIds().forEach(group::checkNodeIsRunning);
                             return admin.readGroup().isHealthy();
                         },
                         Duration.ofMillis(50));

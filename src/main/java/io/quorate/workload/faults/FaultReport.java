@@ -11,17 +11,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
  * The verdict on a recorded history.
  *
+ * @param medianWritesPerSecond acknowledged writes, over the seconds that had any
  * @param epochs the number of epochs that acknowledged a write
  */
 public record FaultReport(
         boolean valid,
         long seed,
         Map<WriteOutcome, Long> writes,
+        long medianWritesPerSecond,
         long primaryReads,
         long replicaReads,
         long unavailableReads,
@@ -54,6 +57,7 @@ public record FaultReport(
                 seed,
                 history.writes().stream()
                         .collect(Collectors.groupingBy(History.Write::outcome, TreeMap::new, Collectors.counting())),
+                computeMedianWriteRate(history),
                 primaryReads,
                 history.reads().size() - primaryReads,
                 history.failedReads().stream()
@@ -72,6 +76,18 @@ public record FaultReport(
                 faults);
     }
 
+    private static long computeMedianWriteRate(History history) {
+        List<Long> counts = history.writes().stream()
+                .filter(History.Write::isAcknowledged)
+                .collect(Collectors.groupingBy(
+                        write -> TimeUnit.NANOSECONDS.toSeconds(write.time().endNanos()), Collectors.counting()))
+                .values()
+                .stream()
+                .sorted()
+                .toList();
+        return counts.get(counts.size() / 2);
+    }
+
     @Override
     public String formatText() {
         List<InjectedFault> aroundCutOver =
@@ -79,7 +95,7 @@ public record FaultReport(
         return """
                 faults: %d, of which %d around a cut-over (%d of those after a client had read the new layout)
                 migrations: %d completed, %d rolled back; epochs with writes: %d
-                writes: %s
+                writes: %s; median %d acknowledged per second
                 reads: %d on a primary, %d on replicas, %d on unavailable nodes; index audits: %d
                 %sseed %d: %s
                 """.formatted(
@@ -90,6 +106,7 @@ public record FaultReport(
                 rolledBackMigrations,
                 epochs,
                 writes,
+                medianWritesPerSecond,
                 primaryReads,
                 replicaReads,
                 unavailableReads,

@@ -1,6 +1,7 @@
 package io.quorate.workload.faults;
 
 import io.quorate.cluster.Parallel;
+import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.workload.TimeRange;
 import io.quorate.workload.Timing;
@@ -26,6 +27,8 @@ final class FaultRound {
     private static final Duration MINORITY_DURATION = Duration.ofMillis(1500);
     private static final Duration APPLY_DELAY = Duration.ofMillis(500);
     private static final int MAX_HOLD_MILLIS = 400;
+    private static final int UNCOMMITTED_ROW_COUNT = 16;
+    private static final int ISOLATED_PRIMARY_COUNT = 3;
 
     private final GroupAdmin admin;
     private final FaultInjector injector;
@@ -74,6 +77,12 @@ final class FaultRound {
                 injector.dropMessages(nodes.subList(0, 2), nodes.subList(2, 4));
                 dropMessages(nodes.subList(2, 4), nodes.subList(0, 2));
             }
+            case LONGER_LOG_OF_EARLIER_EPOCH -> leaveLongerLogOfEarlierEpoch();
+            case SUCCESSIVE_UNCOMMITTED_TAILS -> isolateSuccessivePrimaries();
+            case TORN_LOG_TAIL -> {
+                killedNodes.add(anyNode);
+                injector.tearLogTail(anyNode, random, () -> holdAfter(() -> {}));
+            }
             case DAMAGED_LOG -> killAndDamage(List.of(anyNode), node -> injector.damageLog(node, random));
             case EMPTY_DISK -> killAndDamage(List.of(anyNode), injector::eraseDisk);
             case OLD_DISK -> {
@@ -86,6 +95,7 @@ final class FaultRound {
                     injector.restoreDisk(node);
                     injector.deleteWitness(node);
                 });
+            case OLD_TABLES_IN_MAJORITY -> restoreTablesInMajority();
             case SWITCHOVER -> holdAfter(() -> runConcurrently(() -> admin.switchOver(replicas.getFirst())));
             case CONCURRENT_PROMOTIONS ->
                 holdAfter(() -> runConcurrently(
@@ -174,14 +184,51 @@ final class FaultRound {
         injector.healNetwork();
     }
 
-    private void waitForPrimaryOutside(List<String> minority) {
-        Timing.waitUntil(
-                "the majority has a primary",
-                ListWorkload.RECOVERY_TIMEOUT,
-                () -> admin.readGroup()
-                        .findPrimary()
-                        .filter(member -> !minority.contains(member.id()))
-                        .isPresent());
+    private String waitForPrimaryOutside(List<String> minority) {
+        List<String> found = new ArrayList<>();
+        Timing.waitUntil("the majority has a primary", ListWorkload.RECOVERY_TIMEOUT, () -> {
+            admin.readGroup()
+                    .findPrimary()
+                    .map(GroupMember::id)
+                    .filter(id -> !minority.contains(id))
+                    .ifPresent(found::add);
+            return !found.isEmpty();
+        });
+        return found.getFirst();
+    }
+
+    /** Leaves entries on {@code minority} only, of which the first is the primary. Returns the next primary. */
+    private String isolateWithUncommittedTail(List<String> minority) {
+        workload.insertRowsAfterFault(
+                minority.getFirst(), UNCOMMITTED_ROW_COUNT, () -> injector.isolateNodes(minority));
+        return waitForPrimaryOutside(minority);
+    }
+
+    private void leaveLongerLogOfEarlierEpoch() {
+        List<String> minority = List.of(primary, replicas.getFirst());
+        workload.setWritesSuspended(true);
+        String successor = isolateWithUncommittedTail(minority);
+        workload.commitRow();
+        killNodes(List.of(successor, chooseReplica(successor, minority)));
+        workload.setWritesSuspended(false);
+        holdAfter(injector::healNetwork);
+    }
+
+    private void isolateSuccessivePrimaries() {
+        List<String> minority = List.of();
+        String current = primary;
+        for (int count = 0; count < ISOLATED_PRIMARY_COUNT; count++) {
+            minority = List.of(current, chooseReplica(current, minority));
+            current = isolateWithUncommittedTail(minority);
+        }
+        holdAfter(injector::healNetwork);
+    }
+
+    private String chooseReplica(String currentPrimary, List<String> excluded) {
+        return nodes.stream()
+                .filter(node -> !node.equals(currentPrimary) && !excluded.contains(node))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void dropMessages(List<String> senders, List<String> receivers) {
@@ -198,22 +245,43 @@ final class FaultRound {
                 .add(new History.Minority(List.copyOf(minority), TimeRange.endNow(startNanos), failoverSucceeded));
     }
 
+    /** A node that was rebuilt from the log has lost nothing with its tables, so a promotion may succeed. */
+    private void restoreTablesInMajority() {
+        String restored = replicas.getFirst();
+        injector.saveDisk(restored);
+        injector.eraseDisk(restored);
+        startNode(restored);
+        Timing.waitUntil(
+                "node %s is rebuilt".formatted(restored),
+                ListWorkload.RECOVERY_TIMEOUT,
+                () -> admin.readGroup().isHealthy());
+        restoreLastHolderOfWrites(injector::restoreTables);
+        waitForPromotionAttempt();
+    }
+
+    /** Commits writes on three nodes only, kills those, and starts the first replica after {@code restore}. */
+    private void restoreLastHolderOfWrites(Consumer<String> restore) {
+        holdAfter(() -> injector.isolateNodes(replicas.subList(2, replicas.size())));
+        killNodes(List.of(primary, replicas.getFirst(), replicas.get(1)));
+        restore.accept(replicas.getFirst());
+        injector.healNetwork();
+        startNode(replicas.getFirst());
+    }
+
+    private void waitForPromotionAttempt() {
+        Timing.waitUntil(
+                "three nodes answer",
+                ListWorkload.RECOVERY_TIMEOUT,
+                () -> admin.readGroup().hasReachableMajority());
+        Timing.sleep(MINORITY_DURATION);
+    }
+
     /** The three nodes that are left all lack acknowledged writes, so they must not promote one of themselves. */
     private void restoreDiskInMajority(Consumer<String> restore) {
         String restored = replicas.getFirst();
         List<String> outdated = replicas.subList(2, replicas.size());
         injector.saveDisk(restored);
-        holdAfter(() -> injector.isolateNodes(outdated));
-        killNodes(List.of(primary, restored, replicas.get(1)));
-        restore.accept(restored);
-        injector.healNetwork();
-        startNode(restored);
-        recordMinority(Stream.concat(Stream.of(restored), outdated.stream()).toList(), () -> {
-            Timing.waitUntil(
-                    "node %s answers".formatted(restored),
-                    ListWorkload.RECOVERY_TIMEOUT,
-                    () -> admin.readGroup().hasReachableMajority());
-            Timing.sleep(MINORITY_DURATION);
-        });
+        restoreLastHolderOfWrites(restore);
+        recordMinority(Stream.concat(Stream.of(restored), outdated.stream()).toList(), this::waitForPromotionAttempt);
     }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One run of the fault benchmark.
  *
+ * @param additionalWritesPerSecond the rate of the clients that only write
  * @param roundCount the number of migrations, each with one fault
  * @param cutOverPercent the share of faults that are timed around the cut-over entry; the others hit the backfill
  * @param faults each is used once, in random order, before any is repeated
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record FaultSettings(
         int rowCount,
         int requestsPerSecond,
+        int additionalWritesPerSecond,
         long seed,
         int roundCount,
         int cutOverPercent,

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class ListClient {
     static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration DELAY_AFTER_FAILURE = Duration.ofMillis(50);
+    private static final Duration ROLE_POLL_INTERVAL = Duration.ofMillis(250);
     private static final int PRIMARY_WRITE_PERCENT = 75;
     private static final int REPLICA_WRITE_PERCENT = 2;
     private static final int REPLICA_SLOWDOWN = 4;
@@ -35,6 +37,7 @@ final class ListClient {
     private final HistoryRecorder recorder;
     private final RandomGenerator random;
     private final SqlSession session = new SqlSession(RESPONSE_TIMEOUT);
+    private boolean writesOnly;
     private @Nullable Role role;
     private List<Long> lastReadPair = List.of();
     private int lastReadConnection;
@@ -47,7 +50,7 @@ final class ListClient {
     }
 
     /** Sends requests {@code interval} apart on average while the node is primary, and fewer while it is a replica. */
-    void sendRequests(Duration interval, Tasks tasks) {
+    void sendRequests(Duration interval, Tasks tasks, BooleanSupplier mayWrite) {
         try (session) {
             while (tasks.isRunning()) {
                 if (role == null) {
@@ -58,7 +61,8 @@ final class ListClient {
                 boolean isPrimary = role.primary();
                 long nextNanos = Timing.getNanos()
                         + random.nextLong(2 * interval.toNanos() * (isPrimary ? 1 : REPLICA_SLOWDOWN));
-                if (random.nextInt(100) < (isPrimary ? PRIMARY_WRITE_PERCENT : REPLICA_WRITE_PERCENT)) {
+                if (random.nextInt(100) < (isPrimary ? PRIMARY_WRITE_PERCENT : REPLICA_WRITE_PERCENT)
+                        && mayWrite.getAsBoolean()) {
                     sendRandomWrite();
                 } else {
                     readPair();
@@ -68,13 +72,36 @@ final class ListClient {
         }
     }
 
+    /**
+     * Sends writes {@code interval} apart while the node is primary. It saves the role query after each write, so these
+     * writes have no epoch in the history.
+     */
+    void sendWrites(Duration interval, Tasks tasks, BooleanSupplier mayWrite) {
+        writesOnly = true;
+        try (session) {
+            long nextNanos = 0;
+            while (tasks.isRunning()) {
+                if (role == null || !role.primary() || !mayWrite.getAsBoolean()) {
+                    Timing.sleep(ROLE_POLL_INTERVAL);
+                    refreshRole();
+                    nextNanos = Timing.getNanos();
+                } else {
+                    sendRandomWrite();
+                    nextNanos += random.nextLong(2 * interval.toNanos());
+                    Timing.sleepUntil(nextNanos);
+                }
+            }
+        }
+    }
+
     private void sendRandomWrite() {
         switch (random.nextInt(10)) {
             case 0 -> appendToColdRow(keys.allocateColdKey());
             case 1 -> appendToColdRow(keys.acquireColdKey());
             case 2 -> sendWrite(List.of(keys.acquireColdKey()), true);
-            case 3, 4 -> sendWrite(keys.choosePairToAppend(random), false);
-            default -> sendWrite(List.of(keys.choosePairToAppend(random).get(random.nextInt(2))), false);
+            case 3, 4 -> sendWrite(keys.choosePairToAppend(random, !writesOnly), false);
+            default ->
+                sendWrite(List.of(keys.choosePairToAppend(random, !writesOnly).get(random.nextInt(2))), false);
         }
     }
 
@@ -97,7 +124,9 @@ final class ListClient {
             outcome = WriteOutcome.classifyFailure(e);
         }
         TimeRange time = TimeRange.endNow(startNanos);
-        Long epoch = refreshRole().map(Role::epoch).orElse(null);
+        Long epoch = writesOnly && outcome == WriteOutcome.ACKNOWLEDGED
+                ? null
+                : refreshRole().map(Role::epoch).orElse(null);
         recorder.recordWrite(new History.Write(node.getName(), time, epoch, token, isDelete, rowKeys, outcome));
         return outcome;
     }

@@ -16,10 +16,11 @@ import java.util.stream.LongStream;
  */
 final class ListKeys {
     private static final int HOT_PAIR_COUNT = 8;
+    private static final int PAIR_COUNT = 1024;
     private static final int APPENDS_PER_PAIR = 24;
     private static final long FIRST_HOT_KEY = 1L << 32;
 
-    private final AtomicLongArray appendCounts = new AtomicLongArray(HOT_PAIR_COUNT);
+    private final AtomicLongArray appendCounts = new AtomicLongArray(PAIR_COUNT);
     private final Queue<Long> coldKeys;
     private final AtomicLong lastColdKey;
 
@@ -31,8 +32,9 @@ final class ListKeys {
         this.lastColdKey = new AtomicLong(initialRowCount);
     }
 
-    List<Long> choosePairToAppend(RandomGenerator random) {
-        int slot = chooseSlot(random);
+    /** Transactions lock a pair for several round trips, so only a choice without skew allows a high write rate. */
+    List<Long> choosePairToAppend(RandomGenerator random, boolean skewed) {
+        int slot = skewed ? chooseSlot(random) : random.nextInt(PAIR_COUNT);
         return getPair(slot, appendCounts.getAndIncrement(slot));
     }
 
@@ -62,7 +64,7 @@ final class ListKeys {
     }
 
     private static List<Long> getPair(int slot, long appendCount) {
-        long firstKey = FIRST_HOT_KEY + 2 * (appendCount / APPENDS_PER_PAIR * HOT_PAIR_COUNT + slot);
+        long firstKey = FIRST_HOT_KEY + 2 * (appendCount / APPENDS_PER_PAIR * PAIR_COUNT + slot);
         return List.of(firstKey, firstKey + 1);
     }
 }

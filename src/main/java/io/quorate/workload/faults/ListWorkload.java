@@ -19,8 +19,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Clients on every node that record a history, and the migrations of their table. Driven by one thread. */
 public final class ListWorkload implements AutoCloseable {
@@ -29,33 +33,48 @@ public final class ListWorkload implements AutoCloseable {
     private static final Duration AUDIT_INTERVAL = Duration.ofSeconds(1);
     private static final int REQUESTS_PER_CONNECTION_SECOND = 150;
 
+    private final TargetGroup group;
     private final List<SqlEndpoint> nodes;
     private final GroupAdmin admin;
     private final int initialRowCount;
     private final ListKeys keys;
+    private final SplittableRandom random;
     private final HistoryRecorder recorder = new HistoryRecorder();
     private final Tasks tasks = new Tasks();
     private final String migrationIdPrefix = "faults-" + Long.toHexString(System.currentTimeMillis()) + "-";
     private long migrationStartNanos;
     private volatile boolean cancelRequested;
+    private volatile boolean writesSuspended;
     private int generation;
 
     /** Creates the table and starts about {@code requestsPerSecond} on the primary, and as many over the replicas. */
     public ListWorkload(TargetGroup group, int initialRowCount, int requestsPerSecond, long seed) {
-        SplittableRandom random = new SplittableRandom(seed);
+        this.random = new SplittableRandom(seed);
+        this.group = group;
         this.nodes = group.getEndpoints().nodes();
         this.admin = group.getAdmin();
         this.initialRowCount = initialRowCount;
         this.keys = new ListKeys(initialRowCount, random);
         ListTable.createTable(PrimaryLocator.findPrimary(nodes), initialRowCount);
-        waitForCatchUp(nodes);
+        long markerKey = commitRow();
+        nodes.forEach(node -> waitForRows(node, markerKey, markerKey));
+        nodes.forEach(node -> tasks.start("audit-" + node, () -> auditIndexes(node)));
+        startClients(
+                requestsPerSecond, (client, interval) -> client.sendRequests(interval, tasks, () -> !writesSuspended));
+    }
+
+    /** Adds clients that only write, and only while their node is primary. */
+    void addWriteLoad(int writesPerSecond) {
+        startClients(writesPerSecond, (client, interval) -> client.sendWrites(interval, tasks, () -> !writesSuspended));
+    }
+
+    private void startClients(int requestsPerSecond, BiConsumer<ListClient, Duration> loop) {
         int clientCount = Math.ceilDiv(requestsPerSecond, REQUESTS_PER_CONNECTION_SECOND);
-        Duration interval = Duration.ofSeconds(clientCount).dividedBy(requestsPerSecond);
         for (SqlEndpoint node : nodes) {
-            tasks.start("audit-" + node, () -> auditIndexes(node));
             for (int index = 0; index < clientCount; index++) {
+                Duration interval = Duration.ofSeconds(clientCount).dividedBy(requestsPerSecond);
                 ListClient client = new ListClient(node, keys, recorder, random.split());
-                tasks.start("client-%s-%d".formatted(node, index), () -> client.sendRequests(interval, tasks));
+                tasks.start("client-%s-%d".formatted(node, index), () -> loop.accept(client, interval));
             }
         }
     }
@@ -110,17 +129,30 @@ public final class ListWorkload implements AutoCloseable {
 
     /** Stops the clients, reads the table from every node, and returns the history. No fault may be in force. */
     public History finishHistory() {
-        return finishHistory(nodes);
+        return finishHistory(failure -> {
+            throw failure;
+        });
     }
 
-    /** Like {@link #finishHistory()}, with the final table read from {@code servingNodes} only. */
-    History finishHistory(List<SqlEndpoint> servingNodes) {
+    /** Like {@link #finishHistory()}, but a node that cannot be read goes to {@code failureHandler} and is left out. */
+    History finishHistory(Consumer<OperationException> failureHandler) {
         tasks.stop(ListClient.RESPONSE_TIMEOUT);
-        waitForCatchUp(servingNodes);
-        return recorder.createHistory(initialRowCount, Parallel.mapAll(servingNodes, node -> {
-            ListTable.Rows rows = waitForRows(node, 0, Long.MAX_VALUE);
-            return new History.FinalTable(node.getName(), rows.generation(), rows.rowCount(), rows.lists());
-        }));
+        long markerKey = commitRow();
+        List<History.FinalTable> finalTables = new CopyOnWriteArrayList<>();
+        Parallel.runAll(nodes, nodes.size(), node -> {
+            try {
+                waitForRows(node, markerKey, markerKey);
+                ListTable.Rows rows = waitForRows(node, 0, Long.MAX_VALUE);
+                finalTables.add(
+                        new History.FinalTable(node.getName(), rows.generation(), rows.rowCount(), rows.lists()));
+            } catch (OperationException e) {
+                failureHandler.accept(e);
+            }
+        });
+        if (finalTables.isEmpty()) {
+            throw OperationException.ofFailure("cannot check the history: no node returned its final table");
+        }
+        return recorder.createHistory(initialRowCount, finalTables);
     }
 
     @Override
@@ -145,41 +177,83 @@ public final class ListWorkload implements AutoCloseable {
         return waitForResult("migration %s %s".formatted(getMigrationId(), description), request::get, condition);
     }
 
-    /** Inserts a row and waits until each of {@code servingNodes} shows it. */
-    private void waitForCatchUp(List<SqlEndpoint> servingNodes) {
-        long key = waitForResult("a write is acknowledged", this::insertRow, _ -> true);
-        servingNodes.forEach(node -> waitForRows(node, key, key));
+    /** While suspended, the clients only read. */
+    void setWritesSuspended(boolean suspended) {
+        writesSuspended = suspended;
     }
 
-    private long insertRow() throws SQLException {
-        SqlEndpoint primary = PrimaryLocator.findPrimary(nodes);
-        List<Long> rowKeys = List.of(keys.allocateColdKey());
-        long token = recorder.allocateToken();
-        long startNanos = Timing.getNanos();
-        WriteOutcome outcome = WriteOutcome.UNKNOWN;
+    /** Returns the key of a new row, once a primary has acknowledged it. */
+    long commitRow() {
         try (SqlSession session = new SqlSession(ListClient.RESPONSE_TIMEOUT)) {
-            session.execute(primary, () -> ListTable.appendToken(session, rowKeys, token));
-            outcome = WriteOutcome.ACKNOWLEDGED;
-            return rowKeys.getFirst();
-        } finally {
-            recorder.recordWrite(new History.Write(
-                    primary.getName(), TimeRange.endNow(startNanos), null, token, false, rowKeys, outcome));
+            return waitForResult(
+                    "a write is acknowledged", () -> insertRow(session, PrimaryLocator.findPrimary(nodes)), _ -> true);
         }
     }
 
-    private static ListTable.Rows waitForRows(SqlEndpoint node, long firstKey, long lastKey) {
+    /** Opens {@code rowCount} connections to the node, runs {@code fault}, and then sends one insert on each at once. */
+    void insertRowsAfterFault(String nodeId, int rowCount, Runnable fault) {
+        SqlEndpoint node = group.getEndpoints().getNode(nodeId);
+        List<SqlSession> sessions = Stream.generate(() -> new SqlSession(ListClient.RESPONSE_TIMEOUT))
+                .limit(rowCount)
+                .toList();
+        try {
+            Parallel.runAll(
+                    sessions,
+                    rowCount,
+                    session -> waitForResult(
+                            "node %s accepts a connection".formatted(node),
+                            () -> session.execute(node, () -> true),
+                            _ -> true));
+            fault.run();
+            Parallel.runAll(sessions, rowCount, session -> {
+                try {
+                    insertRow(session, node);
+                } catch (SQLException expected) {
+                    // The history has the outcome.
+                }
+            });
+        } finally {
+            sessions.forEach(SqlSession::close);
+        }
+    }
+
+    private long insertRow(SqlSession session, SqlEndpoint node) throws SQLException {
+        List<Long> rowKeys = List.of(keys.allocateColdKey());
+        long token = recorder.allocateToken();
+        long startNanos = Timing.getNanos();
+        WriteOutcome outcome = WriteOutcome.ACKNOWLEDGED;
+        try {
+            session.execute(node, () -> ListTable.appendToken(session, rowKeys, token));
+            return rowKeys.getFirst();
+        } catch (SQLException e) {
+            outcome = WriteOutcome.classifyFailure(e);
+            throw e;
+        } finally {
+            recorder.recordWrite(new History.Write(
+                    node.getName(), TimeRange.endNow(startNanos), null, token, false, rowKeys, outcome));
+        }
+    }
+
+    private ListTable.Rows waitForRows(SqlEndpoint node, long firstKey, long lastKey) {
         try (SqlSession session = new SqlSession(ListClient.RESPONSE_TIMEOUT)) {
             return waitForResult(
                     "node %s shows rows from %d".formatted(node, firstKey),
                     () -> session.execute(node, () -> ListTable.readRows(session, firstKey, lastKey)),
-                    rows -> rows.rowCount() > 0);
+                    rows -> rows.rowCount() > 0,
+                    () -> group.checkNodeIsRunning(node.getName()));
         }
     }
 
-    /** Repeats {@code request}, through failures, until its result meets {@code condition}. */
     private static <T> T waitForResult(String description, SqlSession.Request<T> request, Predicate<T> condition) {
+        return waitForResult(description, request, condition, () -> {});
+    }
+
+    /** Repeats {@code request}, through failures, until its result meets {@code condition} or {@code guard} throws. */
+    private static <T> T waitForResult(
+            String description, SqlSession.Request<T> request, Predicate<T> condition, Runnable guard) {
         Deadline deadline = Deadline.after(RECOVERY_TIMEOUT);
         while (true) {
+            guard.run();
             Object lastResult;
             try {
                 T result = request.execute();

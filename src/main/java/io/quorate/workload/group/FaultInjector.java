@@ -6,7 +6,6 @@ import io.quorate.cluster.local.LocalCluster;
 import io.quorate.platform.Directories;
 import io.quorate.workload.Timing;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +15,8 @@ import java.util.random.RandomGenerator;
 
 /** Injects faults into the nodes of one group of a local cluster. Thread-safe. */
 public final class FaultInjector {
-    private static final int DAMAGED_PREFIX_BYTES = 256 * 1024;
+    private static final String LOG_DIRECTORY = "log";
+    private static final String TABLES_DIRECTORY = "tables";
     /** Above the size of a heartbeat, and below that of an append message with a few rows. */
     private static final int LARGE_MESSAGE_BYTES = 100;
 
@@ -43,10 +43,6 @@ public final class FaultInjector {
 
     public boolean isRunning(String nodeId) {
         return cluster.getProcess(nodeId).isRunning();
-    }
-
-    public String readLogTail(String nodeId) {
-        return cluster.getProcess(nodeId).readLogTail();
     }
 
     public void pauseNode(String nodeId) {
@@ -107,6 +103,18 @@ public final class FaultInjector {
         }
     }
 
+    /** Like {@link #restoreDisk}, for the tables only. */
+    public void restoreTables(String nodeId) {
+        killNode(nodeId);
+        Path tables = getDataDirectory(nodeId).resolve(TABLES_DIRECTORY);
+        Directories.deleteRecursively(tables);
+        try {
+            Files.move(getSavedDirectory(nodeId).resolve(TABLES_DIRECTORY), tables);
+        } catch (IOException e) {
+            throw OperationException.ofFailure("cannot restore the tables of " + nodeId, e);
+        }
+    }
+
     /** Kills the node and deletes its data directory. */
     public void eraseDisk(String nodeId) {
         killNode(nodeId);
@@ -119,17 +127,25 @@ public final class FaultInjector {
         Directories.deleteRecursively(cluster.getWitnessDirectory(nodeId));
     }
 
-    /** Kills the node and inverts one byte near the start of each log segment, where entries are most likely to be. */
+    /** Kills the node and inverts one byte in each of its log segments. */
     public void damageLog(String nodeId, RandomGenerator random) {
         killNode(nodeId);
         try {
-            for (Path path : Directories.listRecursively(getDataDirectory(nodeId))) {
-                if (path.toString().endsWith(".segment") && Files.size(path) > 0) {
-                    invertByte(path, random.nextLong(Math.min(Files.size(path), DAMAGED_PREFIX_BYTES)));
-                }
-            }
+            getLogSegments(nodeId).invertBytes(random);
         } catch (IOException e) {
             throw OperationException.ofFailure("cannot damage the log of " + nodeId, e);
+        }
+    }
+
+    /** Runs {@code writes}, kills the node, tears the end of what it has logged meanwhile and deletes its witness. */
+    public void tearLogTail(String nodeId, RandomGenerator random, Runnable writes) {
+        try {
+            getLogSegments(nodeId).tearLastWrite(random, () -> {
+                writes.run();
+                deleteWitness(nodeId);
+            });
+        } catch (IOException e) {
+            throw OperationException.ofFailure("cannot tear the log of " + nodeId, e);
         }
     }
 
@@ -138,13 +154,8 @@ public final class FaultInjector {
         closed = true;
     }
 
-    private static void invertByte(Path path, long offset) throws IOException {
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            file.seek(offset);
-            int value = file.read();
-            file.seek(offset);
-            file.write(~value);
-        }
+    private LogSegments getLogSegments(String nodeId) {
+        return new LogSegments(getDataDirectory(nodeId).resolve(LOG_DIRECTORY));
     }
 
     private void runOnRunningNodes(List<String> nodeIds, Consumer<String> action) {

@@ -36,6 +36,9 @@ public sealed interface TargetGroup extends AutoCloseable permits TargetGroup.Se
                 "faults are injected only into a temporary group; omit --cluster and --servers");
     }
 
+    /** Throws if the node's process is local and has exited. */
+    default void checkNodeIsRunning(String nodeId) {}
+
     /** Returns the CPU time that each server process has used so far, if the processes are local. */
     default Map<String, Duration> readCpuTimes() {
         return Map.of();

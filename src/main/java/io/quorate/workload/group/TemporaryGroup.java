@@ -108,6 +108,15 @@ public final class TemporaryGroup implements TargetGroup {
     }
 
     @Override
+    public void checkNodeIsRunning(String nodeId) {
+        LocalProcess process = cluster.getProcess(nodeId);
+        if (!process.isRunning()) {
+            throw OperationException.ofFailure(
+                    "node %s exited; its log ends with:%n%s".formatted(nodeId, process.readLogTail()));
+        }
+    }
+
+    @Override
     public Map<String, Duration> readCpuTimes() {
         Map<String, Duration> cpuTimes = new HashMap<>();
         for (LocalProcess process : cluster.listProcesses()) {

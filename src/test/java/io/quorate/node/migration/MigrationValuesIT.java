@@ -6,10 +6,14 @@ import static io.quorate.testing.SqlAssertions.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.testing.ClusterFixture;
+import io.quorate.workload.group.GroupAdmin;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -101,6 +105,62 @@ class MigrationValuesIT {
                 "UPDATE expected SET created = '2024-01-01 06:30:00'");
 
         table.executeSql("SET time_zone = '+05:30'", "ALTER TABLE items MODIFY created TIMESTAMP NULL");
+
+        table.assertEqualsExpected();
+    }
+
+    @Test
+    void convertsConcurrentWritesInTheTimeZoneOfTheMigration() throws Exception {
+        MigratingTable table = new MigratingTable(CLUSTER, REWRITE, "ADD COLUMN created TIMESTAMP NULL");
+        table.executeSql("ALTER TABLE items ADD COLUMN created DATETIME");
+        // The statement queues behind this migration, so that it can be paused before it starts.
+        table.startMigration(REWRITE, POSTPONE);
+        FutureTask<Boolean> alterTable = new FutureTask<>(() -> {
+            table.executeSql("SET time_zone = '+05:30'", "ALTER TABLE items MODIFY created TIMESTAMP NULL");
+            return true;
+        });
+        Thread.startVirtualThread(alterTable);
+        GroupAdmin admin = new GroupAdmin(
+                CLUSTER.getCluster().getClient(), CLUSTER.getConfig().getGroup(MigratingTable.GROUP));
+        ClusterFixture.waitUntil(
+                "the statement is queued",
+                () -> admin.findLatestMigration()
+                        .filter(latest -> latest.state() == State.QUEUED)
+                        .isPresent());
+        String id = admin.findLatestMigration().orElseThrow().id();
+        admin.controlMigration(id, MigrationApi.Action.PAUSE);
+        table.runControl("complete", "--wait").assertExitCode(0);
+        ClusterFixture.waitUntil(
+                "every node captures writes",
+                () -> admin.readMigration(id).nodes().stream()
+                                .filter(node -> "paused".equals(node.waitReason()))
+                                .count()
+                        == admin.listNodeIds().size());
+
+        table.executeSql(
+                "SET time_zone = '+00:00'",
+                "UPDATE items SET created = '2024-01-01 12:00:00' WHERE id < 100",
+                "UPDATE expected SET created = '2024-01-01 06:30:00' WHERE id < 100");
+        admin.controlMigration(id, MigrationApi.Action.RESUME);
+
+        alterTable.get();
+        table.assertEqualsExpected();
+    }
+
+    @Test
+    void keepsWritesOfTransactionThatIsOpenFromBeforeTheStartUntilAfterTheScan() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER, REWRITE);
+        try (Connection connection = table.connectToPrimary();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            for (String name : List.of("items", "expected")) {
+                statement.execute("UPDATE " + name + " SET id = -id WHERE id < 10");
+            }
+            table.startMigration(REWRITE, POSTPONE);
+            table.waitForState(State.READY);
+            connection.commit();
+        }
+        table.runControl("complete", "--wait").assertExitCode(0);
 
         table.assertEqualsExpected();
     }
