@@ -25,6 +25,8 @@ public final class DurableLog implements LogStorage, AutoCloseable {
     /** Counts truncations and resets, after which an earlier fsync says nothing about the entry at an index. */
     private long generation;
 
+    private long appliedIndex = Long.MAX_VALUE;
+
     /** Uses {@code files} until closed, and passes the nanoseconds of each fsync to {@code latencyRecorder}. */
     public DurableLog(
             LogFiles files, Executor replicationExecutor, LogListener listener, LongConsumer latencyRecorder) {
@@ -85,12 +87,17 @@ public final class DurableLog implements LogStorage, AutoCloseable {
         long requestGeneration = generation;
         Runnable completion = () -> {
             if (requestGeneration == generation) {
-                cache.evictThrough(lastIndex);
+                cache.evictThrough(lastIndex, appliedIndex);
             }
             listener.onSynced(sequence);
         };
         writer.submitRequest(new LogWriter.Request(pendingChanges, () -> replicationExecutor.execute(completion)));
         pendingChanges = new ArrayList<>();
+    }
+
+    /** Keeps the large entries above {@code index} in memory. */
+    public void setAppliedIndex(long index) {
+        appliedIndex = index;
     }
 
     /** Returns whether the log waits for free disk space. Thread-safe. */

@@ -53,7 +53,10 @@ final class EntryLoader implements AutoCloseable {
         if (fromIndex + entries.size() < nextChunkIndex) {
             chunks.add(chunk);
         }
-        if (nextChunkIndex <= durableIndex && findChunk(nextChunkIndex) < 0) {
+        // Large entries tend to follow each other, and reading ahead would double the memory of each consumer.
+        if (chunk.getLast().payload().length <= CHUNK_BYTES
+                && nextChunkIndex <= durableIndex
+                && findChunk(nextChunkIndex) < 0) {
             startLoading(nextChunkIndex, durableIndex);
         }
         return entries;

@@ -5,6 +5,7 @@ import io.quorate.replication.FieldReader;
 import io.quorate.replication.FieldWriter;
 import io.quorate.replication.LogEntry;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -38,12 +39,30 @@ final class FrameCodec {
     static void encode(Frame frame, long salt, long syncedOffset, ByteBuffer output) {
         FieldWriter.encode(writer -> writeBody(writer, frame), output.clear().position(PREFIX_BYTES));
         int bodyBytes = output.position() - PREFIX_BYTES;
-        output.putInt(LENGTH_OFFSET, bodyBytes).putLong(SALT_OFFSET, salt).putLong(SYNCED_OFFSET, syncedOffset);
+        writePrefix(bodyBytes, salt, syncedOffset, output);
         output.putInt(0, computeChecksum(output, PREFIX_BYTES + bodyBytes));
         while (output.position() % ALIGNMENT != 0) {
             output.put((byte) 0);
         }
         output.flip();
+    }
+
+    /** Like {@link #encode}, in parts that share the large payloads of {@code frame}. */
+    static List<ByteBuffer> encodeParts(Frame frame, long salt, long syncedOffset) {
+        List<ByteBuffer> parts = new ArrayList<>(FieldWriter.encodeParts(writer -> writeBody(writer, frame)));
+        int bodyBytes = parts.stream().mapToInt(ByteBuffer::remaining).sum();
+        ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
+        writePrefix(bodyBytes, salt, syncedOffset, prefix);
+        CRC32C checksum = new CRC32C();
+        checksum.update(prefix.slice(Integer.BYTES, PREFIX_BYTES - Integer.BYTES));
+        parts.forEach(part -> checksum.update(part.duplicate()));
+        parts.addFirst(prefix.putInt(0, (int) checksum.getValue()));
+        parts.add(ByteBuffer.allocate(getPaddedSize(bodyBytes) - PREFIX_BYTES - bodyBytes));
+        return parts;
+    }
+
+    private static void writePrefix(int bodyBytes, long salt, long syncedOffset, ByteBuffer prefix) {
+        prefix.putInt(LENGTH_OFFSET, bodyBytes).putLong(SALT_OFFSET, salt).putLong(SYNCED_OFFSET, syncedOffset);
     }
 
     /** Returns the checksum of a record of {@code length} bytes, whose first four bytes hold that checksum. */

@@ -57,11 +57,20 @@ final class SegmentWriter implements Closeable {
     }
 
     void appendFrame(Frame frame, int encodedSize) throws IOException {
-        ByteBuffer encoded = encodedSize <= frameBuffer.capacity() ? frameBuffer : ByteBuffer.allocate(encodedSize);
-        FrameCodec.encode(frame, segment.getSalt(), syncedOffset, encoded);
-        for (int start = 0; start < encodedSize; ) {
-            int count = Math.min(encodedSize - start, blocks.remaining());
-            blocks.put(encoded.array(), start, count);
+        if (encodedSize <= frameBuffer.capacity()) {
+            FrameCodec.encode(frame, segment.getSalt(), syncedOffset, frameBuffer);
+            appendBytes(frameBuffer);
+        } else {
+            for (ByteBuffer part : FrameCodec.encodeParts(frame, segment.getSalt(), syncedOffset)) {
+                appendBytes(part);
+            }
+        }
+    }
+
+    private void appendBytes(ByteBuffer bytes) throws IOException {
+        for (int start = 0; start < bytes.limit(); ) {
+            int count = Math.min(bytes.limit() - start, blocks.remaining());
+            blocks.put(bytes.array(), bytes.arrayOffset() + start, count);
             start += count;
             if (!blocks.hasRemaining()) {
                 writeBlocks();

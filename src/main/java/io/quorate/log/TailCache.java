@@ -3,13 +3,20 @@ package io.quorate.log;
 import io.quorate.replication.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** The most recent entries, and every entry that is not yet durable. Confined to the replication thread. */
 final class TailCache {
+    private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
     private final int capacityBytes;
     private final List<LogEntry> entries = new ArrayList<>();
     private long firstIndex;
     private long byteCount;
+
+    /** The indexes of the cached entries that exceed the capacity. */
+    private final NavigableSet<Long> largeIndexes = new TreeSet<>();
 
     TailCache(int capacityBytes, long lastIndex) {
         this.capacityBytes = capacityBytes;
@@ -30,6 +37,9 @@ final class TailCache {
                     "cannot append to the log: entry index=%d, last index=%d".formatted(entry.index(), getLastIndex()));
         }
         entries.add(entry);
+        if (entry.payload().length > capacityBytes) {
+            largeIndexes.add(entry.index());
+        }
         byteCount += EntryLists.measureBytes(entry);
     }
 
@@ -47,17 +57,30 @@ final class TailCache {
         firstIndex = baseIndex + 1;
     }
 
-    /** Evicts a quarter of the capacity at a time, because each eviction moves the remaining references. */
-    void evictThrough(long durableIndex) {
-        while (byteCount > capacityBytes && firstIndex <= durableIndex) {
+    /**
+     * Evicts a quarter of the capacity at a time, because each eviction moves the remaining references. A large entry
+     * stays until it is applied, because apply and each replica would otherwise load a copy of their own.
+     */
+    void evictThrough(long durableIndex, long appliedIndex) {
+        Long retainedIndex = largeIndexes.higher(appliedIndex);
+        while (byteCount > capacityBytes) {
+            long lastIndex = retainedIndex == null || byteCount > MAX_RETAINED_BYTES
+                    ? durableIndex
+                    : Math.min(durableIndex, retainedIndex - 1);
+            if (lastIndex < firstIndex) {
+                return;
+            }
             int count = (int)
-                    Math.min(EntryLists.slice(entries, 0, capacityBytes / 4).size(), durableIndex + 1 - firstIndex);
+                    Math.min(EntryLists.slice(entries, 0, capacityBytes / 4).size(), lastIndex + 1 - firstIndex);
             removeEntries(entries.subList(0, count));
             firstIndex += count;
         }
     }
 
     private void removeEntries(List<LogEntry> range) {
+        if (!largeIndexes.isEmpty()) {
+            range.forEach(entry -> largeIndexes.remove(entry.index()));
+        }
         byteCount -= EntryLists.measureBytes(range);
         range.clear();
     }

@@ -56,7 +56,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration SWITCHOVER_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
     private static final int FAILURE_EXIT_CODE = 1;
 
     private final CloseableStack resources = new CloseableStack();
@@ -206,7 +206,7 @@ public final class Node implements AutoCloseable {
         resources.register(applyLoop);
         resources.register(driver);
         driver.start();
-        resources.register(PeriodicTask.start("trim the log", RETENTION_INTERVAL, driver::enforceLogLimits));
+        resources.register(PeriodicTask.start("maintain the storage", MAINTENANCE_INTERVAL, driver::maintainStorage));
         network.startListening(options.config().peerAddress());
     }
 

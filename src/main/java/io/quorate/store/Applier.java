@@ -170,10 +170,11 @@ public final class Applier {
 
     /**
      * Atomically and durably replaces all state with {@code snapshot}, whose directory is moved. Open read views keep
-     * the previous state. Returns false, and changes nothing, unless the snapshot raises the applied index.
+     * the previous state. Returns false, and changes nothing, unless the snapshot raises the applied index, or
+     * replaces damaged files at the same index.
      */
     public boolean installSnapshot(PreparedSnapshot snapshot) {
-        if (snapshot.getAppliedIndex() <= appliedIndex) {
+        if (snapshot.getAppliedIndex() < (store.isDamaged() ? appliedIndex : appliedIndex + 1)) {
             return false;
         }
         handlers.values().forEach(EntryHandler::unloadState);

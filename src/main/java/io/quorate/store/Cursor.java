@@ -104,7 +104,7 @@ public final class Cursor implements AutoCloseable {
         try {
             iterator.status();
         } catch (RocksDBException e) {
-            throw new StoreException("cannot scan " + keyspace, e);
+            throw keyspace.recordReadFailure(e);
         }
     }
 

@@ -53,6 +53,7 @@ final class Database extends ReferenceCounted {
     // Read without a lock. Changed under the monitor, which is held during manifest writes.
     private final Map<KeyspaceName, Keyspace> keyspaces = new ConcurrentHashMap<>();
     private boolean closed;
+    private volatile boolean damaged;
     private volatile @Nullable Executor deletionExecutor;
 
     private Database(Path directory, RocksOptions options, RocksDB rocksDb) {
@@ -110,6 +111,14 @@ final class Database extends ReferenceCounted {
 
     RocksDB getRocksDb() {
         return rocksDb;
+    }
+
+    void markDamaged() {
+        damaged = true;
+    }
+
+    boolean isDamaged() {
+        return damaged;
     }
 
     RocksOptions getOptions() {

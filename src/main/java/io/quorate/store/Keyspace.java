@@ -54,6 +54,15 @@ public final class Keyspace extends ReferenceCounted {
                 || getFileBytes() > 0;
     }
 
+    /** Returns the exception for a failed read, and marks the store as damaged if its files are the cause. */
+    StoreException recordReadFailure(RocksDBException cause) {
+        StoreException failure = new StoreException("cannot read from " + this, cause);
+        if (failure.isDamage()) {
+            database.markDamaged();
+        }
+        return failure;
+    }
+
     long getFileBytes() {
         return readProperty("rocksdb.live-sst-files-size");
     }

@@ -46,7 +46,7 @@ public final class ReadView implements AutoCloseable {
         try {
             return keyspace.getRocksDb().get(keyspace.getHandle(), version.readOptions, key);
         } catch (RocksDBException e) {
-            throw new StoreException("cannot read from " + keyspace, e);
+            throw keyspace.recordReadFailure(e);
         }
     }
 

@@ -59,6 +59,11 @@ public final class Store implements AutoCloseable {
         return version.appliedIndex;
     }
 
+    /** Returns whether a read has found a damaged file since the store was opened or a snapshot was installed. */
+    public boolean isDamaged() {
+        return generation.database().isDamaged();
+    }
+
     /** Returns the table's AUTO_INCREMENT counter, an unsigned number that starts at 1 and never decreases. */
     public long getNextAutoIncrement(long tableId) {
         return generation.tables().getCounters().getNextValue(tableId);

@@ -13,13 +13,16 @@ import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
 import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -35,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Old, empty, damaged, full and failing disks under real processes. Every test ends with all rows on all nodes. */
 class DiskFaultIT {
     private static final String GROUP = "g1";
+    private static final int LARGE_ROW_BYTES = 100_000;
     /** Several times the duration of a promotion. */
     private static final Duration REFUSAL_PERIOD = Duration.ofSeconds(2);
 
@@ -112,6 +116,38 @@ class DiskFaultIT {
         Files.delete(CLUSTER.getProcess(faultyNode).getLogFile());
         CLUSTER.startProcess(faultyNode);
         assertThat(readNodeLog()).contains("disk=DAMAGED, trust=STALE");
+    }
+
+    @ParameterizedTest(name = "on the primary: {0}")
+    @ValueSource(booleans = {false, true})
+    void damageFoundByReadIsRepairedFromPeersWithoutRestart(boolean onPrimary) throws Exception {
+        byte[] content = new byte[LARGE_ROW_BYTES];
+        new Random(1).nextBytes(content);
+        CLUSTER.executeSql(
+                GROUP,
+                "UPDATE shop.items SET content = X'%s' WHERE id = 5"
+                        .formatted(HexFormat.of().formatHex(content)));
+        insertRows(1);
+        waitUntil(faultyNode + " has the row", () -> countRows(faultyNode) == acknowledgedRowCount);
+        // A stop flushes the tables, and the next process has no block in its cache.
+        CLUSTER.getProcess(faultyNode).stop();
+        CLUSTER.startProcess(faultyNode);
+        CLUSTER.waitUntilHealthy(GROUP);
+        if (onPrimary) {
+            waitUntil(faultyNode + " is promoted", this::switchOverToFaultyNode);
+        }
+        damageLargeTableFiles();
+
+        assertThatThrownBy(() -> countRows(faultyNode)).hasMessageContaining("checksum mismatch");
+
+        waitUntil(faultyNode + " is repaired", () -> {
+            try {
+                return countRows(faultyNode) == acknowledgedRowCount;
+            } catch (SQLException _) {
+                return false;
+            }
+        });
+        insertRows(10);
     }
 
     @Test
@@ -202,6 +238,17 @@ class DiskFaultIT {
                 .map(CLUSTER::getProcess)
                 .toList();
         processes.forEach(LocalProcess::kill);
+    }
+
+    private void damageLargeTableFiles() throws IOException {
+        for (Path path : Directories.listRecursively(getDataDirectory().resolve("tables"))) {
+            if (path.toString().endsWith(".sst") && path.toFile().length() > LARGE_ROW_BYTES) {
+                try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+                    file.seek(LARGE_ROW_BYTES / 2);
+                    file.writeLong(0);
+                }
+            }
+        }
     }
 
     private void assertNoPromotionWithFaultyNode(Trust expectedTrust) throws InterruptedException {

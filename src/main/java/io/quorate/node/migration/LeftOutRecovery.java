@@ -2,6 +2,7 @@ package io.quorate.node.migration;
 
 import io.quorate.migration.LocalBuilds;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /**
  * Chooses how a node that a cut-over left out catches up: by finishing its build, or by installing a snapshot. Only
@@ -12,23 +13,36 @@ final class LeftOutRecovery {
     static final Duration OBSERVATION_TIME = Duration.ofSeconds(10);
 
     private static final Duration MIN_SNAPSHOT_TIME = Duration.ofSeconds(20);
+    private static final Duration MIN_BACKLOG_TIME = Duration.ofSeconds(2);
     private static final long SNAPSHOT_BYTES_PER_SECOND = 50L << 20;
 
     private long blockedIndex;
     private long blockedSinceNanos;
+    private long commitIndexAtBlock;
+    private long lastCommitIndex;
 
-    /** Returns whether a snapshot of {@code storeBytes} would unblock apply sooner than the build. */
-    boolean prefersSnapshot(LocalBuilds.BlockedCutOver blocked, long storeBytes, long nowNanos) {
+    /** When apply blocked at the first of a series of cut-overs, each committed before the previous one was applied. */
+    private long backlogSinceNanos;
+
+    /** Returns the least index of a snapshot, if copying {@code storeBytes} would catch up sooner than building. */
+    OptionalLong chooseSnapshotIndex(
+            LocalBuilds.BlockedCutOver blocked, long commitIndex, long storeBytes, long nowNanos) {
         if (blocked.logIndex() != blockedIndex) {
             blockedIndex = blocked.logIndex();
             blockedSinceNanos = nowNanos;
+            commitIndexAtBlock = commitIndex;
+            backlogSinceNanos = blockedIndex > lastCommitIndex ? nowNanos : backlogSinceNanos;
         }
-        if (blocked.report().isFailed()) {
-            return true;
+        lastCommitIndex = commitIndex;
+        Duration transferTime = Duration.ofSeconds(storeBytes / SNAPSHOT_BYTES_PER_SECOND);
+        // The number of further cut-overs is unknown, so the builds get as much time as a snapshot would take.
+        if (blockedSinceNanos - backlogSinceNanos
+                > MIN_BACKLOG_TIME.plus(transferTime).toNanos()) {
+            return OptionalLong.of(commitIndexAtBlock);
         }
         Duration buildTime = blocked.report().remainingTime();
-        Duration snapshotTime = MIN_SNAPSHOT_TIME.plusSeconds(storeBytes / SNAPSHOT_BYTES_PER_SECOND);
-        return nowNanos - blockedSinceNanos >= OBSERVATION_TIME.toNanos()
-                && (buildTime == null || buildTime.compareTo(snapshotTime) > 0);
+        boolean isBuildSlower = nowNanos - blockedSinceNanos >= OBSERVATION_TIME.toNanos()
+                && (buildTime == null || buildTime.compareTo(MIN_SNAPSHOT_TIME.plus(transferTime)) > 0);
+        return blocked.report().isFailed() || isBuildSlower ? OptionalLong.of(blockedIndex) : OptionalLong.empty();
     }
 }

@@ -108,11 +108,16 @@ public final class MigrationService implements AutoCloseable {
         }
         waiters.failEndedEpochs(group.commitService()::getWritableEpoch);
         builds.adaptToDiskSpace(availableDiskBytes);
-        builds.findBlockedCutOver()
-                .filter(blocked ->
-                        leftOutRecovery.prefersSnapshot(blocked, local.store().estimateTableBytes(), System.nanoTime()))
-                .ifPresent(blocked -> group.replica().requestSnapshot(blocked.logIndex()));
+        builds.findBlockedCutOver().ifPresent(this::requestSnapshotIfFaster);
         return migrations.listUnfinished().isEmpty() ? ReportExchange.IDLE_INTERVAL : ReportExchange.ACTIVE_INTERVAL;
+    }
+
+    private void requestSnapshotIfFaster(LocalBuilds.BlockedCutOver blocked) {
+        Replica replica = group.replica();
+        leftOutRecovery
+                .chooseSnapshotIndex(
+                        blocked, replica.getCommitIndex(), local.store().estimateTableBytes(), System.nanoTime())
+                .ifPresent(replica::requestSnapshot);
     }
 
     /** Runs on the apply thread, at a cut-over while writes are held, and so leaves all work to the next step. */

@@ -102,8 +102,13 @@ final class PeerConnection extends ByteToMessageDecoder {
 
     /** Writes and flushes a frame without copying {@code body}, which must not change afterwards. */
     void sendFrame(byte type, byte[] body) {
+        sendFrame(type, List.of(ByteBuffer.wrap(body)));
+    }
+
+    void sendFrame(byte type, List<ByteBuffer> bodyParts) {
+        ByteBuf body = Unpooled.wrappedBuffer(bodyParts.toArray(ByteBuffer[]::new));
         writer.writeFrame(Unpooled.wrappedBuffer(
-                ByteBuffer.allocate(PREFIX_BYTES).putInt(body.length).put(type).array(), body));
+                Unpooled.buffer(PREFIX_BYTES).writeInt(body.readableBytes()).writeByte(type), body));
         writtenSinceCheck = true;
         flushFrames();
     }

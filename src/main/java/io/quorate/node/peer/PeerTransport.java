@@ -9,10 +9,8 @@ import io.quorate.replication.Transport;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.MessageCodec;
 import java.net.ConnectException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -33,8 +31,6 @@ public final class PeerTransport implements Transport, PeerMessenger {
     private final PeerListener listener;
     private final Map<NodeId, Link> links = new LinkedHashMap<>();
     private final PeerConnection.Listener connectionListener = new ConnectionListener();
-    /** Lets all recipients of a large message share one encoding of it. */
-    private final Map<Envelope, byte[]> largeMessages = new HashMap<>();
 
     private Set<NodeId> peers = Set.of();
     private volatile BiConsumer<NodeId, byte[]> messageHandler = (_, _) -> {};
@@ -64,16 +60,12 @@ public final class PeerTransport implements Transport, PeerMessenger {
             connection.writeFrame(
                     PeerConnection.PROTOCOL_FRAME, bodyBytes, output -> MessageCodec.encode(envelope, output));
         } else {
-            connection.sendFrame(PeerConnection.PROTOCOL_FRAME, largeMessages.computeIfAbsent(envelope, _ -> {
-                ByteBuffer body = ByteBuffer.allocate(bodyBytes);
-                MessageCodec.encode(envelope, body);
-                return body.array();
-            }));
+            connection.sendFrame(PeerConnection.PROTOCOL_FRAME, MessageCodec.encodeParts(envelope));
         }
     }
 
     public void flushMessages() {
-        largeMessages.clear();
+
         for (Link link : links.values()) {
             link.connections.forEach(PeerConnection::flushFrames);
         }

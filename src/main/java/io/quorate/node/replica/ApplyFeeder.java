@@ -60,6 +60,10 @@ final class ApplyFeeder {
         return queuedIndex < commitIndex;
     }
 
+    boolean hasPendingCommits() {
+        return !pendingCommits.isEmpty();
+    }
+
     void advanceCommitIndex(long index) {
         commitIndex = index;
         long nanos = System.nanoTime();

@@ -133,19 +133,17 @@ final class ReplicaHandle implements Replica, FaultInjection {
         requestSnapshot(minimumIndex, List.of());
     }
 
-    /** Asks {@code preferredSources} first, then the other replicas, and the primary last. */
     void requestSnapshot(long minimumIndex, List<NodeId> preferredSources) {
+        dependencies.snapshots().requestSnapshot(minimumIndex, () -> listSnapshotSources(preferredSources));
+    }
+
+    /** Lists {@code preferredSources} first, then the other replicas, and the primary last. */
+    List<NodeId> listSnapshotSources(List<NodeId> preferredSources) {
         NodeId primary = getRoleState().primary();
         Stream<NodeId> peers = getMembership().withoutMember(getNodeId()).members().stream()
                 .map(Member::id)
                 .sorted(Comparator.comparing(peer -> peer.equals(primary)));
-        dependencies
-                .snapshots()
-                .requestSnapshot(
-                        minimumIndex,
-                        Stream.concat(preferredSources.stream(), peers)
-                                .distinct()
-                                .toList());
+        return Stream.concat(preferredSources.stream(), peers).distinct().toList();
     }
 
     @Override

@@ -57,6 +57,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private final ReplicationProtocol protocol;
     private final CommitPipeline commits;
     private final ReplicaHandle handle;
+    private final TableRepair tableRepair;
     private long readBarrierIndex = Long.MAX_VALUE;
     private long snapshotIndex;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
@@ -79,6 +80,7 @@ public final class ReplicationDriver implements AutoCloseable {
                 id, ReplicationSettings.DEFAULT, recovered, log, transport, new ProtocolEffects(), new SecureRandom());
         commits = new CommitPipeline(protocol, executor, state, feeder);
         handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
+        tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);
         retention = new LogRetention(
                 log,
                 dependencies.logFiles().getSettings(),
@@ -112,21 +114,24 @@ public final class ReplicationDriver implements AutoCloseable {
         return transport;
     }
 
-    /** Flushes the tables and trims the log as needed. Must be called periodically, on a thread that may block. */
-    public void enforceLogLimits() {
+    /** Repairs and flushes the tables and trims the log as needed. Call it periodically, on a thread that may block. */
+    public void maintainStorage() {
+        tableRepair.pollForDamage();
         retention.enforceLimits();
     }
 
     private int pollProtocol() {
         long appliedIndex = applyLoop.getAppliedIndex();
         protocol.onApplied(appliedIndex);
+        log.setAppliedIndex(appliedIndex);
         protocol.setReadiness(findReadiness());
         int delayMillis = protocol.poll(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         transport.flushMessages();
 
         Role role = state.getRoleState().role();
         applyLoop.setDelayNanos(role == Role.REPLICA ? handle.getApplyDelayNanos() : 0);
-        feeder.queueEntries(snapshotIndex);
+        boolean paused = tableRepair.isApplyPaused() && !feeder.hasPendingCommits() && !commits.hasReadsAwaitingApply();
+        feeder.queueEntries(paused ? Long.MAX_VALUE : snapshotIndex);
         commits.completePoll(appliedIndex);
         if (appliedIndex >= readBarrierIndex) {
             state.startServingReads();
@@ -145,7 +150,7 @@ public final class ReplicationDriver implements AutoCloseable {
         if (log.isDiskFull()) {
             return Readiness.UNABLE;
         }
-        return applyLoop.isBlocked() ? Readiness.DELAYED : Readiness.READY;
+        return applyLoop.isBlocked() || tableRepair.isApplyPaused() ? Readiness.DELAYED : Readiness.READY;
     }
 
     /** Ends the replication thread, which closes every peer connection, and the log's threads. */

@@ -62,6 +62,11 @@ public final class MessageCodec {
         FieldWriter.encode(writer -> writeEnvelope(writer, envelope), output);
     }
 
+    /** Like {@link #encode}, in parts that share the large payloads of {@code envelope}. */
+    public static List<ByteBuffer> encodeParts(Envelope envelope) {
+        return FieldWriter.encodeParts(writer -> writeEnvelope(writer, envelope));
+    }
+
     /**
      * Decodes the remaining bytes of {@code input}. The result does not refer to {@code input}.
      *

@@ -188,6 +188,7 @@ public final class Transaction {
 
     public void rollback() {
         release(null);
+        memory.releaseAll();
         tables.forEach(TableWrites::leaveGate);
     }
 
@@ -227,6 +228,7 @@ public final class Transaction {
 
     private void finishCommit(CompletableFuture<@Nullable Void> commit, @Nullable SqlException error) {
         synchronized (this) {
+            memory.releaseAll();
             tables.forEach(TableWrites::leaveGate);
             // A failed commit stays pending until its epoch's locks are discarded, so every reader of its images fails.
             if (error == null) {
@@ -243,7 +245,6 @@ public final class Transaction {
             requireNonNull(epochState).locks().releaseLock(lock, this, commit);
         }
         closeSnapshot();
-        memory.releaseAll();
     }
 
     private void closeSnapshot() {

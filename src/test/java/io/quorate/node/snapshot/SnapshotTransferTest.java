@@ -19,6 +19,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -72,7 +73,7 @@ class SnapshotTransferTest {
     void skipsUnreachableSourceAndLeavesNoFiles() {
         try (Store target = Store.open(directory.resolve("target"), StoreOptions.SMALL);
                 SnapshotInstaller installer = createInstaller(target)) {
-            installer.requestSnapshot(2, List.of(new NodeId("g1-n3"), SOURCE));
+            installer.requestSnapshot(2, () -> List.of(new NodeId("g1-n3"), SOURCE));
             waitUntil("the snapshot is installed", () -> target.getAppliedIndex() == SOURCE_INDEX);
 
             assertThat(target.readMetadata("key1")).isEqualTo(value);
@@ -80,6 +81,21 @@ class SnapshotTransferTest {
                     "both sides have deleted their files",
                     () -> !Files.exists(directory.resolve("incoming"))
                             && directory.resolve("outgoing").toFile().list().length == 0);
+        }
+    }
+
+    @Test
+    void asksSourceThatBecomesKnownAfterTheRequest() {
+        List<NodeId> sources = new CopyOnWriteArrayList<>(List.of(new NodeId("g1-n3")));
+        try (Store target = Store.open(directory.resolve("target"), StoreOptions.SMALL);
+                SnapshotInstaller installer = createInstaller(target)) {
+            installer.requestSnapshot(2, () -> {
+                List<NodeId> knownSources = List.copyOf(sources);
+                sources.add(SOURCE);
+                return knownSources;
+            });
+
+            waitUntil("the snapshot is installed", () -> target.getAppliedIndex() == SOURCE_INDEX);
         }
     }
 
@@ -104,7 +120,7 @@ class SnapshotTransferTest {
 
         try (Store target = Store.open(directory.resolve("target"), StoreOptions.SMALL);
                 SnapshotInstaller installer = createInstaller(target)) {
-            installer.requestSnapshot(1, List.of(SOURCE));
+            installer.requestSnapshot(1, () -> List.of(SOURCE));
             waitUntil("the snapshot is installed", () -> target.getAppliedIndex() == SOURCE_INDEX);
             assertThat(target.readMetadata("key1")).isEqualTo(value);
         }
