@@ -1,6 +1,8 @@
 package io.quorate.sql;
 
 import io.quorate.schema.SqlException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,28 @@ public interface CommitService {
     interface Callback {
         /** {@code error} is null on success; 1290 means certainly not committed, and 1180 an unknown outcome. */
         void complete(@Nullable SqlException error);
+
+        /**
+         * Offers to answer the client before the entry is applied, and returns whether the receiver does. The entry is
+         * committed, and every earlier one is applied or has accepted this offer. Calls are optional, in log order, and
+         * precede {@link #complete}. Only an entry that changes no layout and that apply cannot reject may accept.
+         */
+        default boolean acknowledgeEarly() {
+            return false;
+        }
+    }
+
+    /** Starts {@code request} and returns a future of the outcome that its callback receives. */
+    static CompletableFuture<@Nullable Void> adaptCallback(Consumer<Callback> request) {
+        CompletableFuture<@Nullable Void> outcome = new CompletableFuture<>();
+        request.accept(error -> {
+            if (error == null) {
+                outcome.complete(null);
+            } else {
+                outcome.completeExceptionally(error);
+            }
+        });
+        return outcome;
     }
 
     /** Returns the epoch in which this node is primary and has applied all earlier epochs, or {@link #NO_EPOCH}. */
@@ -26,6 +50,9 @@ public interface CommitService {
 
     /** Returns the highest epoch that this node knows. */
     long getCurrentEpoch();
+
+    /** Returns the log index up to which a read that starts now sees every write: the applied or acknowledged one. */
+    long getVisibleIndex();
 
     /** Returns error 1290 with the reason why this node accepts no writes, and the primary if it is known. */
     SqlException createWriteRefusal();
@@ -40,5 +67,10 @@ public interface CommitService {
     void submit(long epoch, byte[] payload, Callback callback);
 
     /** Succeeds once a majority has confirmed, after this call, that this node is the primary of {@code epoch}. */
+    default void confirmEpoch(long epoch, Callback callback) {
+        confirmRead(epoch, callback);
+    }
+
+    /** Like {@link #confirmEpoch}, and also waits until all that was committed before this call is visible. */
     void confirmRead(long epoch, Callback callback);
 }

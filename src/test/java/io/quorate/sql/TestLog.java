@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A log on one store whose commits a test can delay and fail. Entries are applied on the calling thread. */
 public final class TestLog implements CommitService {
@@ -19,6 +20,7 @@ public final class TestLog implements CommitService {
     private volatile long currentEpoch = 1;
     private volatile long writableEpoch = 1;
     private volatile boolean majorityReachable = true;
+    private volatile CompletableFuture<Boolean> acknowledgedEntriesApplied = CompletableFuture.completedFuture(true);
     private boolean paused;
     private boolean draining;
 
@@ -39,6 +41,19 @@ public final class TestLog implements CommitService {
         return pendingEntries.size();
     }
 
+    /** Offers to acknowledge the last pending entry. Read confirmations then wait until it is applied. */
+    synchronized boolean offerAcknowledgement() {
+        if (acknowledgedEntriesApplied.isDone()) {
+            acknowledgedEntriesApplied = new CompletableFuture<>();
+        }
+        return pendingEntries.getLast().callback().acknowledgeEarly();
+    }
+
+    /** Steps down at a moment when all pending entries are committed. */
+    void endEpoch() {
+        writableEpoch = NO_EPOCH;
+    }
+
     synchronized void commitPendingEntries() {
         List<Runnable> callbacks = new ArrayList<>();
         long index = store.getAppliedIndex();
@@ -51,6 +66,7 @@ public final class TestLog implements CommitService {
         if (!callbacks.isEmpty()) {
             store.getApplier().writeBatch();
             callbacks.forEach(Runnable::run);
+            acknowledgedEntriesApplied.complete(true);
         }
     }
 
@@ -91,6 +107,11 @@ public final class TestLog implements CommitService {
     }
 
     @Override
+    public long getVisibleIndex() {
+        return store.getAppliedIndex();
+    }
+
+    @Override
     public long getCurrentEpoch() {
         return currentEpoch;
     }
@@ -117,6 +138,11 @@ public final class TestLog implements CommitService {
 
     @Override
     public void confirmRead(long epoch, Callback callback) {
+        var _ = acknowledgedEntriesApplied.thenRun(() -> confirmEpoch(epoch, callback));
+    }
+
+    @Override
+    public void confirmEpoch(long epoch, Callback callback) {
         callback.complete(majorityReachable && epoch == writableEpoch ? null : createWriteRefusal());
     }
 }

@@ -4,7 +4,6 @@ import io.quorate.sql.CommitService;
 import io.quorate.sql.TableHold;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +20,12 @@ final class EntryCommitter {
 
     /** Completes once the entry is committed and applied on this node. */
     CompletableFuture<@Nullable Void> commitPayload(long epoch, byte[] payload) {
-        return adaptCallback(callback -> commitService.submit(epoch, payload, callback));
+        return CommitService.adaptCallback(callback -> commitService.submit(epoch, payload, callback));
     }
 
     /** Completes once a majority has confirmed that this node is still the primary of {@code epoch}. */
     CompletableFuture<@Nullable Void> confirmPrimary(long epoch) {
-        return adaptCallback(callback -> commitService.confirmRead(epoch, callback));
+        return CommitService.adaptCallback(callback -> commitService.confirmRead(epoch, callback));
     }
 
     /** Holds new writes to the tables, runs {@code action} once their pending writes are applied, and releases them. */
@@ -36,17 +35,5 @@ final class EntryCommitter {
         return CompletableFuture.allOf(holds.stream().map(TableHold::getDrained).toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> action.get())
                 .whenComplete((_, _) -> holds.forEach(TableHold::close));
-    }
-
-    private static CompletableFuture<@Nullable Void> adaptCallback(Consumer<CommitService.Callback> request) {
-        CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
-        request.accept(error -> {
-            if (error == null) {
-                future.complete(null);
-            } else {
-                future.completeExceptionally(error);
-            }
-        });
-        return future;
     }
 }

@@ -16,6 +16,10 @@ final class ApplyFeeder {
     private static final int MAX_QUEUED_BYTES = 2 << 20;
     private static final int MAX_BATCH_BYTES = 128 << 10;
     private static final long COMMIT_TIME_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** Writes do not wait for a stall of apply up to this length (journal/early-acknowledgement.md). */
+    private static final Duration MAX_LAG_FOR_EARLY_ACKNOWLEDGEMENT = Duration.ofMillis(150);
+
     /** The resolution becomes coarser as the lag grows, which keeps the number of commit times logarithmic. */
     private static final int LAG_TO_RESOLUTION_RATIO = 500;
 
@@ -33,6 +37,11 @@ final class ApplyFeeder {
 
     private final Deque<PendingCommit> pendingCommits = new ArrayDeque<>();
     private long queuedIndex;
+
+    /** The last entry that is answered only once it is applied. It may change a layout, so later ones wait too. */
+    private long deferredIndex;
+
+    private volatile long acknowledgedIndex;
     private volatile long commitIndex;
     private volatile @Nullable CommitTime oldestCommitTime;
 
@@ -54,6 +63,11 @@ final class ApplyFeeder {
             return Duration.ofNanos(System.nanoTime() - queued.commitNanos());
         }
         return unqueued == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - unqueued.nanos());
+    }
+
+    /** Returns the last index that is applied or acknowledged. Thread-safe. */
+    long getVisibleIndex() {
+        return Math.max(applyLoop.getAppliedIndex(), acknowledgedIndex);
     }
 
     boolean hasUnqueuedEntries() {
@@ -122,12 +136,35 @@ final class ApplyFeeder {
                 : Math.min(available.size(), ApplyLoop.MAX_COMMITS_PER_WRITE);
         List<LogEntry> entries = available.subList(0, (int) Math.min(maxCount, commitTime.lastIndex() - queuedIndex));
         queuedIndex += entries.size();
+        boolean isApplyPrompt = measureApplyLag().compareTo(MAX_LAG_FOR_EARLY_ACKNOWLEDGEMENT) < 0;
         Queue<PendingCommit> commits = new ArrayDeque<>(Math.min(pendingCommits.size(), entries.size()));
         while (!pendingCommits.isEmpty() && pendingCommits.getFirst().index() <= queuedIndex) {
-            commits.add(pendingCommits.removeFirst());
+            PendingCommit commit = pendingCommits.removeFirst();
+            commits.add(
+                    isApplyPrompt && tryAcknowledge(commit) ? commit.markAcknowledged() : deferAcknowledgement(commit));
         }
         applyLoop.queueBatch(
                 new CommittedBatch(entries, EntryLists.measureBytes(entries), commitTime.nanos(), commits));
         return true;
+    }
+
+    private boolean tryAcknowledge(PendingCommit commit) {
+        if (applyLoop.getAppliedIndex() < deferredIndex) {
+            return false;
+        }
+        // Set first, because the reply to a router carries this index.
+        long previousIndex = acknowledgedIndex;
+        acknowledgedIndex = commit.index();
+        if (!commit.callback().acknowledgeEarly()) {
+            acknowledgedIndex = previousIndex;
+            return false;
+        }
+        applyLoop.recordCommitLatency(commit, System.nanoTime());
+        return true;
+    }
+
+    private PendingCommit deferAcknowledgement(PendingCommit commit) {
+        deferredIndex = commit.index();
+        return commit;
     }
 }

@@ -233,12 +233,19 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
             outcomes.forEach(outcome -> outcome.commit().callback().complete(outcome.error()));
             long nowNanos = System.nanoTime();
             for (Outcome outcome : outcomes) {
-                long latencyNanos = nowNanos - outcome.commit().appendNanos();
-                latencyRecorder.accept(latencyNanos);
-                pacer.recordCommitLatency(latencyNanos, nowNanos);
+                if (!outcome.commit().acknowledged()) {
+                    recordCommitLatency(outcome.commit(), nowNanos);
+                }
             }
             outcomes.clear();
         }
+    }
+
+    /** Thread-safe. */
+    void recordCommitLatency(PendingCommit commit, long nowNanos) {
+        long latencyNanos = nowNanos - commit.appendNanos();
+        latencyRecorder.accept(latencyNanos);
+        pacer.recordCommitLatency(latencyNanos, nowNanos);
     }
 
     private void cancelTasks() {

@@ -33,10 +33,10 @@ final class CommitPipeline implements CommitService {
     private static final long PACING_NANOS_PER_REQUEST = TimeUnit.MICROSECONDS.toNanos(64);
 
     /** A write, or a read confirmation if {@code payload} is null. */
-    private record Request(long epoch, byte @Nullable [] payload, Callback callback) {}
+    private record Request(long epoch, byte @Nullable [] payload, boolean awaitsApply, Callback callback) {}
 
     /** A read that waits for a ticket to be confirmed, or for an index to be applied. */
-    private record WaitingRead(long threshold, Callback callback) {}
+    private record WaitingRead(long threshold, Request request) {}
 
     private final ReplicationProtocol protocol;
     private final ReplicationExecutor executor;
@@ -72,6 +72,11 @@ final class CommitPipeline implements CommitService {
     public long getWritableEpoch() {
         RoleState roleState = state.getRoleState();
         return roleState.role() == Role.PRIMARY ? roleState.epoch() : NO_EPOCH;
+    }
+
+    @Override
+    public long getVisibleIndex() {
+        return feeder.getVisibleIndex();
     }
 
     @Override
@@ -123,12 +128,17 @@ final class CommitPipeline implements CommitService {
 
     @Override
     public void submit(long epoch, byte[] payload, Callback callback) {
-        queueRequest(new Request(epoch, payload, callback));
+        queueRequest(new Request(epoch, payload, true, callback));
     }
 
     @Override
     public void confirmRead(long epoch, Callback callback) {
-        queueRequest(new Request(epoch, null, callback));
+        queueRequest(new Request(epoch, null, true, callback));
+    }
+
+    @Override
+    public void confirmEpoch(long epoch, Callback callback) {
+        queueRequest(new Request(epoch, null, false, callback));
     }
 
     private void queueRequest(Request request) {
@@ -165,7 +175,7 @@ final class CommitPipeline implements CommitService {
         if (result == ReplicationProtocol.REFUSED) {
             request.callback().complete(createWriteRefusal());
         } else if (payload == null) {
-            unconfirmedReads.add(new WaitingRead(result, request.callback()));
+            unconfirmedReads.add(new WaitingRead(result, request));
         } else {
             lastAppendedIndex = result;
             feeder.addPendingCommit(new PendingCommit(result, nowNanos, request.callback()));
@@ -181,7 +191,7 @@ final class CommitPipeline implements CommitService {
             executor.runInput(this::drainRequests);
         }
         while (!confirmedReads.isEmpty() && confirmedReads.element().threshold() <= appliedIndex) {
-            confirmedReads.remove().callback().complete(null);
+            confirmedReads.remove().request().callback().complete(null);
         }
     }
 
@@ -191,15 +201,19 @@ final class CommitPipeline implements CommitService {
 
     void confirmTickets(long ticket, long readIndex) {
         while (!unconfirmedReads.isEmpty() && unconfirmedReads.element().threshold() <= ticket) {
-            confirmedReads.add(
-                    new WaitingRead(readIndex, unconfirmedReads.remove().callback()));
+            Request request = unconfirmedReads.remove().request();
+            if (request.awaitsApply()) {
+                confirmedReads.add(new WaitingRead(readIndex, request));
+            } else {
+                request.callback().complete(null);
+            }
         }
     }
 
     void failPendingRequests(String cause) {
         feeder.failUncommitted("the primary stepped down (" + cause + ")");
         while (!unconfirmedReads.isEmpty()) {
-            unconfirmedReads.remove().callback().complete(createWriteRefusal());
+            unconfirmedReads.remove().request().callback().complete(createWriteRefusal());
         }
     }
 }

@@ -278,7 +278,7 @@ final class RelaySession implements ResponseTarget {
                 transactionLost || session.hasTransactionState(),
                 session.holdsNamedLocks() || processor.hasOpenCursors(),
                 session.getLastInsertId(),
-                context.backend().store().getAppliedIndex(),
+                context.backend().commits().getVisibleIndex(),
                 changedEntries);
     }
 

@@ -64,9 +64,9 @@ final class RouterStream implements CommandHandler {
                     : "not the primary of epoch=" + attach.epoch();
         }
         long requiredIndex = attach.state().observedIndex();
-        return backend.replica().isServingReads() && backend.store().getAppliedIndex() >= requiredIndex
+        return backend.replica().isServingReads() && backend.commits().getVisibleIndex() >= requiredIndex
                 ? null
                 : "applied_index=%d, expected at least %d"
-                        .formatted(backend.store().getAppliedIndex(), requiredIndex);
+                        .formatted(backend.commits().getVisibleIndex(), requiredIndex);
     }
 }

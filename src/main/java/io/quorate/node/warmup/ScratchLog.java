@@ -38,6 +38,11 @@ final class ScratchLog implements CommitService, DdlService {
     }
 
     @Override
+    public long getVisibleIndex() {
+        return store.getAppliedIndex();
+    }
+
+    @Override
     public long getCurrentEpoch() {
         return EPOCH;
     }

@@ -49,6 +49,7 @@ public final class LockingScan {
         if (path.isPrimaryLookup()) {
             lockPrimaryKeys();
         } else if (maxRowCount > 0) {
+            writes.awaitAcknowledgedWrites();
             while (!tryScan()) {
                 writes.awaitDependencies();
                 rows.clear();

@@ -23,6 +23,7 @@ public final class ExecutionControl {
     private volatile boolean cancelled;
     private volatile @Nullable Thread worker;
     private @Nullable WorkerSlots slots;
+    private @Nullable CompletableFuture<?> visibilityBarrier;
     private long work;
     private long nextCheckWork = MAX_INLINE_WORK;
     private long timeoutNanos = Long.MAX_VALUE;
@@ -126,6 +127,22 @@ public final class ExecutionControl {
     public <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
         awaitCompletion(future, Long.MAX_VALUE);
         return joinFuture(future);
+    }
+
+    /** Returns once {@code future} has succeeded. On the event loop, suspends the statement instead of blocking. */
+    public void awaitOrSuspend(CompletableFuture<?> future) {
+        if (!future.isDone() && !isOnWorker()) {
+            throw Suspension.waitFor(future);
+        }
+        awaitResult(future);
+    }
+
+    /** Waits for the first {@code barrier} that the statement passes, so that later writes cannot delay it forever. */
+    public void awaitVisibility(CompletableFuture<?> barrier) {
+        if (visibilityBarrier == null) {
+            visibilityBarrier = barrier;
+        }
+        awaitOrSuspend(visibilityBarrier);
     }
 
     public void checkCancellation() {

@@ -1,6 +1,7 @@
 package io.quorate.sql.session;
 
 import io.quorate.schema.SqlException;
+import io.quorate.sql.CommitService;
 import io.quorate.sql.Role;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.plan.Plan;
@@ -33,6 +34,11 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         session.transactions.checkEpoch();
         session.transactions.checkWritable();
         long epoch = session.requireWritableEpoch();
+        if (statement instanceof Statement.Insert insert
+                && insert.query() != null
+                && !session.transactions.hasSnapshot()) {
+            runner.confirmRead();
+        }
         return executeWithLocks(statement, epoch);
     }
 
@@ -117,7 +123,10 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
 
     /** Without a log entry of its own, a reply waits for the pending images that it read and for a majority. */
     private CompletableFuture<?> confirmObservations(Transaction transaction, long epoch) {
-        return CompletableFuture.allOf(transaction.drainDependencies(), runner.requestConfirmation(epoch));
+        return CompletableFuture.allOf(
+                transaction.drainDependencies(),
+                CommitService.adaptCallback(
+                        callback -> execution.session.services.commitService.confirmEpoch(epoch, callback)));
     }
 
     private static boolean mayDependOnRows(SqlException error) {

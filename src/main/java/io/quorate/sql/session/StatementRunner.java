@@ -91,20 +91,13 @@ final class StatementRunner {
     void confirmRead() {
         if (readConfirmation == null) {
             long epoch = session.getReadEpoch();
-            readConfirmation =
-                    epoch == CommitService.NO_EPOCH ? ExecutionControl.COMPLETED : requestConfirmation(epoch);
+            // A node that has just stepped down may not have applied every write that it acknowledged.
+            readConfirmation = epoch == CommitService.NO_EPOCH
+                    ? session.services.getTransactions().getVisibilityBarrier()
+                    : CommitService.adaptCallback(
+                            callback -> session.services.commitService.confirmRead(epoch, callback));
         }
-        if (!readConfirmation.isDone() && !control.isOnWorker()) {
-            throw Suspension.waitFor(readConfirmation);
-        }
-        control.awaitResult(readConfirmation);
-    }
-
-    CompletableFuture<@Nullable Void> requestConfirmation(long epoch) {
-        CompletableFuture<@Nullable Void> confirmation = new CompletableFuture<>();
-        session.services.commitService.confirmRead(
-                epoch, error -> ExecutionControl.completeFuture(confirmation, error));
-        return confirmation;
+        control.awaitOrSuspend(readConfirmation);
     }
 
     /** Returns null if the statement is to be run again. */

@@ -62,6 +62,11 @@ public final class TableWrites {
         return counter;
     }
 
+    /** Must precede a scan of the latest view, which lacks the writes that are acknowledged but not yet applied. */
+    public void awaitAcknowledgedWrites() {
+        requireNonNull(control).awaitVisibility(transaction.getVisibilityBarrier());
+    }
+
     /** Opens a view of everything that has been applied, which the caller must close. */
     public ReadView openLatestView() {
         ReadView view = store.openReadView();

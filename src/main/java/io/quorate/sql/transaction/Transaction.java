@@ -33,6 +33,39 @@ public final class Transaction {
 
     private record UndoRecord(TableWrites table, KeyLock lock, byte @Nullable [] previousValue) {}
 
+    /** Follows the submitted entry. Its images stay pending until it is applied, also after an early reply. */
+    private final class Commit implements CommitService.Callback {
+        private final CompletableFuture<@Nullable Void> outcome = new CompletableFuture<>();
+        private final CompletableFuture<@Nullable Void> reply = new CompletableFuture<>();
+        private final CompletableFuture<@Nullable Void> visibility = new CompletableFuture<>();
+        private final Executor executor;
+
+        Commit(Executor executor) {
+            this.executor = executor;
+        }
+
+        @Override
+        public boolean acknowledgeEarly() {
+            for (TableWrites writes : tables) {
+                if (!writes.getTable().isCurrent(manager.store.getCatalog())) {
+                    return false;
+                }
+            }
+            manager.setVisibilityBarrier(visibility);
+            executor.execute(() -> reply.complete(null));
+            return true;
+        }
+
+        @Override
+        public void complete(@Nullable SqlException error) {
+            visibility.complete(null);
+            executor.execute(() -> {
+                finishCommit(outcome, error);
+                ExecutionControl.completeFuture(reply, error);
+            });
+        }
+    }
+
     private final TransactionManager manager;
     private final Object session;
     private final boolean repeatableRead;
@@ -205,13 +238,13 @@ public final class Transaction {
             rollback();
             return ExecutionControl.COMPLETED;
         }
-        CompletableFuture<@Nullable Void> commit = new CompletableFuture<>();
+        Commit commit = new Commit(executor);
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
         synchronized (this) {
-            manager.commitService.submit(epoch, payload, error -> executor.execute(() -> finishCommit(commit, error)));
-            release(commit);
+            manager.commitService.submit(epoch, payload, commit);
+            release(commit.outcome);
         }
-        return commit;
+        return commit.reply;
     }
 
     private byte[] buildPayload(@Nullable SessionResult sessionResult) {
@@ -252,6 +285,10 @@ public final class Transaction {
             snapshot.close();
             snapshot = null;
         }
+    }
+
+    CompletableFuture<?> getVisibilityBarrier() {
+        return manager.getVisibilityBarrier();
     }
 
     void addLock(KeyLock lock) {

@@ -1,9 +1,12 @@
 package io.quorate.sql.transaction;
 
 import io.quorate.sql.CommitService;
+import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.store.Store;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** The state that the transactions of one node share. Thread-safe. */
 public final class TransactionManager {
@@ -11,12 +14,22 @@ public final class TransactionManager {
     final CommitService commitService;
     final Semaphore memoryPool;
     private final WriteGate gate = new WriteGate();
+    private volatile CompletableFuture<@Nullable Void> visibilityBarrier = ExecutionControl.COMPLETED;
     private volatile EpochState state = new EpochState(CommitService.NO_EPOCH);
 
     public TransactionManager(Store store, CommitService commitService, Semaphore memoryPool) {
         this.store = store;
         this.commitService = commitService;
         this.memoryPool = memoryPool;
+    }
+
+    /** Returns a future that completes once new read views show every write that this node has acknowledged. */
+    public CompletableFuture<@Nullable Void> getVisibilityBarrier() {
+        return visibilityBarrier;
+    }
+
+    void setVisibilityBarrier(CompletableFuture<@Nullable Void> barrier) {
+        visibilityBarrier = barrier;
     }
 
     public WriteGate getGate() {

@@ -9,13 +9,16 @@ import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.sql.CommitService;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
 import io.quorate.store.StoreOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,6 +112,35 @@ class ApplyLoopTest {
         assertThat(failure.join()).isSameAs(error);
         assertThatThrownBy(failed::join).hasCauseInstanceOf(StoreException.class);
         assertThatThrownBy(() -> applyLoop.submit(_ -> true).join()).hasCauseInstanceOf(StoreException.class);
+    }
+
+    @Test
+    void acknowledgesEarlyOnlyUpToAnEntryThatDeclines() {
+        CompletableFuture<Boolean> stall = new CompletableFuture<>();
+        CompletableFuture<Boolean> stallStart = new CompletableFuture<>();
+        var _ = applyLoop.submit(_ -> stallStart.complete(true) && stall.join());
+        stallStart.join();
+        List<Long> offers = new ArrayList<>();
+        for (long index : List.of(1L, 2L, 3L)) {
+            feeder.addPendingCommit(new PendingCommit(index, System.nanoTime(), new CommitService.Callback() {
+                @Override
+                public void complete(@Nullable SqlException error) {}
+
+                @Override
+                public boolean acknowledgeEarly() {
+                    offers.add(index);
+                    return index != 2;
+                }
+            }));
+        }
+
+        feeder.advanceCommitIndex(3);
+        feeder.queueEntries(0);
+        long visibleIndex = feeder.getVisibleIndex();
+        stall.complete(true);
+
+        assertThat(offers).contains(1L).doesNotContain(3L);
+        assertThat(visibleIndex).isEqualTo(1);
     }
 
     private CompletableFuture<SqlException> addPendingCommit(long index) {
