@@ -26,6 +26,7 @@ import io.quorate.replication.protocol.ReplicationEngine;
 import io.quorate.sql.CommitService;
 import io.quorate.store.Store;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the I/O-free protocol to the log, the peers and the apply thread. Its state is confined to the replication thread. */
 public final class ReplicationDriver implements AutoCloseable {
+
+    private static final Duration MAX_LAG_FOR_FIRST_READ = Duration.ofMillis(100);
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
 
     /** The components that a driver uses and does not own. {@code failureHandler} stops the node. */
     public record Dependencies(
@@ -59,6 +63,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private final ReplicaHandle handle;
     private final TableRepair tableRepair;
     private long readBarrierIndex = Long.MAX_VALUE;
+    private long readBarrierNanos;
     private long snapshotIndex;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
     private volatile boolean awaitingApply;
@@ -133,7 +138,7 @@ public final class ReplicationDriver implements AutoCloseable {
         boolean paused = tableRepair.isApplyPaused() && !feeder.hasPendingCommits() && !commits.hasReadsAwaitingApply();
         feeder.queueEntries(paused ? Long.MAX_VALUE : snapshotIndex);
         commits.completePoll(appliedIndex);
-        if (appliedIndex >= readBarrierIndex) {
+        if (appliedIndex >= readBarrierIndex && (state.isServingReads() || role != Role.REPLICA || hasCaughtUp())) {
             state.startServingReads();
         }
         awaitingApply = role == Role.STARTING
@@ -144,6 +149,12 @@ public final class ReplicationDriver implements AutoCloseable {
             executor.requestPoll();
         }
         return delayMillis;
+    }
+
+    /** A restarted replica first works off its backlog, so that it returns no old rows and reads do not slow it. */
+    private boolean hasCaughtUp() {
+        return feeder.measureApplyLag().toNanos() - handle.getApplyDelayNanos() < MAX_LAG_FOR_FIRST_READ.toNanos()
+                || System.nanoTime() - readBarrierNanos > CATCH_UP_TIMEOUT.toNanos();
     }
 
     private Readiness findReadiness() {
@@ -183,6 +194,7 @@ public final class ReplicationDriver implements AutoCloseable {
         @Override
         public void onReadBarrier(long barrierIndex) {
             readBarrierIndex = barrierIndex;
+            readBarrierNanos = System.nanoTime();
         }
 
         @Override
