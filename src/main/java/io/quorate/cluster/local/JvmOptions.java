@@ -31,18 +31,31 @@ public final class JvmOptions {
      */
     private static final List<String> STANDARD_NODE = List.of(
             "-XX:+UseG1GC",
-            "-Xms512m",
+            "-Xms640m",
+            "-XX:+AlwaysPreTouch",
             "-Xmx1g",
             "-Xmn320m",
             "-XX:MaxTenuringThreshold=1",
             "-XX:MetaspaceSize=128m",
             "-XX:ParallelGCThreads=4",
             "-XX:CICompilerCount=3",
+            // Cheaper compilations bring a restarted node and a first migration to full speed sooner.
+            "-XX:InlineSmallCode=800",
+            "-XX:LoopOptsCount=5",
+            "-XX:LoopMaxUnroll=1",
+            "-XX:-LoopUnswitching",
+            "-XX:Tier3DelayOn=1",
+            "-XX:Tier3DelayOff=1",
             "-XX:+UseTransparentHugePages");
 
-    /** Arenas grow in steps large enough for huge pages, and are few because each keeps its own peak size. */
+    /** Arenas grow in steps large enough for huge pages, and serve the blocks of memtables without new mappings. */
     private static final String STANDARD_NODE_MALLOC =
-            "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.arena_max=2:glibc.malloc.tcache_count=64";
+            "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.tcache_count=64:glibc.malloc.mmap_threshold=33554432";
+
+    /** Each arena keeps its own peak size, but threads that share one wait for each other. */
+    private static final String FEW_ARENAS = "glibc.malloc.arena_max=2";
+
+    private static final long MIN_MEMORY_BYTES_FOR_MANY_ARENAS = 3L << 30;
 
     private static final List<String> SMALL_NODE = List.of(
             "-XX:+UseSerialGC",
@@ -52,8 +65,6 @@ public final class JvmOptions {
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=2",
             "-XX:TrimNativeHeapInterval=5000");
-
-    private static final String SMALL_NODE_MALLOC = "glibc.malloc.arena_max=2";
 
     private static final List<String> ROUTER =
             List.of("-XX:+UseSerialGC", "-Xms192m", "-Xmx1g", "-Xmn96m", "-XX:MaxTenuringThreshold=2");
@@ -68,7 +79,13 @@ public final class JvmOptions {
         if (!(process instanceof NodeConfig) || System.getenv(MALLOC_VARIABLE) != null) {
             return Map.of();
         }
-        return Map.of(MALLOC_VARIABLE, profile == MemoryProfile.SMALL ? SMALL_NODE_MALLOC : STANDARD_NODE_MALLOC);
+        return Map.of(MALLOC_VARIABLE, profile == MemoryProfile.SMALL ? FEW_ARENAS : selectStandardMalloc());
+    }
+
+    private static String selectStandardMalloc() {
+        return MemoryBudget.readLimitBytes() < MIN_MEMORY_BYTES_FOR_MANY_ARENAS
+                ? STANDARD_NODE_MALLOC + ":" + FEW_ARENAS
+                : STANDARD_NODE_MALLOC;
     }
 
     public static List<String> listOptions(ProcessConfig process, MemoryProfile profile) {

@@ -17,10 +17,14 @@ public record MemoryBudget(long availableBytes) {
     /** An idle node with headroom for a light load. */
     private static final long SMALL_NODE_BYTES = 160 * MEBIBYTE;
 
+    /** Returns the memory of the machine, or the limit of the enclosing control group. */
+    static long readLimitBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
     /** Returns the memory that is available now, within the limit of the enclosing container. */
     public static MemoryBudget measureMachine() {
-        long limitBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long limitBytes = readLimitBytes();
         try {
             Matcher available =
                     Pattern.compile("MemAvailable:\\s+(\\d+) kB").matcher(Files.readString(Path.of("/proc/meminfo")));
