@@ -30,6 +30,7 @@ import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.node.snapshot.SnapshotServer;
 import io.quorate.node.sql.SqlListener;
 import io.quorate.node.warmup.WritePathWarmUp;
+import io.quorate.platform.BackgroundScheduler;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.OperationResult;
 import io.quorate.schema.SqlException;
@@ -139,7 +140,13 @@ public final class Node implements AutoCloseable {
         startSqlListener(engine, accounts, routes);
         startAdminServer(routes);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
+            resources.register(PeriodicTask.start(
+                    "schedule threads",
+                    BackgroundScheduler.ADJUSTMENT_INTERVAL,
+                    new BackgroundScheduler()::adjustThreads));
             startWarmUp();
+        } else {
+            store.lowerCompactionPriority();
         }
     }
 

@@ -19,7 +19,7 @@ public final class Writeback implements AutoCloseable {
     private static final LinuxFunction SYNC_FILE_RANGE = new LinuxFunction(
             "sync_file_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final int READ_ONLY = 0;
-    private static final int WAIT_THEN_START_WRITES = 1 | 2;
+    private static final int WRITE_AND_WAIT = 2 | 4;
 
     private final int descriptor;
 
@@ -29,9 +29,9 @@ public final class Writeback implements AutoCloseable {
         }
     }
 
-    /** Waits for the writes that the previous call started, and starts writing what has changed since. */
-    public void startWrites() {
-        SYNC_FILE_RANGE.call(descriptor, 0L, 0L, WAIT_THEN_START_WRITES);
+    /** Returns once the disk has accepted {@code length} bytes from {@code offset} on. */
+    public void writeRange(long offset, long length) {
+        SYNC_FILE_RANGE.call(descriptor, offset, length, WRITE_AND_WAIT);
     }
 
     /** Must be called once only. */

@@ -16,6 +16,7 @@ public final class Keyspace extends ReferenceCounted {
     private final KeyspaceName name;
     private final ColumnFamilyHandle handle;
     private final int columnFamilyId;
+    private int suspensionCount;
 
     Keyspace(Database database, KeyspaceName name, ColumnFamilyHandle handle) {
         database.retain();
@@ -76,7 +77,20 @@ public final class Keyspace extends ReferenceCounted {
         database.dropKeyspaces(List.of(this));
     }
 
-    void setCompactionsEnabled(boolean enabled) {
+    /** Suspensions nest. Only the maintenance thread calls this method and {@link #resumeCompactions}. */
+    void suspendCompactions() {
+        if (suspensionCount++ == 0) {
+            setCompactionsEnabled(false);
+        }
+    }
+
+    void resumeCompactions() {
+        if (--suspensionCount == 0 && database.listKeyspaces().contains(this)) {
+            setCompactionsEnabled(true);
+        }
+    }
+
+    private void setCompactionsEnabled(boolean enabled) {
         try {
             getRocksDb()
                     .setOptions(

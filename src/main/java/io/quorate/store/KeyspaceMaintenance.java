@@ -46,8 +46,8 @@ final class KeyspaceMaintenance implements AutoCloseable {
             Keyspace keyspace = keyspaces.get(i);
             Duration delay =
                     COMPACTION_DEFERRAL.plus(COMPACTION_STAGGER.multipliedBy(i).dividedBy(keyspaces.size()));
-            scheduleTask(keyspace, delay, () -> keyspace.setCompactionsEnabled(true));
-            keyspace.setCompactionsEnabled(false);
+            scheduleTask(keyspace, Duration.ZERO, keyspace::suspendCompactions);
+            scheduleTask(keyspace, delay, keyspace::resumeCompactions);
         }
     }
 

@@ -10,7 +10,6 @@ import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -38,7 +37,6 @@ final class RocksOptions implements AutoCloseable {
     private final ColumnFamilyOptions writeOptimizedOptions;
 
     RocksOptions(StoreOptions options, Cache cache) {
-        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
         databaseOptions = createDatabaseOptions(options)
                 .setWriteBufferManager(writeBufferManager)

@@ -9,6 +9,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.Env;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -225,6 +227,11 @@ public final class Store implements AutoCloseable {
      * Closes the store once the apply thread has stopped. It does not flush, so unflushed batches are lost as in a
      * crash. Open read views stay valid, and RocksDB closes with the last of them.
      */
+    /** Lowers the processor priority of the compactions of all stores in this process. */
+    public void lowerCompactionPriority() {
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+    }
+
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {

@@ -12,11 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A new file that reaches the disk in small steps, so that its writeback never delays a log fsync for long. */
 public final class PacedFile implements Closeable {
-    private static final int WRITEBACK_BYTES = 256 << 10;
+
     /** Only a garbage collection frees a direct buffer, so they are reused. */
     private static final Queue<ByteBuffer> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
 
@@ -24,6 +25,7 @@ public final class PacedFile implements Closeable {
     private final FileChannel channel;
     private final Writeback writeback;
     private final ByteBuffer buffer;
+    private CompletableFuture<?> lastWriteback = CompletableFuture.completedFuture(true);
     private long writtenBytes;
     private boolean closed;
 
@@ -33,7 +35,8 @@ public final class PacedFile implements Closeable {
         Files.deleteIfExists(path);
         channel = FileChannel.open(path, CREATE_NEW, WRITE);
         writeback = new Writeback(path);
-        buffer = Objects.requireNonNullElseGet(IDLE_BUFFERS.poll(), () -> ByteBuffer.allocateDirect(WRITEBACK_BYTES));
+        buffer = Objects.requireNonNullElseGet(
+                IDLE_BUFFERS.poll(), () -> ByteBuffer.allocateDirect(WritebackQueue.RANGE_BYTES));
     }
 
     public Path getPath() {
@@ -51,7 +54,8 @@ public final class PacedFile implements Closeable {
             source.position(source.position() + count);
             if (!buffer.hasRemaining()) {
                 writeBuffer();
-                writeback.startWrites();
+                lastWriteback =
+                        WritebackQueue.submitRange(writeback, writtenBytes - buffer.capacity(), buffer.capacity());
             }
         }
     }
@@ -59,6 +63,7 @@ public final class PacedFile implements Closeable {
     /** Makes the contents durable. */
     public void sync() throws IOException {
         writeBuffer();
+        lastWriteback.join();
         channel.force(false);
     }
 
@@ -67,7 +72,7 @@ public final class PacedFile implements Closeable {
         if (!closed) {
             closed = true;
             IDLE_BUFFERS.add(buffer.clear());
-            writeback.close();
+            var _ = lastWriteback.whenComplete((_, _) -> writeback.close());
             channel.close();
         }
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.quorate.platform.BackgroundScheduler;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ public final class Throttle {
     /** The longest that a worker runs between two checks of the controls. */
     private static final long SLICE_NANOS = MICROSECONDS.toNanos(1000);
 
+    private static final long YIELD_INTERVAL_NANOS = MICROSECONDS.toNanos(200);
     private static final long TASK_START_INTERVAL_NANOS = 10 * SLICE_NANOS;
     private static final int ROWS_PER_SECOND_PER_TASK = 50_000;
     private static final int BYTES_PER_CLOCK_READ = 32 << 10;
@@ -135,6 +137,7 @@ public final class Throttle {
     public final class WorkMeter implements AutoCloseable {
         private final long startNanos = System.nanoTime();
         private long sliceStartNanos = startNanos;
+        private long yieldNanos = startNanos;
         private int uncheckedBytes;
         private long unchargedRowCount;
 
@@ -143,9 +146,7 @@ public final class Throttle {
             uncheckedBytes += byteCount + ENTRY_COST_BYTES;
             if (uncheckedBytes >= BYTES_PER_CLOCK_READ) {
                 uncheckedBytes = 0;
-                if (System.nanoTime() - sliceStartNanos >= SLICE_NANOS) {
-                    finishSlice();
-                }
+                checkTime();
             }
         }
 
@@ -166,6 +167,17 @@ public final class Throttle {
         @Override
         public void close() {
             finishTask();
+        }
+
+        private void checkTime() {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - sliceStartNanos >= SLICE_NANOS) {
+                finishSlice();
+            }
+            if (nowNanos - yieldNanos >= YIELD_INTERVAL_NANOS) {
+                BackgroundScheduler.yieldIfIdleClass();
+                yieldNanos = System.nanoTime();
+            }
         }
 
         /** Charges the work since the previous slice, and blocks as long as the limits require. */

@@ -1,6 +1,6 @@
 package io.quorate.migration.pacing;
 
-import io.quorate.platform.ThreadPriority;
+import io.quorate.platform.BackgroundScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -34,7 +34,7 @@ public final class WorkerPool implements AutoCloseable {
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
     public WorkerPool(int threadCount) {
-        executor = Executors.newFixedThreadPool(threadCount, WorkerPool::createThread);
+        executor = Executors.newFixedThreadPool(threadCount, BackgroundScheduler::createWorker);
     }
 
     public <T> CompletableFuture<T> submit(Job<T> job) {
@@ -73,13 +73,6 @@ public final class WorkerPool implements AutoCloseable {
     public void close() {
         failure.compareAndSet(null, new CancellationException("the worker pool is closed"));
         executor.close();
-    }
-
-    private static Thread createThread(Runnable body) {
-        return Thread.ofPlatform().name("backfill").daemon().unstarted(() -> {
-            ThreadPriority.markAsBackground();
-            body.run();
-        });
     }
 
     private <T> T runJob(Job<T> job) {

@@ -45,9 +45,10 @@ final class SstIndex {
             }
             int keyStart = index.skip(storedKeyLength);
             int keyEnd = keyStart + storedKeyLength - keyTrailerBytes;
-            BlockHandle block = BlockHandle.readFrom(index);
+            long blockOffset = index.readVarLong();
+            int blockLength = index.readVarInt();
             if (Arrays.compareUnsigned(index.array(), keyStart, keyEnd, range.start(), 0, range.start().length) >= 0) {
-                blocks.add(block);
+                blocks.add(new BlockHandle(blockOffset, blockLength));
                 if (Arrays.compareUnsigned(index.array(), keyStart, keyEnd, range.end(), 0, range.end().length) >= 0) {
                     break;
                 }

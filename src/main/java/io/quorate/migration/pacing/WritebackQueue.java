@@ -1,0 +1,31 @@
+package io.quorate.migration.pacing;
+
+import io.quorate.platform.Writeback;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Writes the files of all builds from the page cache to the disk, one small range at a time. An fsync of the log thus
+ * waits for at most one range, however many workers run (journal/background-scheduling.md). Thread-safe.
+ */
+final class WritebackQueue {
+    static final int RANGE_BYTES = 128 << 10;
+
+    /** Also bounds the dirty pages that a journal commit of the file system can wait for. */
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
+
+    private static final Semaphore FREE_SLOTS = new Semaphore(MAX_QUEUED_BYTES / RANGE_BYTES);
+    private static final ExecutorService EXECUTOR = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("writeback").daemon().factory());
+
+    private WritebackQueue() {}
+
+    /** Blocks while the queue is full. Ranges complete in the order of submission. */
+    static CompletableFuture<?> submitRange(Writeback file, long offset, long length) {
+        FREE_SLOTS.acquireUninterruptibly();
+        return CompletableFuture.runAsync(() -> file.writeRange(offset, length), EXECUTOR)
+                .whenComplete((_, _) -> FREE_SLOTS.release());
+    }
+}
