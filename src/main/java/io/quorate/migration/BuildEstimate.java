@@ -39,6 +39,11 @@ public record BuildEstimate(long rowCount, long builtBytes) {
         return 2 * builtBytes;
     }
 
+    /** Returns the part of the required space that a build has yet to take at {@code progress}, from 0 to 1. */
+    public long getRemainingBytes(double progress) {
+        return (long) (getRequiredBytes() * (1 - progress));
+    }
+
     /** Describes the voters that lack space if the others are no majority. A voter that is not listed may have space. */
     public Optional<String> findDiskShortage(Map<String, Long> availableBytesByVoter, int voterCount) {
         List<String> shortages = availableBytesByVoter.entrySet().stream()
@@ -50,7 +55,7 @@ public record BuildEstimate(long rowCount, long builtBytes) {
             return Optional.empty();
         }
         return Optional.of(
-                "it needs about %s of disk space on a majority of the nodes, but %s; free some space and start it again"
+                "it needs about %s of disk space on a majority of the nodes, but %s beyond what running migrations need; free some space or wait for those, and start it again"
                         .formatted(formatBytes(getRequiredBytes()), String.join(", ", shortages)));
     }
 

@@ -76,8 +76,9 @@ final class LocalBuild {
     }
 
     /** Thread-safe. */
-    long estimateRequiredBytes(Store store) {
-        return BuildEstimate.estimateBuild(store, stage.plan(), zone).getRequiredBytes();
+    long estimateRemainingBytes(Store store) {
+        return BuildEstimate.estimateBuild(store, stage.plan(), zone)
+                .getRemainingBytes(createReport().progress().fraction());
     }
 
     /** Thread-safe. */

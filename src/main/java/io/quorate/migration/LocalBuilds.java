@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,13 +80,33 @@ public final class LocalBuilds implements AutoCloseable {
 
     /**
      * Suspends the unfinished builds if {@code availableBytes} is negative, so that their space goes to the log, and
-     * restarts a suspended build once it fits. A ready build is kept, because the cut-over may already count on it.
+     * restarts a suspended build once it fits beside the others. A ready build is kept, because the cut-over may already count on it.
      */
     public void adaptToDiskSpace(long availableBytes) {
-        for (LocalBuild build : builds.values()) {
-            if (build.findBuilder().isPresent() && availableBytes < 0) {
+        Map<Boolean, List<LocalBuild>> buildsByActivity = builds.values().stream()
+                .collect(Collectors.partitioningBy(build -> build.findBuilder().isPresent()));
+        List<LocalBuild> activeBuilds = buildsByActivity.getOrDefault(true, List.of());
+        List<LocalBuild> suspendedBuilds = buildsByActivity.getOrDefault(false, List.of());
+        if (availableBytes < 0) {
+            for (LocalBuild build : activeBuilds) {
                 var _ = applyExecutor.submit(batch -> suspendBuild(build, batch));
-            } else if (build.findBuilder().isEmpty() && availableBytes > build.estimateRequiredBytes(store)) {
+            }
+        } else if (!suspendedBuilds.isEmpty()) {
+            restartBuildsWithin(
+                    suspendedBuilds,
+                    availableBytes
+                            - activeBuilds.stream()
+                                    .mapToLong(build -> build.estimateRemainingBytes(store))
+                                    .sum());
+        }
+    }
+
+    private void restartBuildsWithin(List<LocalBuild> suspendedBuilds, long availableBytes) {
+        long unclaimedBytes = availableBytes;
+        for (LocalBuild build : suspendedBuilds) {
+            long requiredBytes = build.estimateRemainingBytes(store);
+            if (requiredBytes < unclaimedBytes) {
+                unclaimedBytes -= requiredBytes;
                 var _ = applyExecutor.submit(_ -> restartBuild(build));
             }
         }

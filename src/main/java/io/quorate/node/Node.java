@@ -65,6 +65,7 @@ public final class Node implements AutoCloseable {
     private final TrafficMonitor traffic = new TrafficMonitor(registry);
     private final Pacer pacer = new Pacer();
     private final NodeOptions options;
+    private final DiskSpace diskSpace;
     private final DrainMarker drainMarker;
     private final NodeStorage storage;
     private final Store store;
@@ -77,6 +78,7 @@ public final class Node implements AutoCloseable {
 
     private Node(NodeOptions options) throws IOException {
         this.options = options;
+        diskSpace = new DiskSpace(options.getDataDirectory().root());
         drainMarker = new DrainMarker(options.config().dataDirectory());
         NodeConfig config = options.config();
         DataDirectory directory = options.getDataDirectory();
@@ -177,11 +179,7 @@ public final class Node implements AutoCloseable {
                         driver.getMessenger(),
                         events::record),
                 new MigrationService.LocalResources(
-                        store,
-                        applyLoop,
-                        pacer,
-                        directory.getMigrationDirectory(),
-                        DiskSpace.ofDirectory(directory.root())),
+                        store, applyLoop, pacer, directory.getMigrationDirectory(), diskSpace),
                 writeGate));
     }
 
@@ -231,6 +229,7 @@ public final class Node implements AutoCloseable {
                         drainMarker,
                         events::listEvents,
                         List::of,
+                        diskSpace,
                         faults));
         RecoveryEndpoints.registerRoutes(routes, driver.getReplica(), snapshotServer);
         resources.register(HttpServer.start(options.config().httpAddress(), tls, routes));

@@ -10,6 +10,7 @@ public enum Collation {
     UTF8MB4_0900_BIN(309, CharacterSet.UTF8MB4),
     UTF8MB4_GENERAL_CI(45, CharacterSet.UTF8MB4),
     UTF8MB4_UNICODE_CI(224, CharacterSet.UTF8MB4),
+    UTF8MB4_UNICODE_520_CI(246, CharacterSet.UTF8MB4),
     UTF8MB4_BIN(46, CharacterSet.UTF8MB4),
     UTF8MB3_GENERAL_CI(33, CharacterSet.UTF8MB3),
     UTF8MB3_UNICODE_CI(192, CharacterSet.UTF8MB3),
@@ -65,7 +66,10 @@ public enum Collation {
 
     /** Returns whether the weights are those of the Unicode Collation Algorithm. */
     public boolean usesUnicodeAlgorithm() {
-        return this == UTF8MB4_0900_AI_CI || this == UTF8MB4_UNICODE_CI || this == UTF8MB3_UNICODE_CI;
+        return this == UTF8MB4_0900_AI_CI
+                || this == UTF8MB4_UNICODE_CI
+                || this == UTF8MB4_UNICODE_520_CI
+                || this == UTF8MB3_UNICODE_CI;
     }
 
     public boolean isCaseInsensitive() {

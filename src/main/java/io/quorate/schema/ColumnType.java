@@ -10,7 +10,7 @@ import java.util.List;
  * The type of a column or an expression.
  *
  * @param length characters of CHAR and VARCHAR, bytes of BINARY and VARBINARY, precision of DECIMAL, 1 for
- *     TINYINT(1), otherwise 0
+ *     TINYINT(1), the digits of a computed BIGINT if they are known, otherwise 0
  * @param scale fractional digits of DECIMAL, TIME, DATETIME and TIMESTAMP, otherwise 0
  * @param collation {@link Collation#BINARY} except for text, ENUM and JSON
  */
@@ -46,7 +46,12 @@ public record ColumnType(
         return new ColumnType(kind, length, scale, false, collation, List.of());
     }
 
-    public static ColumnType ofDecimal(int precision, int scale) {
+    /** Returns the type of a computed integer. Its digits decide the types that are derived from it, not its range. */
+public static ColumnType ofComputedInteger(int digitCount, boolean unsigned) {
+return of(TypeKind.BIGINT, Math.clamp(digitCount, 1, MAX_DECIMAL_PRECISION), 0).withUnsigned(unsigned);
+}
+
+public static ColumnType ofDecimal(int precision, int scale) {
         return of(TypeKind.DECIMAL, precision, scale);
     }
 
@@ -120,7 +125,7 @@ public record ColumnType(
             case SMALLINT -> 5;
             case MEDIUMINT -> unsigned ? 8 : 7;
             case INT -> 10;
-            case BIGINT -> unsigned ? 20 : 19;
+            case BIGINT -> length > 0 ? length : unsigned ? 20 : 19;
             case FLOAT -> 12;
             case DOUBLE -> 22;
             default -> length;

@@ -13,6 +13,8 @@ public final class DefinitionCodec {
     private static final int CURRENT_TIMESTAMP_DEFAULT = 2;
     private static final int AUTO_INCREMENT_DEFAULT = 3;
     private static final int DROPPED_DEFAULT = 4;
+    private static final int CONSTANT_EXPRESSION_DEFAULT = 5;
+    private static final int CALL_DEFAULT = 6;
 
     private DefinitionCodec() {}
 
@@ -85,6 +87,16 @@ public final class DefinitionCodec {
             case ColumnDefault.None() -> output.writeByte(NO_DEFAULT);
             case ColumnDefault.CurrentTimestamp() -> output.writeByte(CURRENT_TIMESTAMP_DEFAULT);
             case ColumnDefault.AutoIncrement() -> output.writeByte(AUTO_INCREMENT_DEFAULT);
+            case ColumnDefault.ConstantExpression expression -> {
+                output.writeByte(CONSTANT_EXPRESSION_DEFAULT);
+                output.writeString(expression.text());
+                ValueCodec.writeValue(column.type(), expression.value(), output);
+            }
+            case ColumnDefault.Call call -> {
+                output.writeByte(CALL_DEFAULT);
+                output.writeString(call.function().name());
+                output.writeVarInt(call.scale());
+            }
             case ColumnDefault.Constant(Object value) -> {
                 output.writeByte(CONSTANT_DEFAULT);
                 ValueCodec.writeValue(column.type(), value, output);
@@ -115,6 +127,10 @@ public final class DefinitionCodec {
             case NO_DEFAULT -> new ColumnDefault.None();
             case CURRENT_TIMESTAMP_DEFAULT -> new ColumnDefault.CurrentTimestamp();
             case AUTO_INCREMENT_DEFAULT -> new ColumnDefault.AutoIncrement();
+            case CONSTANT_EXPRESSION_DEFAULT ->
+                new ColumnDefault.ConstantExpression(input.readString(), ValueCodec.readValue(type, input));
+            case CALL_DEFAULT ->
+                new ColumnDefault.Call(ColumnDefault.Function.valueOf(input.readString()), input.readVarInt());
             case CONSTANT_DEFAULT -> new ColumnDefault.Constant(requireNonNull(ValueCodec.readValue(type, input)));
             default -> throw new IllegalArgumentException("unknown column default: tag=" + tag);
         };

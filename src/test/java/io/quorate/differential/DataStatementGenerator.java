@@ -3,6 +3,7 @@ package io.quorate.differential;
 import static java.util.stream.Collectors.joining;
 
 import io.quorate.schema.Column;
+import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RandomSchemas;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -134,7 +135,12 @@ final class DataStatementGenerator {
     private String generateIndexHint() {
         return random.nextBoolean()
                 ? ""
-                : " FORCE INDEX (" + schemas.chooseElement(table.indexes()).name() + ")";
+                : " FORCE INDEX ("
+                        + schemas.chooseElement(table.indexes().stream()
+                                        .filter(IndexDefinition::visible)
+                                        .toList())
+                                .name()
+                        + ")";
     }
 
     private String generateAggregates() {

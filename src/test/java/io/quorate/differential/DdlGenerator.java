@@ -53,7 +53,7 @@ final class DdlGenerator {
         Collation collation = schemas.chooseTextCollation();
         String collationClause = "CHARACTER SET %s COLLATE %s"
                 .formatted(collation.getCharacterSet().getSqlName(), collation.getSqlName());
-        return switch (random.nextInt(18)) {
+        return switch (random.nextInt(21)) {
             case 0, 1, 2 ->
                 "ADD COLUMN " + defineColumn(generateName("n"), schemas.generateType(), random.nextBoolean())
                         + generatePosition(table);
@@ -75,6 +75,10 @@ final class DdlGenerator {
             case 13 -> "DROP INDEX " + index;
             case 14 -> "RENAME INDEX " + index + " TO " + generateName("k");
             case 15 -> "DROP PRIMARY KEY, ADD PRIMARY KEY " + generateKeyParts(table);
+            case 17 -> "ALTER INDEX " + index + (random.nextBoolean() ? " VISIBLE" : " INVISIBLE");
+            case 18 -> "DROP CONSTRAINT " + index;
+            case 19 ->
+                "MODIFY " + table.getIndexColumns(table.primaryKey()).getFirst().name() + " BIGINT AUTO_INCREMENT";
             case 16 -> "CONVERT TO " + collationClause;
             default -> random.nextBoolean() ? "DEFAULT " + collationClause : "COMMENT 'it''s'";
         };
@@ -100,9 +104,14 @@ final class DdlGenerator {
     }
 
     private String generateKeyParts(TableDefinition table) {
-        return Stream.generate(() -> schemas.chooseElement(table.columns()).name())
+        return Stream.generate(() -> schemas.chooseElement(table.columns()))
                 .limit(random.nextInt(1, 4))
                 .distinct()
+                .map(column -> column.name()
+                        + (random.nextInt(column.type().kind().isString() ? 2 : 20) == 0
+                                ? "(" + schemas.chooseElement(List.of(1, 2, 3, 8, 100, 1000)) + ")"
+                                : "")
+                        + (random.nextInt(4) == 0 ? " DESC" : ""))
                 .collect(joining(", ", "(", ")"));
     }
 

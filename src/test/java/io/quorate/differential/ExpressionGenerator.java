@@ -40,16 +40,21 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
                     CAST({n} AS UNSIGNED); CAST({a} AS DECIMAL(12,3)); CAST({a} AS DOUBLE); LENGTH({s}); CHAR_LENGTH({s})
                     ASCII({s}); CRC32({s}); STRCMP({s}, {s}); LOCATE({s}, {s}); MONTH({d}); DAY({d}); HOUR({t}); MINUTE({d})
                     DAYOFWEEK({d}); DAYOFYEAR({d}); WEEK({d}); TO_DAYS({d}); DATEDIFF({d}, {d}); TIME_TO_SEC({t})
-                    TIMESTAMPDIFF({u}, {d}, {d}); UNIX_TIMESTAMP({d})"""),
+                    TIMESTAMPDIFF({u}, {d}, {d}); UNIX_TIMESTAMP({d}); MOD({n}, {i}); IFNULL({n}, {n}); ({n} ^ {i}); BIT_COUNT({n})
+                    BIT_LENGTH({s}); INSTR({s}, {s}); FIELD({s}, {s}, {s}); FIND_IN_SET({s}, 'a,b,A'); WEEKDAY({d}); QUARTER({d})
+                    YEARWEEK({d}); SECOND({t}); MICROSECOND({d}); EXTRACT({u} FROM {d})"""),
             STRING, splitTemplates("""
                     CONCAT({s}, {a}); CONCAT_WS('-', {a}, {s}); UPPER({s}); LOWER({s}); LEFT({s}, {i}); RIGHT({s}, {i})
                     SUBSTRING({s}, {i}); SUBSTRING({s}, {i}, {i}); TRIM({s}); LTRIM({s}); RTRIM({s}); REVERSE({s})
                     REPLACE({s}, 'a', {s}); REPEAT({s}, {i}); LPAD({s}, {i}, 'xy'); SUBSTRING_INDEX({s}, 'a', {i}); HEX({s})
                     SHA2({s}, 256); IFNULL({s}, {a}); IF({p}, {s}, {s}); CAST({a} AS CHAR); CAST({s} AS BINARY)
-                    CASE {n} WHEN {n} THEN {s} ELSE {s} END; DATE_FORMAT({d}, '%Y-%m-%d %H:%i:%s.%f %a %j')"""),
+                    CASE {n} WHEN {n} THEN {s} ELSE {s} END; DATE_FORMAT({d}, '%Y-%m-%d %H:%i:%s.%f %a %j')
+                    RPAD({s}, {i}, {s}); ELT({i}, {s}, {s}); TO_BASE64({s}); TRIM(LEADING 'a' FROM {s}); NULLIF({s}, {s})
+                    DAYNAME({d}); MONTHNAME({d})"""),
             DATE_TIME, splitTemplates("""
                     DATE({d}); LAST_DAY({d}); DATE_ADD({d}, INTERVAL {i} {u}); ({d} - INTERVAL {i} {u}); CAST({d} AS DATE)
-                    CAST({d} AS DATETIME(3)); COALESCE({d}, {d}); IF({p}, {d}, {d})"""),
+                    CAST({d} AS DATETIME(3)); COALESCE({d}, {d}); IF({p}, {d}, {d}); TIMESTAMPADD({u}, {i}, {d}); TIMESTAMP({d})
+                    GREATEST({d}, {d}); CONVERT_TZ({d}, '+00:00', '+02:00')"""),
             TIME, splitTemplates("TIME({d}); CAST({t} AS TIME(2)); TIMEDIFF({t}, {t}); IFNULL({t}, {t})"),
             PREDICATE, splitTemplates("""
                     ({n} {c} {n}); ({s} {c} {s}); ({d} {c} {d}); ({t} {c} {t}); ({n} BETWEEN {n} AND {n})
@@ -92,13 +97,11 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
                 + switch (column.type().kind() == TypeKind.JSON ? 0 : random.nextInt(7)) {
                     case 0 -> random.nextBoolean() ? " IS NULL" : " IS NOT NULL";
                     case 1 -> " BETWEEN " + literals.get() + " AND " + literals.get();
-                    // In MySQL, IN with a TIME literal in its list misses rows that = finds, so these lists have
-                    // strings.
-                    case 2 ->
-                        Stream.generate(literals)
-                                .limit(4)
-                                .collect(joining(", ", " IN (", ")"))
-                                .replace("TIME '", "'");
+                    // In MySQL, IN with a TIME literal or parameter misses rows that = finds.
+                    case 2 -> {
+String list = Stream.generate(literals).limit(4).collect(joining(", ", " IN (", ")"));
+yield column.type().kind() == TypeKind.TIME ? list.replaceAll("(TIME )?'", "\"") : list;
+}
                     default -> " " + generateExpression('c', 0) + " " + literals.get();
                 };
     }

@@ -22,7 +22,14 @@ sealed interface Outcome {
 
     record Update(long affectedRows) implements Outcome {}
 
-    record Failure(int errorCode, String message) implements Outcome {}
+    record Failure(int errorCode, String message) implements Outcome {
+        static Failure of(String sql, SQLException error) {
+            if (error.getErrorCode() == 0) {
+                throw new AssertionError("driver error in " + sql, error);
+            }
+            return new Failure(Mysql9Changes.translateErrorCode(error), error.getMessage());
+        }
+    }
 
     default boolean matches(Outcome other) {
         return this instanceof Failure failure ? other.hasErrorCode(failure.errorCode()) : equals(other);
@@ -51,19 +58,38 @@ sealed interface Outcome {
                     ? readRows(statement.getResultSet(), !sql.startsWith("SHOW") && !sql.contains("information_schema"))
                     : new Update(statement.getLargeUpdateCount());
         } catch (SQLException e) {
-            if (e.getErrorCode() == 0) {
-                throw new AssertionError("driver error in " + sql, e);
-            }
-            return new Failure(e.getErrorCode(), e.getMessage());
+            return Failure.of(sql, e);
         }
     }
 
-    private static Rows readRows(ResultSet result, boolean withTypes) throws SQLException {
+    /** Reads integers by value, because the width of a computed one may differ, and other values as their bytes. */
+    static Rows readBinaryRows(ResultSet result) throws SQLException {
+        List<String> columns = describeColumns(result, true);
+        List<List<String>> rows = new ArrayList<>();
+        while (result.next()) {
+            List<String> row = new ArrayList<>();
+            for (int column = 1; column <= columns.size(); column++) {
+                row.add(
+                        result.getMetaData().getColumnTypeName(column).contains("INT")
+                                ? String.valueOf(result.getObject(column))
+                                : describeValue(result.getBytes(column)));
+            }
+            rows.add(row);
+        }
+        return new Rows(columns, rows);
+    }
+
+    private static List<String> describeColumns(ResultSet result, boolean withTypes) throws SQLException {
         ResultSetMetaData metadata = result.getMetaData();
         List<String> columns = new ArrayList<>();
         for (int column = 1; column <= metadata.getColumnCount(); column++) {
             columns.add(metadata.getColumnLabel(column) + (withTypes ? " " + describeType(metadata, column) : ""));
         }
+        return columns;
+    }
+
+    private static Rows readRows(ResultSet result, boolean withTypes) throws SQLException {
+        List<String> columns = describeColumns(result, withTypes);
         List<List<String>> rows = new ArrayList<>();
         // The driver's own rows hold the bytes that the server sent, which its getters would reformat.
         ((ResultSetImpl) result)

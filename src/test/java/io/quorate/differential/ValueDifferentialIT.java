@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares collations, coercion and column conversion with a real MySQL server, without a cluster. */
 class ValueDifferentialIT {
     @RegisterExtension
-    static final MysqlServer MYSQL = MysqlServer.ofReferenceVersion();
+    static final MysqlServer MYSQL = new MysqlServer();
 
     private final List<String> differences = new ArrayList<>();
     private Connection connection;

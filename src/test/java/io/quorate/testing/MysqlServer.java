@@ -1,6 +1,5 @@
 package io.quorate.testing;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -8,7 +7,6 @@ import io.quorate.cluster.local.PortReservation;
 import io.quorate.platform.Directories;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,24 +24,10 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 /** A temporary MySQL server for a static {@code @RegisterExtension} field. Without mysqld, the class is skipped. */
 public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     private final String password = UUID.randomUUID().toString();
-    private final String versionPrefix;
+
     private Path directory;
     private PortReservation ports;
     private Process process;
-
-    /** Accepts any version of MySQL. */
-    public MysqlServer() {
-        this("");
-    }
-
-    private MysqlServer(String versionPrefix) {
-        this.versionPrefix = versionPrefix;
-    }
-
-    /** Accepts only the version whose behavior Quorate follows; others differ in error codes and rounding. */
-    public static MysqlServer ofReferenceVersion() {
-        return new MysqlServer("8.4.");
-    }
 
     /** Returns a MySQL program from {@code $QUORATE_MYSQL_HOME/bin} or {@code $PATH}. */
     public static Optional<Path> findProgram(String name) {
@@ -71,10 +55,9 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     @Override
     public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
         Path program = findProgram("mysqld").orElse(null);
-        if (program == null || !readVersion(program).contains(" Ver " + versionPrefix)) {
-            String reason =
-                    "SKIPPED %s: no mysqld of version %s* in $QUORATE_MYSQL_HOME/bin or $PATH; .ci/run shows how to install it"
-                            .formatted(context.getDisplayName(), versionPrefix);
+        if (program == null) {
+            String reason = "SKIPPED %s: no mysqld in $QUORATE_MYSQL_HOME/bin or $PATH; .ci/run shows how to install it"
+                    .formatted(context.getDisplayName());
             System.err.println(reason);
             abort(reason);
         }
@@ -98,14 +81,6 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
             process.destroyForcibly().waitFor();
             ports.close();
             Directories.deleteRecursively(directory);
-        }
-    }
-
-    private static String readVersion(Path program) throws IOException {
-        try (InputStream output = new ProcessBuilder(program.toString(), "--no-defaults", "--version")
-                .start()
-                .getInputStream()) {
-            return new String(output.readAllBytes(), UTF_8);
         }
     }
 

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
         description = "Measure a group under load and faults, and check every answer.",
         subcommands = {
             MainJobCommand.class,
+            ChangesCommand.class,
             LoadCommand.class,
             FailoverGapCommand.class,
             ReplicaDelayCommand.class,

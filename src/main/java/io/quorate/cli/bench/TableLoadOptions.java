@@ -19,7 +19,7 @@ final class TableLoadOptions {
             names = "--shape",
             paramLabel = "SHAPE",
             description = "The table: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
-    private TableShape shape = TableShape.ORDERS;
+    private TableShape shape;
 
     @Option(
             names = "--change",
@@ -72,6 +72,14 @@ final class TableLoadOptions {
             names = "--no-verify",
             description = "Skip the final scan of the table, for tuning. The run is then not valid.")
     private boolean skipsVerification;
+
+    TableLoadOptions() {
+        this(TableShape.ORDERS);
+    }
+
+    TableLoadOptions(TableShape defaultShape) {
+        shape = defaultShape;
+    }
 
     BenchSettings createSettings(WorkloadCommand command) {
         LoadSettings load = new LoadSettings(

@@ -84,7 +84,7 @@ public record ColumnDefinition(
         long fractionLength = type.scale() == 0 ? 0 : type.scale() + 1;
         long characterBytes = valueCharset.getMaxBytesPerCharacter();
         return switch (type.kind().getFamily()) {
-            case INTEGER -> type.length() > 0 ? type.length() : type.getPrecision() + signLength;
+            case INTEGER -> type.equals(ColumnType.BOOLEAN) ? 1 : type.getPrecision() + signLength;
             case DECIMAL -> type.length() + signLength + (type.scale() == 0 ? 0 : 1);
             case FLOAT, DOUBLE -> type.getPrecision();
             case TEXT -> (type.kind().isLargeObject() ? type.getMaxByteLength() : type.length()) * characterBytes;

@@ -119,6 +119,10 @@ public final class ResultSetEncoder {
     }
 
     private static void writeTime(PacketWriter out, Duration value) {
+        if (value.isZero()) {
+            out.writeByte(0);
+            return;
+        }
         Duration magnitude = value.abs();
         int microseconds = magnitude.toNanosPart() / NANOS_PER_MICRO;
         out.writeByte(microseconds != 0 ? 12 : 8).writeByte(value.isNegative() ? 1 : 0);

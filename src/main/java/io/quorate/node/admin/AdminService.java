@@ -10,6 +10,7 @@ import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.WebResponse;
 import io.quorate.cluster.security.TlsContexts;
+import io.quorate.migration.DiskSpace;
 import io.quorate.node.replica.FaultInjection;
 import io.quorate.node.replica.Replica;
 import io.quorate.replication.NodeId;
@@ -33,6 +34,7 @@ public final class AdminService {
             DrainMarker drainMarker,
             Supplier<List<GroupEvent>> events,
             Supplier<List<String>> alerts,
+            DiskSpace diskSpace,
             @Nullable FaultInjection faultInjection) {}
 
     private AdminService() {}
@@ -67,6 +69,10 @@ public final class AdminService {
                         .setBlockedPeers(
                                 request.peers().stream().map(NodeId::new).collect(Collectors.toSet()),
                                 request.minMessageBytes()));
+        routes.addAction(NodeApi.LIMIT_DISK, request -> {
+            requireFaultInjection(node);
+            node.diskSpace().injectLimit(request.availableBytes());
+        });
     }
 
     private static WebResponse answerCheck(NodeStatus status, Predicate<NodeStatus> check) {

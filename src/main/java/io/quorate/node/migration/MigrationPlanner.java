@@ -128,11 +128,37 @@ final class MigrationPlanner {
 
     Optional<String> findDiskShortage(BuildEstimate estimate) {
         List<Member> voters = reports.listVoters();
+        Map<Long, BuildEstimate> runningBuilds = estimateRunningBuilds();
         Map<String, Long> availableBytes = new HashMap<>();
         for (Member voter : voters) {
             reports.findReport(voter)
-                    .ifPresent(report -> availableBytes.put(voter.id().name(), report.availableDiskBytes()));
+                    .ifPresent(report -> availableBytes.put(
+                            voter.id().name(), report.availableDiskBytes() - sumRemainingBytes(runningBuilds, report)));
         }
         return estimate.findDiskShortage(availableBytes, voters.size());
+    }
+
+    /** Returns the estimate of each running migration by its build id. */
+    private Map<Long, BuildEstimate> estimateRunningBuilds() {
+        Map<Long, BuildEstimate> estimates = new HashMap<>();
+        for (Migration migration : migrations.get().listUnfinished()) {
+            if (migration.stage() instanceof Stage.Running(long buildId, MigrationPlan plan)) {
+                estimates.put(
+                        buildId,
+                        BuildEstimate.estimateBuild(
+                                store, plan, migration.spec().zone()));
+            }
+        }
+        return estimates;
+    }
+
+    /** Returns the space that the running builds have yet to take on the node that sent {@code report}. */
+    private static long sumRemainingBytes(Map<Long, BuildEstimate> runningBuilds, MigrationMessage.Report report) {
+        return runningBuilds.entrySet().stream()
+                .mapToLong(entry -> entry.getValue()
+                        .getRemainingBytes(report.findBuild(entry.getKey())
+                                .map(build -> build.progress().fraction())
+                                .orElse(0.0)))
+                .sum();
     }
 }

@@ -112,7 +112,8 @@ final class ConditionAnalyzer {
         }
         List<Expression> operands = binder.bindAll(operandNodes);
         Expression column = operands.getFirst();
-        if ((operator == KeyCondition.Operator.LIKE && !column.getKind().isString())
+        if (column.getKind() == TypeKind.JSON
+                || (operator == KeyCondition.Operator.LIKE && !column.getKind().isString())
                 || (column.getKind() == TypeKind.ENUM && !operator.isEquality())) {
             return List.of();
         }

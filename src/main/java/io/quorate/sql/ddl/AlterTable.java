@@ -73,6 +73,14 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
             case ColumnDefault.Constant(Object value) -> value;
             case ColumnDefault.CurrentTimestamp() ->
                 Coercion.coerce(Temporals.truncateInstant(now, column.type().scale()), column, zone, 0);
+            case ColumnDefault.ConstantExpression expression -> expression.value();
+            case ColumnDefault.Call call
+            when call.function().isConstantInStatement() ->
+                Coercion.coerce(call.computeValue(now, zone), column, zone, 0);
+            // Each node would compute other values for the existing rows.
+            case ColumnDefault.Call call ->
+                throw SqlException.unsupported("ADD COLUMN with DEFAULT (" + call.toSql()
+                        + "); add the column, then use SET DEFAULT and UPDATE");
             case ColumnDefault.AutoIncrement() -> null;
             default -> column.nullable() || needsZeroDate ? null : Coercion.getImplicitDefault(column.type());
         };

@@ -68,8 +68,7 @@ final class ColumnListEditor {
                 if (clause != null && column.isAutoIncrement()) {
                     throw SqlException.unsupported("SET DEFAULT on an AUTO_INCREMENT column");
                 }
-                if (clause != null) {
-                    DefaultClause.checkAcceptsDefault(column);
+                if (clause != null) { DefaultClause.checkAcceptsDefault(column);
                     yield column.withDefault(clause.resolveDefault(column, zone));
                 }
                 yield column.isAutoIncrement() ? column : column.withDefault(new ColumnDefault.Dropped());
@@ -104,9 +103,14 @@ final class ColumnListEditor {
 
     private Column convertColumn(Column column) {
         Column converted = column.withType(TypeSpecification.convertType(column, tableCollation));
-        return column.defaultValue() instanceof ColumnDefault.Constant(Object value)
-                ? converted.withDefault(new DefaultClause.Literal(value).resolveDefault(converted, zone))
-                : converted;
+        return switch (column.defaultValue()) {
+            case ColumnDefault.Constant(Object value) ->
+                converted.withDefault(new DefaultClause.Literal(value).resolveDefault(converted, zone));
+            case ColumnDefault.ConstantExpression expression ->
+                converted.withDefault(new DefaultClause.ConstantExpression(expression.text(), expression.value())
+                        .resolveDefault(converted, zone));
+            default -> converted;
+        };
     }
 
     private int getPosition(List<Column> candidates, String name) {

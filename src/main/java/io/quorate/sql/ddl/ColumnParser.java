@@ -5,13 +5,10 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
-import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.parse.ReservedWords;
 import io.quorate.sql.parse.Token;
 import io.quorate.sql.parse.TokenCursor;
-import io.quorate.sql.parse.TokenType;
-import io.quorate.sql.syntax.Node;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -174,9 +171,10 @@ final class ColumnParser {
         } else if (cursor.acceptKeywords("NULL")) {
             nullable = true;
         } else if (cursor.acceptKeywords("DEFAULT")) {
-            defaultValue = readDefault(cursor);
+            defaultValue = DefaultParser.readDefault(cursor);
         } else if (cursor.acceptKeywords("ON", "UPDATE")) {
-            onUpdate = acceptCurrentTimestamp(cursor).orElseThrow(() -> cursor.createSyntaxError(cursor.peekToken(0)));
+            onUpdate = DefaultParser.acceptCurrentTimestamp(cursor)
+                    .orElseThrow(() -> cursor.createSyntaxError(cursor.peekToken(0)));
         } else if (cursor.acceptKeywords("AUTO_INCREMENT")) {
             autoIncrement = true;
             nullable = false;
@@ -206,44 +204,5 @@ final class ColumnParser {
             collation = collation.mergeWith(clause);
         }
         return clause != null;
-    }
-
-    static DefaultClause readDefault(TokenCursor cursor) {
-        if (cursor.acceptKeywords("(")) {
-            throw SqlException.unsupported("expressions as default values");
-        }
-        return acceptCurrentTimestamp(cursor).map(DefaultClause.class::cast).orElseGet(() -> readLiteral(cursor));
-    }
-
-    private static DefaultClause readLiteral(TokenCursor cursor) {
-        DdlTokens.refuseKeywords(cursor, "default literal of type", Set.of("DATE", "TIME", "TIMESTAMP"));
-        boolean negative = !cursor.acceptKeywords("+") && cursor.acceptKeywords("-");
-        Token token = cursor.readToken();
-        if (negative && token.type() != TokenType.NUMBER) {
-            throw cursor.createSyntaxError(token);
-        }
-        return switch (token.value()) {
-            case Node.Literal literal
-            when negative && literal.value() instanceof Number number ->
-                new DefaultClause.Literal(Numbers.negateNumber(number));
-            case Node.Literal literal -> new DefaultClause.Literal(literal.value());
-            case Node.HexLiteral literal -> new DefaultClause.HexLiteral(literal.value());
-            case String _ when token.hasText("NULL") -> new DefaultClause.Literal(null);
-            case String _ when token.hasText("TRUE") -> new DefaultClause.Literal(1L);
-            case String _ when token.hasText("FALSE") -> new DefaultClause.Literal(0L);
-            case null, default -> throw cursor.createSyntaxError(token);
-        };
-    }
-
-    private static Optional<DefaultClause.CurrentTimestamp> acceptCurrentTimestamp(TokenCursor cursor) {
-        if (!cursor.acceptAny("CURRENT_TIMESTAMP", "NOW", "LOCALTIME", "LOCALTIMESTAMP")) {
-            return Optional.empty();
-        }
-        int scale = 0;
-        if (!cursor.acceptKeywords("(", ")") && cursor.acceptKeywords("(")) {
-            scale = Math.clamp(DdlTokens.readUnsignedInteger(cursor), -1, Integer.MAX_VALUE);
-            cursor.expectKeywords(")");
-        }
-        return Optional.of(new DefaultClause.CurrentTimestamp(scale));
     }
 }

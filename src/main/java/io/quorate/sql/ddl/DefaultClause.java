@@ -45,6 +45,34 @@ public sealed interface DefaultClause {
         }
     }
 
+    /** A constant in parentheses. MySQL checks it only when an INSERT uses it. */
+    record ConstantExpression(String text, @Nullable Object value) implements DefaultClause {
+        @Override
+        public ColumnDefault resolveDefault(Column column, ZoneId zone) {
+            checkAcceptsExpression(column);
+            try {
+                return new ColumnDefault.ConstantExpression(text, Coercion.coerce(value, column, zone, 0));
+            } catch (SqlException e) {
+                throw SqlException.unsupported("a default expression that does not fit its column: " + e.getMessage());
+            }
+        }
+    }
+
+    /** A function call in parentheses. */
+    record Call(ColumnDefault.Function function, int scale) implements DefaultClause {
+        @Override
+        public ColumnDefault resolveDefault(Column column, ZoneId zone) {
+            checkAcceptsExpression(column);
+            return new ColumnDefault.Call(function, scale);
+        }
+    }
+
+    private static void checkAcceptsExpression(Column column) {
+        if (column.isAutoIncrement()) {
+            throw createInvalidDefaultError(column, null);
+        }
+    }
+
     /** A hexadecimal or bit literal: a number for a numeric column, otherwise a byte string. */
     record HexLiteral(Binary value) implements DefaultClause {
         @Override

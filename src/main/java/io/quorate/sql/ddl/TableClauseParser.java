@@ -189,7 +189,7 @@ final class TableClauseParser {
         cursor.expectKeywords("SET");
         DdlTokens.refuseKeywords(cursor, "ALTER COLUMN ... SET", Set.of("VISIBLE", "INVISIBLE"));
         cursor.expectKeywords("DEFAULT");
-        return new TableClause.AlterDefault(name, ColumnParser.readDefault(cursor));
+        return new TableClause.AlterDefault(name, DefaultParser.readDefault(cursor));
     }
 
     private TableClause readRename(Supplier<TableName> tableNameReader) {

@@ -8,6 +8,7 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Uuids;
 import io.quorate.schema.value.ValueFormat;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -15,8 +16,6 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,12 +29,6 @@ final class EncodingFunctions {
     private static final int UUID_BYTES = 16;
     private static final Pattern UUID_TEXT = Pattern.compile(
             "\\{?(\\p{XDigit}{8})-?(\\p{XDigit}{4})-?(\\p{XDigit}{4})-?(\\p{XDigit}{4})-?(\\p{XDigit}{12})}?");
-
-    /** The 100 ns intervals from the start of the Gregorian calendar to 1970. */
-    private static final long UUID_EPOCH_OFFSET = 0x01B21DD213814000L;
-
-    private static final long UUID_NODE = UUID.randomUUID().getLeastSignificantBits();
-    private static final AtomicLong LAST_UUID_TIME = new AtomicLong();
 
     private EncodingFunctions() {}
 
@@ -86,7 +79,10 @@ final class EncodingFunctions {
                 1,
                 call -> call.bindFunction(ColumnType.BIGINT_UNSIGNED, EncodingFunctions::computeCrc32, BYTES));
         registry.define(
-                "UUID", 0, call -> call.bindStringFunction(_ -> generateUuid()).markVolatile());
+                "UUID",
+                0,
+                call -> call.bindStringFunction(_ -> Uuids.generateUuid().toString())
+                        .markVolatile());
         registry.define(
                 "UUID_TO_BIN",
                 1,
@@ -179,13 +175,6 @@ final class EncodingFunctions {
         CRC32 checksum = new CRC32();
         checksum.update(arguments.getBytes(0));
         return checksum.getValue();
-    }
-
-    /** Returns a version 1 UUID, whose time fields increase within the process. */
-    private static String generateUuid() {
-        long time = LAST_UUID_TIME.accumulateAndGet(
-                System.currentTimeMillis() * 10_000 + UUID_EPOCH_OFFSET, (last, now) -> Math.max(last + 1, now));
-        return new UUID((time << 32) | ((time >>> 16) & 0xFFFF_0000L) | 0x1000 | (time >>> 48), UUID_NODE).toString();
     }
 
     private static Object parseUuid(Arguments arguments) {

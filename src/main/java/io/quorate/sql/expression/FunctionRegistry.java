@@ -39,7 +39,7 @@ final class FunctionRegistry {
                     ErrorCode.INCORRECT_PARAMETER_COUNT,
                     "Incorrect parameter count in the call to native function '" + call.getName() + "'");
         }
-        return definition.binder().apply(call);
+        return ResultDigits.narrowType(call.getName(), definition.binder().apply(call));
     }
 
     /** Defines a function under each of the comma-separated {@code names}. */

@@ -22,7 +22,7 @@ final class NumericFunctions {
     private NumericFunctions() {}
 
     static void registerAll(FunctionRegistry registry) {
-        registry.define("ABS", 1, call -> bindUnary(call, type -> type, BigDecimal::abs, Math::abs));
+        registry.define("ABS", 1, call -> bindUnary(call, NumericFunctions::findAbsoluteType, BigDecimal::abs, Math::abs));
         registry.define(
                 "FLOOR",
                 1,
@@ -154,14 +154,19 @@ final class NumericFunctions {
                 .markVolatile();
     }
 
-    private static ColumnType findIntegralType(ColumnType type) {
+    private static ColumnType findAbsoluteType(ColumnType type) {
+return type.kind().isInteger() ? ColumnType.ofComputedInteger(type.getPrecision(), type.unsigned()) : type;
+}
+
+private static ColumnType findIntegralType(ColumnType type) {
+if (type.kind().isInteger()) { return ColumnType.BIGINT.withUnsigned(type.unsigned()); }
         int digits = Types.getIntegerDigits(type) + Integer.signum(type.scale());
         return digits <= MAX_BIGINT_DIGITS ? ColumnType.BIGINT : Types.createDecimalType(digits, 0);
     }
 
     private static Expression bindUnary(
             FunctionCall call,
-            UnaryOperator<ColumnType> decimalResultType,
+            UnaryOperator<ColumnType> exactResultType,
             UnaryOperator<BigDecimal> onExact,
             DoubleUnaryOperator onDouble) {
         Expression operand = Arithmetic.convertSingleOperand(call);
@@ -169,9 +174,7 @@ final class NumericFunctions {
             return operand.mapValue(
                     ColumnType.DOUBLE, (value, _) -> onDouble.applyAsDouble(((Number) value).doubleValue()));
         }
-        ColumnType type = operand.getKind().isInteger()
-                ? ColumnType.BIGINT.withUnsigned(operand.type().unsigned())
-                : decimalResultType.apply(operand.type());
+        ColumnType type = exactResultType.apply(operand.type());
         return operand.mapValue(
                 type,
                 (value, _) -> Arithmetic.fitExactResult(

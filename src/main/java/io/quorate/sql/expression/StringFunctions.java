@@ -348,15 +348,19 @@ final class StringFunctions {
         String[] members = arguments.getString(1).isEmpty()
                 ? new String[0]
                 : arguments.getString(1).split(",", -1);
+        // The comma makes trailing spaces significant, as they are in MySQL.
         return 1
                 + IntStream.range(0, members.length)
-                        .filter(index -> order.compare(members[index], target) == 0)
+                        .filter(index -> order.compare(members[index] + ",", target + ",") == 0)
                         .findFirst()
                         .orElse(-1);
     }
 
     private static Expression bindField(FunctionCall call) {
-        Expression[] keys = Predicates.createKeys(call.arguments(), call.getName());
+        // MySQL compares strings in the collation of the first one.
+Collation collation = call.getArgument(0).type().collation();
+boolean comparesStrings = call.arguments().stream().map(Expression::type).allMatch(Types::isStringLike);
+Expression[] keys = Predicates.createKeys(call.arguments().stream().map(argument -> comparesStrings ? Conversions.toStringOf(argument, collation) : Conversions.toNumber(argument)).toList(), call.getName());
         return call.createResult(ColumnType.BIGINT, (row, context) -> {
                     Object target = keys[0].evaluate(row, context);
                     for (int i = 1; target != null && i < keys.length; i++) {

@@ -73,7 +73,7 @@ public final class Types {
     static ColumnType inferLiteralType(@Nullable Object value, Collation collation) {
         return switch (value) {
             case null -> createStringType(0, Collation.BINARY);
-            case Long _ -> ColumnType.BIGINT;
+            case Long number -> ColumnType.ofComputedInteger(BigDecimal.valueOf(number).precision(), false);
             case BigInteger _ -> ColumnType.BIGINT_UNSIGNED;
             case BigDecimal decimal ->
                 createDecimalType(Math.max(decimal.precision() - decimal.scale(), 1), decimal.scale());
@@ -92,7 +92,8 @@ public final class Types {
     /** Returns a type that holds every value with the same class and {@linkplain #getValueScale scale}. */
     static ColumnType inferParameterType(@Nullable Object value, Collation collation) {
         return switch (value) {
-            case Text _ -> createStringType(MAX_VARCHAR_LENGTH, collation);
+            case Long _ -> ColumnType.BIGINT;
+case Text _ -> createStringType(MAX_VARCHAR_LENGTH, collation);
             case Binary _ -> createStringType(MAX_VARCHAR_LENGTH, Collation.BINARY);
             case BigDecimal decimal -> createDecimalType(ColumnType.MAX_DECIMAL_PRECISION, decimal.scale());
             case null, default -> inferLiteralType(value, collation);
@@ -146,16 +147,15 @@ public final class Types {
                     ? ColumnType.DOUBLE
                     : ColumnType.of(TypeKind.FLOAT);
         }
-        if (types.stream().allMatch(type -> type.kind().isInteger())) {
-            if (types.stream().map(ColumnType::unsigned).distinct().count() == 1) {
-                return Collections.max(
-                        types, Comparator.comparingInt(type -> type.kind().getByteWidth()));
-            }
-            if (!types.contains(ColumnType.BIGINT_UNSIGNED)) {
-                return ColumnType.BIGINT;
-            }
-        }
-        return createDecimalType(
-                types.stream().mapToInt(Types::getIntegerDigits).max().orElseThrow(), scale);
+        int integerDigits = types.stream().mapToInt(Types::getIntegerDigits).max().orElseThrow();
+if (types.stream().allMatch(type -> type.kind().isInteger())) {
+boolean unsigned = types.stream().allMatch(ColumnType::unsigned);
+ColumnType widest = Collections.max(types, Comparator.comparingInt(type -> type.kind().getByteWidth()));
+if (widest.kind() != TypeKind.BIGINT && (unsigned || types.stream().noneMatch(ColumnType::unsigned))) { return widest; }
+if (unsigned || types.stream().noneMatch(type -> type.kind() == TypeKind.BIGINT && type.unsigned())) {
+return ColumnType.ofComputedInteger(integerDigits, unsigned);
+}
+}
+return createDecimalType(integerDigits, scale);
     }
 }

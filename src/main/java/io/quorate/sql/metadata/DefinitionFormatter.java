@@ -76,6 +76,8 @@ public final class DefinitionFormatter {
                     case ColumnDefault.Dropped() -> "";
                     case ColumnDefault.Constant(Object value) -> " DEFAULT " + formatLiteral(value, type, zone);
                     case ColumnDefault.CurrentTimestamp() -> " DEFAULT " + formatCurrentTimestamp(type);
+                    case ColumnDefault.ConstantExpression expression -> " DEFAULT (" + expression.text() + ")";
+                    case ColumnDefault.Call call -> " DEFAULT (" + call.toSql() + ")";
                     case ColumnDefault.AutoIncrement() -> " AUTO_INCREMENT";
                 });
         if (column.onUpdateCurrentTimestamp()) {

@@ -146,6 +146,9 @@ record TableRows(TableDefinition table) {
             case ColumnDefault.Constant(Text text) -> new Text(CharacterSet.UTF8MB3.encodeText(text)).toString();
             case ColumnDefault.Constant(Object value) ->
                 ValueFormat.toText(value, column.type().scale(), zone, true).toString();
+            case ColumnDefault.ConstantExpression expression ->
+                expression.text().replace("\\", "\\\\").replace("'", "\\'");
+            case ColumnDefault.Call call -> call.toSql();
             case ColumnDefault.CurrentTimestamp() -> DefinitionFormatter.formatCurrentTimestamp(column.type());
             default -> null;
         };
@@ -162,14 +165,8 @@ record TableRows(TableDefinition table) {
         if (table.primaryKey().columnIds().contains(column.id())) {
             return "PRI";
         }
-        List<IndexDefinition> indexes = table.secondaryIndexes().stream()
-                .filter(index -> index.columnIds().getFirst() == column.id())
-                .toList();
-        if (indexes.stream()
-                .anyMatch(index -> index.unique() && index.columnIds().size() == 1)) {
-            return "UNI";
-        }
-        return indexes.isEmpty() ? "" : "MUL";
+        return table.secondaryIndexes().stream().filter(index -> index.parts().getFirst().columnId() == column.id()).findFirst()
+.map(index -> index.unique() && index.parts().size() == 1 ? "UNI" : "MUL").orElse("");
     }
 
     private static String describeExtra(Column column) {
@@ -177,7 +174,9 @@ record TableRows(TableDefinition table) {
         if (column.isAutoIncrement()) {
             extra.add("auto_increment");
         }
-        if (column.defaultValue() instanceof ColumnDefault.CurrentTimestamp) {
+        if (column.defaultValue() instanceof ColumnDefault.CurrentTimestamp
+                || column.defaultValue() instanceof ColumnDefault.ConstantExpression
+                || column.defaultValue() instanceof ColumnDefault.Call) {
             extra.add("DEFAULT_GENERATED");
         }
         if (column.onUpdateCurrentTimestamp()) {

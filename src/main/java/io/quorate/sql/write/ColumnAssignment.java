@@ -2,6 +2,8 @@ package io.quorate.sql.write;
 
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.value.Text;
+import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Evaluator;
@@ -11,6 +13,9 @@ import io.quorate.sql.plan.Scope;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.transaction.TableLayout;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +59,9 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
                 position,
                 switch (value) {
                     case Node.Default _ -> null;
+                    case Node.Parameter(int index)
+                    when targets.bindColumn(position).getKind().isString() ->
+                        (_, context) -> dropFractionalSeconds(context.getParameter(index));
                     // Coercion accepts any value, so the plan does not depend on the type of this parameter.
                     case Node.Parameter(int index) -> (_, context) -> context.getParameter(index);
                     default ->
@@ -62,6 +70,13 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
                                         targets.bindColumn(position).type())
                                 .evaluator();
                 });
+    }
+
+    /** MySQL stores a temporal parameter in a string column without its fraction. */
+    private static @Nullable Object dropFractionalSeconds(@Nullable Object value) {
+        return value instanceof LocalDateTime || value instanceof Duration
+                ? Text.of(ValueFormat.format(value, 0, ZoneOffset.UTC))
+                : value;
     }
 
     /** Applies the conversions that depend on the type of the expression, which its values do not carry. */

@@ -98,10 +98,10 @@ final class Insertion {
         return row;
     }
 
-    /** MySQL reports an omitted column without a default only after it has converted the row's values. */
-    private void fillColumnsWithoutDefault(@Nullable Object[] row) {
+    /** MySQL reports an omitted column without a default only after it has converted the row's values. A call such as UUID() is evaluated for each row. */
+    private void fillPerRowDefaults(@Nullable Object[] row) {
         for (int position : plan.omittedPositions()) {
-            if (!table.getColumn(position).hasDefault()) {
+            if (!table.getColumn(position).hasDefault() || table.getColumn(position).defaultValue() instanceof ColumnDefault.Call) {
                 row[position] = getDefaultValue(position);
             }
         }
@@ -126,7 +126,7 @@ final class Insertion {
     }
 
     private void insertRow(@Nullable Object[] row, int rowIndex) {
-        fillColumnsWithoutDefault(row);
+        fillPerRowDefaults(row);
         generatedId = 0;
         if (counterPosition >= 0
                 && (row[counterPosition] == null

@@ -53,6 +53,14 @@ final class RowEditor {
         return switch (column.defaultValue()) {
             case ColumnDefault.Constant(Object value) -> value;
             case ColumnDefault.CurrentTimestamp _ -> getCurrentTimestamp(column.type(), context);
+            case ColumnDefault.ConstantExpression expression -> expression.value();
+            case ColumnDefault.Call call ->
+                Coercion.coerceIgnoringErrors(
+                        call.computeValue(context.getStartTime(), context.getTimeZone()),
+                        column,
+                        context.getTimeZone(),
+                        0,
+                        context::reportInvalidData);
             case ColumnDefault.AutoIncrement _ -> 0L;
             case ColumnDefault.None _ when column.nullable() -> null;
             case ColumnDefault.None _, ColumnDefault.Dropped _ -> {

@@ -59,4 +59,8 @@ public record BenchSettings(
         Timing.sleep(warmUp);
         traffic.waitForBacklog();
     }
+
+    BenchSettings withChange(TableChange newChange, boolean newVerifiesTable) {
+        return new BenchSettings(shape, newChange, rowCount, seed, load, warmUp, newVerifiesTable, log);
+    }
 }

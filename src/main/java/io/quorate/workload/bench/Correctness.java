@@ -16,8 +16,16 @@ public record Correctness(LoadFindings.Summary clients, TableVerifier.Result tab
 
     /** Returns the checks that must pass under any fault. */
     public List<Check> listSafetyChecks() {
+        return Stream.concat(
+                        Stream.of(Check.requireAtLeast(
+                                "nodes_verified", table.nodes().size(), 1)),
+                        listViolationChecks().stream())
+                .toList();
+    }
+
+    /** Returns the safety checks that also apply if the table was not verified. */
+    List<Check> listViolationChecks() {
         return List.of(
-                Check.requireAtLeast("nodes_verified", table.nodes().size(), 1),
                 Check.requireNone("writes_lost_or_repeated", table.lostOrRepeatedWrites(), clients.lostRows()),
                 Check.requireNone("tables_or_indexes_that_differ", table.differences()),
                 Check.requireNone("reads_with_mixed_or_older_layout", clients.wrongLayouts()),

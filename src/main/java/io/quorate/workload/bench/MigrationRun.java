@@ -72,6 +72,11 @@ public final class MigrationRun {
         }
     }
 
+    /** Migrates the loaded table of {@code workload} without faults. */
+    static MigrationResult runOnTable(TargetGroup group, BenchSettings settings, TableWorkload workload) {
+        return new MigrationRun(group, settings, new FaultPlan.None(), workload).runMigration();
+    }
+
     private MigrationResult runMigration() {
         Optional<Long> initialEpoch = group.findAdmin().map(GroupAdmin::readEpoch);
         List<NodeObservation> replicas = new ArrayList<>(monitor.getNodes());

@@ -9,6 +9,7 @@ import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.NodeApi;
+import io.quorate.cluster.admin.migration.DryRunReport;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationRequest;
@@ -97,6 +98,13 @@ public record GroupAdmin(ClusterClient client, GroupConfig config) {
         MigrationRequest request = new MigrationRequest(
                 id, TableLayout.DATABASE, statement, true, maxRowsPerSecond, MigrationRequest.OnConflict.ROLLBACK);
         return client.callPrimary(config, MigrationApi.START, request, TIMEOUT);
+    }
+
+    /** Returns the report of a dry run of {@code statement}, which scans the table. */
+    public DryRunReport runDryRun(String statement, Duration timeout) {
+        MigrationRequest request = new MigrationRequest(
+                "dry-run", TableLayout.DATABASE, statement, false, 0, MigrationRequest.OnConflict.ROLLBACK);
+        return client.callPrimary(config, MigrationApi.DRY_RUN, request, timeout);
     }
 
     public GroupMigration readMigration(String id) {

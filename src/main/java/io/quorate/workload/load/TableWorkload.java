@@ -31,8 +31,17 @@ public final class TableWorkload implements AutoCloseable {
     public static TableWorkload loadTable(GroupEndpoints endpoints, TableModel model, LoadSettings settings) {
         int connectionCount = Math.min(2 * Runtime.getRuntime().availableProcessors(), MAX_LOADER_CONNECTION_COUNT);
         TableLoader.loadTable(endpoints.nodes(), model, connectionCount);
+        return openTable(endpoints, model, settings);
+    }
+
+    /** Uses a table that already has the rows and the source layout of {@code model}. */
+    public static TableWorkload openTable(GroupEndpoints endpoints, TableModel model, LoadSettings settings) {
         GroupEndpoints loadEndpoints = settings.textProtocol() ? endpoints.withTextProtocol() : endpoints;
         return new TableWorkload(model, new GroupMonitor(loadEndpoints, model, settings.getProbeInterval()));
+    }
+
+    public TableModel getModel() {
+        return model;
     }
 
     public GroupMonitor getMonitor() {

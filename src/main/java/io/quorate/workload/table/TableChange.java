@@ -1,14 +1,16 @@
 package io.quorate.workload.table;
 
-/** A kind of layout change: its ALTER TABLE clauses and the layout that must result. */
+/**
+ * A kind of layout change: its ALTER TABLE clauses and the layout that must result. Those after {@link #MAIN_JOB} can be applied to one table in this order.
+ */
 public enum TableChange {
     MAIN_JOB(
             "MODIFY customer_id BIGINT NOT NULL, MODIFY amount DECIMAL(14,4) NOT NULL, "
                     + "ADD COLUMN priority SMALLINT NOT NULL DEFAULT 0, ADD KEY by_status (status, created_at), ALGORITHM=COPY"),
-    ADD_COLUMN("ADD COLUMN priority SMALLINT NOT NULL DEFAULT 0"),
-    DROP_COLUMN("DROP COLUMN note"),
-    RENAME_COLUMN("RENAME COLUMN note TO remark"),
+    DROP_INDEX("DROP KEY by_quantity"),
+    DROP_COLUMN("DROP COLUMN coupon"),
     REORDER_COLUMNS("MODIFY quantity INT AFTER note"),
+    ADD_COLUMN("ADD COLUMN priority SMALLINT NOT NULL DEFAULT 0"),
     WIDEN_INTEGER("MODIFY customer_id BIGINT NOT NULL"),
     CHANGE_SIGNEDNESS("MODIFY customer_id INT UNSIGNED NOT NULL"),
     WIDEN_VARCHAR("MODIFY instructions VARCHAR(1000)"),
@@ -19,13 +21,16 @@ public enum TableChange {
     APPEND_ENUM_VALUE("MODIFY channel ENUM('web','shop','phone')"),
     REORDER_ENUM_VALUES("MODIFY channel ENUM('phone','shop','web')"),
     CHANGE_CHARACTER_SET("MODIFY note VARCHAR(16) CHARACTER SET utf8mb4"),
+    RENAME_COLUMN("RENAME COLUMN note TO remark"),
+    CONVERT_CHARACTER_SET("CONVERT TO CHARACTER SET utf8mb3"),
     CHANGE_COLLATION("MODIFY reference VARCHAR(24) COLLATE utf8mb4_bin NOT NULL"),
     NUMBER_TO_STRING("MODIFY quantity VARCHAR(12)"),
     STRING_TO_NUMBER("MODIFY postal_code INT"),
     ADD_INDEX("ADD KEY by_status (status, created_at)"),
     ADD_UNIQUE_INDEX("ADD UNIQUE KEY by_status_and_reference (status, reference)"),
-    DROP_INDEX("DROP KEY by_reference"),
-    RENAME_INDEX("RENAME KEY by_reference TO by_order_reference"),
+    ADD_PREFIX_INDEX("ADD KEY by_instructions (instructions(20))"),
+
+    RENAME_INDEX("RENAME KEY by_customer TO by_customer_and_time"),
     WIDEN_PRIMARY_KEY("MODIFY id BIGINT UNSIGNED NOT NULL AUTO_INCREMENT"),
     REPLACE_PRIMARY_KEY(
             "DROP PRIMARY KEY, DROP KEY by_reference, ADD PRIMARY KEY (reference), ADD UNIQUE KEY by_id (id)");
@@ -50,7 +55,7 @@ public enum TableChange {
                         "SMALLINT NOT NULL DEFAULT 0",
                         ColumnModel.Role.ADDED,
                         ValueGenerator.ofConstant(0)));
-            case DROP_COLUMN -> source.dropColumn("note");
+            case DROP_COLUMN -> source.dropColumn("coupon");
             case RENAME_COLUMN -> source.renameColumn("note", "remark");
             case REORDER_COLUMNS -> source.dropColumn("quantity").addColumn(source.getColumn("quantity"));
             case WIDEN_INTEGER -> source.modifyColumn("customer_id", "BIGINT NOT NULL");
@@ -63,13 +68,16 @@ public enum TableChange {
             case APPEND_ENUM_VALUE -> source.modifyColumn("channel", "ENUM('web','shop','phone')");
             case REORDER_ENUM_VALUES -> source.modifyColumn("channel", "ENUM('phone','shop','web')");
             case CHANGE_CHARACTER_SET -> source.modifyColumn("note", "VARCHAR(16) CHARACTER SET utf8mb4");
+            case CONVERT_CHARACTER_SET -> source;
             case CHANGE_COLLATION -> source.modifyColumn("reference", "VARCHAR(24) COLLATE utf8mb4_bin NOT NULL");
             case NUMBER_TO_STRING -> source.modifyColumn("quantity", "VARCHAR(12)");
             case STRING_TO_NUMBER -> source.modifyColumn("postal_code", "INT");
             case ADD_INDEX -> source.addIndex("by_status", "status", "created_at");
             case ADD_UNIQUE_INDEX -> source.addUniqueIndex("by_status_and_reference", "status", "reference");
-            case DROP_INDEX -> source.dropIndex("by_reference");
-            case RENAME_INDEX -> source.dropIndex("by_reference").addUniqueIndex("by_order_reference", "reference");
+            case ADD_PREFIX_INDEX -> source.addIndex("by_instructions", "instructions");
+            case DROP_INDEX -> source.dropIndex("by_quantity");
+            case RENAME_INDEX ->
+                source.dropIndex("by_customer").addIndex("by_customer_and_time", "customer_id", "created_at");
             case WIDEN_PRIMARY_KEY -> source.modifyColumn("id", "BIGINT UNSIGNED NOT NULL AUTO_INCREMENT");
             case REPLACE_PRIMARY_KEY ->
                 source.dropIndex("by_reference").replacePrimaryKey("reference").addUniqueIndex("by_id", "id");

@@ -21,10 +21,19 @@ public final class TableModel {
     private final WriteLedger ledger;
 
     public TableModel(TableShape shape, TableChange change, int rowCount, long seed) {
-        this.seed = ValueGenerator.mixBits(seed);
-        this.sourceLayout = shape.createLayout(rowCount);
+        this(shape.createLayout(rowCount), change, new WriteLedger(rowCount), ValueGenerator.mixBits(seed));
+    }
+
+    private TableModel(TableLayout sourceLayout, TableChange change, WriteLedger ledger, long mixedSeed) {
+        this.seed = mixedSeed;
+        this.sourceLayout = sourceLayout;
         this.targetLayout = change.applyTo(sourceLayout);
-        this.ledger = new WriteLedger(rowCount);
+        this.ledger = ledger;
+    }
+
+    /** Returns the model of the same rows for {@code nextChange}, which follows this model's change. */
+    public TableModel withNextChange(TableChange nextChange) {
+        return new TableModel(targetLayout, nextChange, ledger, seed);
     }
 
     public long getSeed() {

@@ -46,6 +46,8 @@ public enum TableShape {
             case EXTENDED ->
                 orders.modifyColumn("id", "INT NOT NULL AUTO_INCREMENT")
                         .addColumn(new ColumnModel("quantity", "INT", Role.IMMUTABLE, ValueGenerator.ofIntegers(1000)))
+                        .addIndex("by_quantity", "quantity")
+                        .addColumn(new ColumnModel("coupon", "SMALLINT", Role.LOADED, ValueGenerator.ofIntegers(30)))
                         .addColumn(new ColumnModel(
                                 "postal_code", "VARCHAR(12)", Role.LOADED, ValueGenerator.ofIntegers(100_000)))
                         .addColumn(new ColumnModel(

@@ -59,6 +59,17 @@ final class MigratingTable {
         return cluster.getCluster().getDirectory().resolve("nodes", node, "data", "migrations");
     }
 
+    boolean hasBuildFiles(String node) {
+        return getBuildDirectory(node).toFile().list().length > 0;
+    }
+
+    void waitUntilAllNodesAreReady() {
+        ClusterFixture.waitUntil(
+                "all nodes are ready",
+                () -> showMigration(getId()).nodes().stream()
+                        .allMatch(node -> node.phase().equals("ready")));
+    }
+
     void waitForSnapshotInstallation(String node) {
         ClusterFixture.waitUntil(
                 node + " has installed a snapshot",

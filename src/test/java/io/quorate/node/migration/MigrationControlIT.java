@@ -283,10 +283,7 @@ class MigrationControlIT {
             late.setAutoCommit(false);
             queryRows(early, query);
             table.startMigration(REWRITE, POSTPONE);
-            waitUntil(
-                    "all nodes are ready",
-                    () -> table.showMigration(table.getId()).nodes().stream()
-                            .allMatch(node -> node.phase().equals("ready")));
+            table.waitUntilAllNodesAreReady();
             queryRows(late, query);
             table.executeSql("UPDATE items SET price = 0 WHERE id = 1");
             table.runControl("complete", "--wait").assertExitCode(0);
@@ -298,8 +295,7 @@ class MigrationControlIT {
 
     private static long countNodesWithBuildFiles(MigratingTable table) {
         return CLUSTER.getConfig().getGroup(GROUP).nodes().stream()
-                .map(node -> table.getBuildDirectory(node.id()))
-                .filter(directory -> directory.toFile().list().length > 0)
+                .filter(node -> table.hasBuildFiles(node.id()))
                 .count();
     }
 

@@ -1,0 +1,114 @@
+package io.quorate.sql.ddl;
+
+import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.SqlQuoting;
+import io.quorate.schema.value.Numbers;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.parse.Token;
+import io.quorate.sql.parse.TokenCursor;
+import io.quorate.sql.parse.TokenType;
+import io.quorate.sql.syntax.Node;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Parses the operands of DEFAULT and ON UPDATE. */
+final class DefaultParser {
+    /** The supported expressions without arguments, by their tokens. */
+    private static final Map<String, DefaultClause> EXPRESSIONS = Map.of(
+            "CURDATE ( ) )", new DefaultClause.Call(ColumnDefault.Function.CURDATE, 0),
+            "CURRENT_DATE ( ) )", new DefaultClause.Call(ColumnDefault.Function.CURDATE, 0),
+            "CURRENT_DATE )", new DefaultClause.Call(ColumnDefault.Function.CURDATE, 0),
+            "UUID ( ) )", new DefaultClause.Call(ColumnDefault.Function.UUID, 0),
+            "UUID_TO_BIN ( UUID ( ) ) )", new DefaultClause.Call(ColumnDefault.Function.BINARY_UUID, 0),
+            "JSON_OBJECT ( ) )", new DefaultClause.ConstantExpression("json_object()", Text.of("{}")),
+            "JSON_ARRAY ( ) )", new DefaultClause.ConstantExpression("json_array()", Text.of("[]")));
+
+    private DefaultParser() {}
+
+    static DefaultClause readDefault(TokenCursor cursor) {
+        if (cursor.acceptKeywords("(")) {
+            return readExpression(cursor)
+                    .orElseThrow(
+                            () -> SqlException.unsupported(
+                                    "default expressions other than a literal, NOW(), CURDATE(), UUID(), UUID_TO_BIN(UUID()), JSON_OBJECT() and JSON_ARRAY()"));
+        }
+        return acceptCurrentTimestamp(cursor).map(DefaultClause.class::cast).orElseGet(() -> readLiteral(cursor));
+    }
+
+    /** Reads a supported expression and the parenthesis that closes it. */
+    private static Optional<DefaultClause> readExpression(TokenCursor cursor) {
+        for (Map.Entry<String, DefaultClause> expression : EXPRESSIONS.entrySet()) {
+            if (cursor.acceptKeywords(expression.getKey().split(" ", -1))) {
+                return Optional.of(expression.getValue());
+            }
+        }
+        Optional<DefaultClause> clause = acceptCurrentTimestamp(cursor)
+                .filter(now -> now.scale() >= 0 && now.scale() <= ColumnType.MAX_TEMPORAL_SCALE)
+                .<DefaultClause>map(now -> new DefaultClause.Call(ColumnDefault.Function.NOW, now.scale()))
+                .or(() -> readConstantExpression(cursor));
+        return cursor.acceptKeywords(")") ? clause : Optional.empty();
+    }
+
+    private static Optional<DefaultClause> readConstantExpression(TokenCursor cursor) {
+        boolean negative = cursor.acceptKeywords("-");
+        boolean parenthesized = negative && cursor.acceptKeywords("(");
+        Token token = cursor.peekToken(0);
+        boolean isKeyword = Stream.of("NULL", "TRUE", "FALSE").anyMatch(token::hasText);
+        if (!(negative ? token.type() == TokenType.NUMBER : isKeyword || token.value() instanceof Node.Literal)
+                || !(readLiteral(cursor) instanceof DefaultClause.Literal(Object value))
+                || (parenthesized && !cursor.acceptKeywords(")"))) {
+            return Optional.empty();
+        }
+        String text = cursor.getText(List.of(token));
+        return Optional.of(
+                switch (value) {
+                    case null -> new DefaultClause.ConstantExpression("NULL", null);
+                    case Number number
+                    when negative ->
+                        new DefaultClause.ConstantExpression("-(" + text + ")", Numbers.negateNumber(number));
+                    case Text string ->
+                        new DefaultClause.ConstantExpression(
+                                "_utf8mb4" + SqlQuoting.quoteString(string.toString()), string);
+                    default ->
+                        new DefaultClause.ConstantExpression(isKeyword ? text.toLowerCase(Locale.ROOT) : text, value);
+                });
+    }
+
+    private static DefaultClause readLiteral(TokenCursor cursor) {
+        DdlTokens.refuseKeywords(cursor, "default literal of type", Set.of("DATE", "TIME", "TIMESTAMP"));
+        boolean negative = !cursor.acceptKeywords("+") && cursor.acceptKeywords("-");
+        Token token = cursor.readToken();
+        if (negative && token.type() != TokenType.NUMBER) {
+            throw cursor.createSyntaxError(token);
+        }
+        return switch (token.value()) {
+            case Node.Literal literal
+            when negative && literal.value() instanceof Number number ->
+                new DefaultClause.Literal(Numbers.negateNumber(number));
+            case Node.Literal literal -> new DefaultClause.Literal(literal.value());
+            case Node.HexLiteral literal -> new DefaultClause.HexLiteral(literal.value());
+            case String _ when token.hasText("NULL") -> new DefaultClause.Literal(null);
+            case String _ when token.hasText("TRUE") -> new DefaultClause.Literal(1L);
+            case String _ when token.hasText("FALSE") -> new DefaultClause.Literal(0L);
+            case null, default -> throw cursor.createSyntaxError(token);
+        };
+    }
+
+    static Optional<DefaultClause.CurrentTimestamp> acceptCurrentTimestamp(TokenCursor cursor) {
+        if (!cursor.acceptAny("CURRENT_TIMESTAMP", "NOW", "LOCALTIME", "LOCALTIMESTAMP")) {
+            return Optional.empty();
+        }
+        int scale = 0;
+        if (!cursor.acceptKeywords("(", ")") && cursor.acceptKeywords("(")) {
+            scale = Math.clamp(DdlTokens.readUnsignedInteger(cursor), -1, Integer.MAX_VALUE);
+            cursor.expectKeywords(")");
+        }
+        return Optional.of(new DefaultClause.CurrentTimestamp(scale));
+    }
+}
