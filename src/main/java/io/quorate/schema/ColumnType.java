@@ -47,11 +47,12 @@ public record ColumnType(
     }
 
     /** Returns the type of a computed integer. Its digits decide the types that are derived from it, not its range. */
-public static ColumnType ofComputedInteger(int digitCount, boolean unsigned) {
-return of(TypeKind.BIGINT, Math.clamp(digitCount, 1, MAX_DECIMAL_PRECISION), 0).withUnsigned(unsigned);
-}
+    public static ColumnType ofComputedInteger(int digitCount, boolean unsigned) {
+        return of(TypeKind.BIGINT, Math.clamp(digitCount, 1, MAX_DECIMAL_PRECISION), 0)
+                .withUnsigned(unsigned);
+    }
 
-public static ColumnType ofDecimal(int precision, int scale) {
+    public static ColumnType ofDecimal(int precision, int scale) {
         return of(TypeKind.DECIMAL, precision, scale);
     }
 

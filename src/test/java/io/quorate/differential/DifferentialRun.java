@@ -57,9 +57,10 @@ final class DifferentialRun {
         DataStatementGenerator statements = new DataStatementGenerator(table, random);
         for (int i = 0; i < WRITES_PER_ROUND; i++) {
             String write = statements.generateWrite();
-// Under IGNORE, MySQL stores a negative parameter in an unsigned column as the maximum, but a literal as 0.
-boolean mayWrapAround = write.startsWith("INSERT IGNORE") && table.columns().stream().anyMatch(column -> column.type().unsigned());
-compareChange(write, random.nextBoolean() && !mayWrapAround);
+            // Under IGNORE, MySQL stores a negative parameter in an unsigned column as the maximum, but a literal as 0.
+            boolean mayWrapAround = write.startsWith("INSERT IGNORE")
+                    && table.columns().stream().anyMatch(column -> column.type().unsigned());
+            compareChange(write, random.nextBoolean() && !mayWrapAround);
             compareChange(statements.getFullScan(), random.nextBoolean());
         }
         for (int i = 0; i < QUERIES_PER_ROUND && !hasDiverged; i++) {

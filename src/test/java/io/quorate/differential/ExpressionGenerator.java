@@ -99,9 +99,9 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
                     case 1 -> " BETWEEN " + literals.get() + " AND " + literals.get();
                     // In MySQL, IN with a TIME literal or parameter misses rows that = finds.
                     case 2 -> {
-String list = Stream.generate(literals).limit(4).collect(joining(", ", " IN (", ")"));
-yield column.type().kind() == TypeKind.TIME ? list.replaceAll("(TIME )?'", "\"") : list;
-}
+                        String list = Stream.generate(literals).limit(4).collect(joining(", ", " IN (", ")"));
+                        yield column.type().kind() == TypeKind.TIME ? list.replaceAll("(TIME )?'", "\"") : list;
+                    }
                     default -> " " + generateExpression('c', 0) + " " + literals.get();
                 };
     }

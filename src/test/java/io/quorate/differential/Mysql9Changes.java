@@ -1,11 +1,11 @@
 package io.quorate.differential;
-import java.util.stream.Stream;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import java.sql.SQLException;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The answers in which MySQL 9.6 differs from MySQL 8.4, whose behavior Quorate follows. */
 final class Mysql9Changes {
@@ -18,7 +18,8 @@ final class Mysql9Changes {
      */
     static boolean mayAffectQuery(String query, TableDefinition table) {
         return (query.contains(" / ") && !FINAL_QUOTIENT.matcher(query).matches())
-                || Stream.of("RPAD(", "LOCATE(", "INSTR(").anyMatch(query::contains) || table.columns().stream()
+                || Stream.of("RPAD(", "LOCATE(", "INSTR(").anyMatch(query::contains)
+                || table.columns().stream()
                         .filter(column -> column.nullable() && column.type().kind() == TypeKind.TIME)
                         .anyMatch(column -> query.matches(".*(SELECT DISTINCT|GROUP BY) " + column.name() + " .*"));
     }

@@ -19,16 +19,18 @@ import java.util.regex.Pattern;
 /** A statement for the binary protocol: its text with placeholders, and their values. */
 record ParameterizedStatement(String text, List<Object> values) {
     /** The literals that {@link SqlLiterals} prints. A number after BY is a column position, and a string in double quotes stays a literal. */
-    private static final Pattern LITERAL =
-            Pattern.compile("\"[^\"]*\"|(?:(?<type>DATE |TIME |TIMESTAMP |_binary x))?'(?<string>(?:[^'\\\\]++|''|\\\\.)*+)'"
+    private static final Pattern LITERAL = Pattern.compile(
+            "\"[^\"]*\"|(?:(?<type>DATE |TIME |TIMESTAMP |_binary x))?'(?<string>(?:[^'\\\\]++|''|\\\\.)*+)'"
                     + "|(?<![\\w.]|BY )(?<number>-?\\d+(?:\\.\\d+)?(?:e-?\\d+)?)|(?<!IS |NOT )\\bNULL\\b");
 
     /** Replaces each literal of {@code sql} with a placeholder. */
     static ParameterizedStatement extractLiterals(String sql) {
         List<Object> values = new ArrayList<>();
         String text = LITERAL.matcher(sql).replaceAll(literal -> {
-            if (literal.group().startsWith("\"")) { return literal.group(); }
-values.add(parseLiteral(literal));
+            if (literal.group().startsWith("\"")) {
+                return literal.group();
+            }
+            values.add(parseLiteral(literal));
             return "?";
         });
         return new ParameterizedStatement(text, values);

@@ -34,11 +34,9 @@ public final class NodeApi {
     public static final Endpoint<BlockPeersRequest, Empty> BLOCK_PEERS =
             Endpoint.ofCommand("fault/block-peers", BlockPeersRequest.class, Empty.class);
 
-
     public static final Endpoint<Empty, ResetResult> RESET_ROUTER_CONNECTIONS =
             Endpoint.ofCommand("fault/reset-router-connections", Empty.class, ResetResult.class);
 
-    
     public static final Endpoint<LimitDiskRequest, Empty> LIMIT_DISK =
             Endpoint.ofCommand("fault/limit-disk", LimitDiskRequest.class, Empty.class);
 
@@ -47,7 +45,7 @@ public final class NodeApi {
     /** Limits the disk space that the node's migrations see; a negative value means that the log's reserve is in use. */
     public record LimitDiskRequest(long availableBytes) {}
 
-public record ResetResult(int connectionCount) {}
+    public record ResetResult(int connectionCount) {}
 
     public record EventList(List<GroupEvent> events) {}
 

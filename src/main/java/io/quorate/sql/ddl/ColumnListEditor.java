@@ -68,7 +68,8 @@ final class ColumnListEditor {
                 if (clause != null && column.isAutoIncrement()) {
                     throw SqlException.unsupported("SET DEFAULT on an AUTO_INCREMENT column");
                 }
-                if (clause != null) { DefaultClause.checkAcceptsDefault(column);
+                if (clause != null) {
+                    DefaultClause.checkAcceptsDefault(column);
                     yield column.withDefault(clause.resolveDefault(column, zone));
                 }
                 yield column.isAutoIncrement() ? column : column.withDefault(new ColumnDefault.Dropped());

@@ -118,23 +118,26 @@ public final class Arithmetic {
 
     private static ColumnType findResultType(String operator, ColumnType left, ColumnType right) {
         int leftDigits = Types.getIntegerDigits(left);
-int rightDigits = Types.getIntegerDigits(right);
-int integerDigits = switch (operator) {
-case "*" -> leftDigits + rightDigits;
-case "/", "DIV" -> leftDigits + right.scale();
-case "MOD" -> Math.max(leftDigits, rightDigits);
-default -> Math.max(leftDigits, rightDigits) + 1;
-};
-if (operator.equals("DIV") || (left.kind().isInteger() && right.kind().isInteger() && !operator.equals("/"))) {
-return ColumnType.ofComputedInteger(integerDigits, left.unsigned() || (right.unsigned() && !operator.equals("MOD")));
-}
-if (left.kind().isFloatingPoint() || right.kind().isFloatingPoint()) { return ColumnType.DOUBLE; }
-int scale = switch (operator) {
-case "*" -> left.scale() + right.scale();
-case "/" -> left.scale() + DIVISION_SCALE_INCREMENT;
-default -> Math.max(left.scale(), right.scale());
-};
-return Types.createDecimalType(integerDigits, scale).withUnsigned(left.unsigned() && right.unsigned());
+        int rightDigits = Types.getIntegerDigits(right);
+        int integerDigits = switch (operator) {
+            case "*" -> leftDigits + rightDigits;
+            case "/", "DIV" -> leftDigits + right.scale();
+            case "MOD" -> Math.max(leftDigits, rightDigits);
+            default -> Math.max(leftDigits, rightDigits) + 1;
+        };
+        if (operator.equals("DIV") || (left.kind().isInteger() && right.kind().isInteger() && !operator.equals("/"))) {
+            return ColumnType.ofComputedInteger(
+                    integerDigits, left.unsigned() || (right.unsigned() && !operator.equals("MOD")));
+        }
+        if (left.kind().isFloatingPoint() || right.kind().isFloatingPoint()) {
+            return ColumnType.DOUBLE;
+        }
+        int scale = switch (operator) {
+            case "*" -> left.scale() + right.scale();
+            case "/" -> left.scale() + DIVISION_SCALE_INCREMENT;
+            default -> Math.max(left.scale(), right.scale());
+        };
+        return Types.createDecimalType(integerDigits, scale).withUnsigned(left.unsigned() && right.unsigned());
     }
 
     /** Converts the operand of a function of one number, which, unlike a binary operator, reads a date as a double. */
@@ -156,7 +159,8 @@ return Types.createDecimalType(integerDigits, scale).withUnsigned(left.unsigned(
                 ? constant.longValue() < 0
                         && !(constant instanceof BigInteger && constant.longValue() == Long.MIN_VALUE)
                 : operand.constant() && operand.type().unsigned();
-        ColumnType type = operand.getKind().isInteger() && !exceedsBigint ? ColumnType.ofComputedInteger(operand.type().getPrecision(), false)
+        ColumnType type = operand.getKind().isInteger() && !exceedsBigint
+                ? ColumnType.ofComputedInteger(operand.type().getPrecision(), false)
                 : Conversions.toDecimal(operand).type().withUnsigned(false);
         return operand.mapValue(
                 type,

@@ -60,7 +60,8 @@ public record Comparison(Domain domain, Collation collation) {
                 .toList();
         // MySQL converts a numeric constant to the type of the temporal column that it is compared with.
         boolean convertsNumbers = numbers.stream().allMatch(Expression::constant)
-                && !temporals.stream().allMatch(Expression::constant) && (operands.size() == 2 || operands.getFirst().getKind().isTemporal());
+                && !temporals.stream().allMatch(Expression::constant)
+                && (operands.size() == 2 || operands.getFirst().getKind().isTemporal());
         if (numbers.isEmpty() || convertsNumbers) {
             return temporals.stream().allMatch(operand -> operand.getKind() == TypeKind.TIME)
                     ? Domain.TIME

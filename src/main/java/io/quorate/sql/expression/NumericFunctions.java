@@ -22,7 +22,8 @@ final class NumericFunctions {
     private NumericFunctions() {}
 
     static void registerAll(FunctionRegistry registry) {
-        registry.define("ABS", 1, call -> bindUnary(call, NumericFunctions::findAbsoluteType, BigDecimal::abs, Math::abs));
+        registry.define(
+                "ABS", 1, call -> bindUnary(call, NumericFunctions::findAbsoluteType, BigDecimal::abs, Math::abs));
         registry.define(
                 "FLOOR",
                 1,
@@ -155,11 +156,13 @@ final class NumericFunctions {
     }
 
     private static ColumnType findAbsoluteType(ColumnType type) {
-return type.kind().isInteger() ? ColumnType.ofComputedInteger(type.getPrecision(), type.unsigned()) : type;
-}
+        return type.kind().isInteger() ? ColumnType.ofComputedInteger(type.getPrecision(), type.unsigned()) : type;
+    }
 
-private static ColumnType findIntegralType(ColumnType type) {
-if (type.kind().isInteger()) { return ColumnType.BIGINT.withUnsigned(type.unsigned()); }
+    private static ColumnType findIntegralType(ColumnType type) {
+        if (type.kind().isInteger()) {
+            return ColumnType.BIGINT.withUnsigned(type.unsigned());
+        }
         int digits = Types.getIntegerDigits(type) + Integer.signum(type.scale());
         return digits <= MAX_BIGINT_DIGITS ? ColumnType.BIGINT : Types.createDecimalType(digits, 0);
     }

@@ -1,7 +1,8 @@
 package io.quorate.sql.expression;
-import java.util.Map;
+
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -20,7 +21,8 @@ final class ResultDigits {
                     8, "DATEDIFF",
                     9, "LENGTH,OCTET_LENGTH,CHAR_LENGTH,CHARACTER_LENGTH,BIT_LENGTH,TIME_TO_SEC",
                     10, "CRC32,LOCATE,INSTR")
-            .entrySet().stream()
+            .entrySet()
+            .stream()
             .flatMap(entry -> Stream.of(entry.getValue().split(",", -1)).map(name -> Map.entry(name, entry.getKey())))
             .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
@@ -29,7 +31,13 @@ final class ResultDigits {
     /** Returns {@code result} with the digits of the function {@code name}, if it has fewer than a BIGINT. */
     static Expression narrowType(String name, Expression result) {
         Integer digitCount = DIGITS_BY_FUNCTION.get(name);
-        return digitCount == null || result.getKind() != TypeKind.BIGINT ? result
-                : new Expression(ColumnType.ofComputedInteger(digitCount, result.type().unsigned()), result.nullable(), result.constant(), result.coercibility(), result.evaluator());
+        return digitCount == null || result.getKind() != TypeKind.BIGINT
+                ? result
+                : new Expression(
+                        ColumnType.ofComputedInteger(digitCount, result.type().unsigned()),
+                        result.nullable(),
+                        result.constant(),
+                        result.coercibility(),
+                        result.evaluator());
     }
 }

@@ -358,9 +358,16 @@ final class StringFunctions {
 
     private static Expression bindField(FunctionCall call) {
         // MySQL compares strings in the collation of the first one.
-Collation collation = call.getArgument(0).type().collation();
-boolean comparesStrings = call.arguments().stream().map(Expression::type).allMatch(Types::isStringLike);
-Expression[] keys = Predicates.createKeys(call.arguments().stream().map(argument -> comparesStrings ? Conversions.toStringOf(argument, collation) : Conversions.toNumber(argument)).toList(), call.getName());
+        Collation collation = call.getArgument(0).type().collation();
+        boolean comparesStrings =
+                call.arguments().stream().map(Expression::type).allMatch(Types::isStringLike);
+        Expression[] keys = Predicates.createKeys(
+                call.arguments().stream()
+                        .map(argument -> comparesStrings
+                                ? Conversions.toStringOf(argument, collation)
+                                : Conversions.toNumber(argument))
+                        .toList(),
+                call.getName());
         return call.createResult(ColumnType.BIGINT, (row, context) -> {
                     Object target = keys[0].evaluate(row, context);
                     for (int i = 1; target != null && i < keys.length; i++) {

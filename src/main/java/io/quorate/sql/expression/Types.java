@@ -73,7 +73,8 @@ public final class Types {
     static ColumnType inferLiteralType(@Nullable Object value, Collation collation) {
         return switch (value) {
             case null -> createStringType(0, Collation.BINARY);
-            case Long number -> ColumnType.ofComputedInteger(BigDecimal.valueOf(number).precision(), false);
+            case Long number ->
+                ColumnType.ofComputedInteger(BigDecimal.valueOf(number).precision(), false);
             case BigInteger _ -> ColumnType.BIGINT_UNSIGNED;
             case BigDecimal decimal ->
                 createDecimalType(Math.max(decimal.precision() - decimal.scale(), 1), decimal.scale());
@@ -93,7 +94,7 @@ public final class Types {
     static ColumnType inferParameterType(@Nullable Object value, Collation collation) {
         return switch (value) {
             case Long _ -> ColumnType.BIGINT;
-case Text _ -> createStringType(MAX_VARCHAR_LENGTH, collation);
+            case Text _ -> createStringType(MAX_VARCHAR_LENGTH, collation);
             case Binary _ -> createStringType(MAX_VARCHAR_LENGTH, Collation.BINARY);
             case BigDecimal decimal -> createDecimalType(ColumnType.MAX_DECIMAL_PRECISION, decimal.scale());
             case null, default -> inferLiteralType(value, collation);
@@ -147,15 +148,19 @@ case Text _ -> createStringType(MAX_VARCHAR_LENGTH, collation);
                     ? ColumnType.DOUBLE
                     : ColumnType.of(TypeKind.FLOAT);
         }
-        int integerDigits = types.stream().mapToInt(Types::getIntegerDigits).max().orElseThrow();
-if (types.stream().allMatch(type -> type.kind().isInteger())) {
-boolean unsigned = types.stream().allMatch(ColumnType::unsigned);
-ColumnType widest = Collections.max(types, Comparator.comparingInt(type -> type.kind().getByteWidth()));
-if (widest.kind() != TypeKind.BIGINT && (unsigned || types.stream().noneMatch(ColumnType::unsigned))) { return widest; }
-if (unsigned || types.stream().noneMatch(type -> type.kind() == TypeKind.BIGINT && type.unsigned())) {
-return ColumnType.ofComputedInteger(integerDigits, unsigned);
-}
-}
-return createDecimalType(integerDigits, scale);
+        int integerDigits =
+                types.stream().mapToInt(Types::getIntegerDigits).max().orElseThrow();
+        if (types.stream().allMatch(type -> type.kind().isInteger())) {
+            boolean unsigned = types.stream().allMatch(ColumnType::unsigned);
+            ColumnType widest = Collections.max(
+                    types, Comparator.comparingInt(type -> type.kind().getByteWidth()));
+            if (widest.kind() != TypeKind.BIGINT && (unsigned || types.stream().noneMatch(ColumnType::unsigned))) {
+                return widest;
+            }
+            if (unsigned || types.stream().noneMatch(type -> type.kind() == TypeKind.BIGINT && type.unsigned())) {
+                return ColumnType.ofComputedInteger(integerDigits, unsigned);
+            }
+        }
+        return createDecimalType(integerDigits, scale);
     }
 }

@@ -16,7 +16,6 @@ import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import java.time.ZoneId;
 import java.util.Arrays;
-import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -165,8 +164,11 @@ record TableRows(TableDefinition table) {
         if (table.primaryKey().columnIds().contains(column.id())) {
             return "PRI";
         }
-        return table.secondaryIndexes().stream().filter(index -> index.parts().getFirst().columnId() == column.id()).findFirst()
-.map(index -> index.unique() && index.parts().size() == 1 ? "UNI" : "MUL").orElse("");
+        return table.secondaryIndexes().stream()
+                .filter(index -> index.parts().getFirst().columnId() == column.id())
+                .findFirst()
+                .map(index -> index.unique() && index.parts().size() == 1 ? "UNI" : "MUL")
+                .orElse("");
     }
 
     private static String describeExtra(Column column) {

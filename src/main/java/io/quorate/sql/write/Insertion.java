@@ -101,7 +101,8 @@ final class Insertion {
     /** MySQL reports an omitted column without a default only after it has converted the row's values. A call such as UUID() is evaluated for each row. */
     private void fillPerRowDefaults(@Nullable Object[] row) {
         for (int position : plan.omittedPositions()) {
-            if (!table.getColumn(position).hasDefault() || table.getColumn(position).defaultValue() instanceof ColumnDefault.Call) {
+            if (!table.getColumn(position).hasDefault()
+                    || table.getColumn(position).defaultValue() instanceof ColumnDefault.Call) {
                 row[position] = getDefaultValue(position);
             }
         }
