@@ -137,7 +137,7 @@ public final class Node implements AutoCloseable {
         SqlEngine engine = createSqlEngine(migrations.getDdlService());
         createdEngine.complete(engine);
 
-        startReplication();
+        startReplication(engine);
         migrations.start();
         startSqlListener(engine, accounts, routes);
         startAdminServer(routes);
@@ -206,11 +206,11 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private void startReplication() {
+    private void startReplication(SqlEngine engine) {
         resources.register(store::flush);
         resources.register(applyLoop);
         resources.register(driver);
-        driver.start();
+        driver.start(engine::isMemoryUsageHigh);
         resources.register(PeriodicTask.start("maintain the storage", MAINTENANCE_INTERVAL, driver::maintainStorage));
         network.startListening(options.config().peerAddress());
     }

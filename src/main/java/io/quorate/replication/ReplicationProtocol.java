@@ -44,6 +44,9 @@ public interface ReplicationProtocol {
 
     void setReadiness(Readiness readiness);
 
+    /** While {@code expected}, a primary asks the replicas to tolerate its silence for longer. */
+    void setLongPauseExpected(boolean expected);
+
     /** Appends a DATA entry and returns its index, or {@link #REFUSED}, after which all of {@code epoch} is refused. */
     long submit(long epoch, byte[] payload);
 

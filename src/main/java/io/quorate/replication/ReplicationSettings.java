@@ -19,4 +19,9 @@ public record ReplicationSettings(
         int maxPromotionBacklog) {
     public static final ReplicationSettings DEFAULT =
             new ReplicationSettings(50, 450, 4000, 256 << 10, 8 << 20, 10_000);
+
+    /** Returns the silence that a replica tolerates from a primary that has announced long pauses. */
+    public long getMaxPrimaryTimeoutMillis() {
+        return 3L * primaryTimeoutMillis;
+    }
 }

@@ -24,6 +24,11 @@ public final class SqlEngine implements AutoCloseable {
         return services.getTransactions().getGate().holdWrites(tableId);
     }
 
+    /** Returns whether transactions and statements hold enough memory to cause long garbage collection pauses. */
+    public boolean isMemoryUsageHigh() {
+        return services.isMemoryUsageHigh();
+    }
+
     /** Ends the lock waits of an epoch that is no longer writable. */
     public void handleStepDown() {
         services.getTransactions().handleStepDown();

@@ -29,6 +29,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private long readBarrierIndex = Long.MAX_VALUE;
     private long readBarrierNanos;
     private long snapshotIndex;
+    private BooleanSupplier isLongPauseExpected = () -> false;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
     private volatile boolean awaitingApply;
 
@@ -93,8 +95,13 @@ public final class ReplicationDriver implements AutoCloseable {
                 index -> executor.execute(() -> protocol.trimLog(index)));
     }
 
-    /** Starts the protocol and the apply thread. Every entry handler must have been registered. */
-    public void start() {
+    /**
+     * Starts the protocol and the apply thread. Every entry handler must have been registered.
+     *
+     * @param isLongPauseExpected whether a garbage collection could currently outlast the replicas' timeout
+     */
+    public void start(BooleanSupplier isLongPauseExpected) {
+        this.isLongPauseExpected = isLongPauseExpected;
         applyLoop.start(() -> {
             if (awaitingApply) {
                 executor.execute(executor::requestPoll);
@@ -130,6 +137,7 @@ public final class ReplicationDriver implements AutoCloseable {
         protocol.onApplied(appliedIndex);
         log.setAppliedIndex(appliedIndex);
         protocol.setReadiness(findReadiness());
+        protocol.setLongPauseExpected(isLongPauseExpected.getAsBoolean());
         int delayMillis = protocol.poll(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         transport.flushMessages();
 

@@ -22,6 +22,9 @@ public sealed interface Message {
     /** Tells the process run {@code nonce} that it has lost state that the primary recorded. */
     record MarkStale(long nonce) implements FromPrimary {}
 
+    /** Announces that the primary may soon pause for longer than usual, so that its silence is tolerated for longer. */
+    record PauseWarning() implements FromPrimary {}
+
     /** Carries a commit index that was confirmed after the process run {@code nonce} started. */
     record ReadBarrier(long nonce, long index) implements FromPrimary {}
 

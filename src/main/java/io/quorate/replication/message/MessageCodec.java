@@ -17,6 +17,7 @@ import io.quorate.replication.message.Message.FenceReply;
 import io.quorate.replication.message.Message.MarkStale;
 import io.quorate.replication.message.Message.Nominate;
 import io.quorate.replication.message.Message.NotMember;
+import io.quorate.replication.message.Message.PauseWarning;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.Message.ReadBarrier;
@@ -50,6 +51,7 @@ public final class MessageCodec {
     private static final byte TAIL_REPLY = 12;
     private static final byte CREATE_GROUP = 13;
     private static final byte NOT_MEMBER = 14;
+    private static final byte PAUSE_WARNING = 15;
 
     private MessageCodec() {}
 
@@ -103,6 +105,7 @@ public final class MessageCodec {
                 writeReport(
                         writer.writeByte(PROBE_REPLY).writeLong(reply.token()).writeBoolean(reply.primaryLost()),
                         reply.report());
+            case PauseWarning() -> writer.writeByte(PAUSE_WARNING);
             case NotMember() -> writer.writeByte(NOT_MEMBER);
             case Nominate(boolean switchover) -> writer.writeByte(NOMINATE).writeBoolean(switchover);
             case Fence(long token) -> writer.writeByte(FENCE).writeLong(token);
@@ -137,6 +140,7 @@ public final class MessageCodec {
             case READ_BARRIER -> new ReadBarrier(reader.readLong(), reader.readCounter());
             case PROBE -> new Probe(reader.readLong());
             case PROBE_REPLY -> new ProbeReply(reader.readLong(), reader.readBoolean(), readReport(reader));
+            case PAUSE_WARNING -> new PauseWarning();
             case NOT_MEMBER -> new NotMember();
             case NOMINATE -> new Nominate(reader.readBoolean());
             case FENCE -> new Fence(reader.readLong());

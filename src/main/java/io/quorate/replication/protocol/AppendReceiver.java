@@ -6,12 +6,16 @@ import io.quorate.replication.message.Message.Append;
 import io.quorate.replication.message.Message.AppendReply;
 import io.quorate.replication.message.Message.FromPrimary;
 import io.quorate.replication.message.Message.MarkStale;
+import io.quorate.replication.message.Message.PauseWarning;
 import io.quorate.replication.message.Message.ReadBarrier;
 import io.quorate.replication.message.Message.ResetLog;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the primary of one epoch: merges its entries into the log and acknowledges what is durable. */
 final class AppendReceiver {
+    /** Covers the time for which large entries can delay the next warning. */
+    private static final int PAUSE_WARNING_MILLIS = 5000;
+
     private final NodeContext node;
     private final LocalLog log;
     private final NodeId primary;
@@ -22,6 +26,7 @@ final class AppendReceiver {
     private long knownCommitIndex;
     private long acknowledgedIndex;
     private long round;
+    private long pauseWarningEndMillis;
     private boolean replyDue;
     private @Nullable LogPosition mismatchHint;
 
@@ -36,12 +41,17 @@ final class AppendReceiver {
             case Append append -> onAppend(append);
             case ResetLog reset -> onResetLog(reset);
             case MarkStale(long nonce) -> node.trust.markStale(nonce);
+            case PauseWarning() -> pauseWarningEndMillis = node.nowMillis + PAUSE_WARNING_MILLIS;
             case ReadBarrier(long nonce, long index) -> {
                 if (nonce == node.trust.getNonce()) {
                     node.setReadBarrier(index);
                 }
             }
         }
+    }
+
+    boolean isPauseExpectedAt(long millis) {
+        return millis < pauseWarningEndMillis;
     }
 
     private void onAppend(Append append) {

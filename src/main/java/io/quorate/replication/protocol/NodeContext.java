@@ -34,6 +34,7 @@ final class NodeContext {
 
     long appliedIndex;
     Readiness hostReadiness = Readiness.READY;
+    boolean longPauseExpected;
 
     private final Transport transport;
     private long deprioritizedUntilMillis;

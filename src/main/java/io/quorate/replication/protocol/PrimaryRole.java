@@ -12,6 +12,7 @@ import io.quorate.replication.TrustState;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message.AppendReply;
 import io.quorate.replication.message.Message.Nominate;
+import io.quorate.replication.message.Message.PauseWarning;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +124,11 @@ final class PrimaryRole implements RoleHandler {
             node.lowerNominationPriority();
             return ReplicaRole.startProbing(node, failure);
         }
-        replicas.flush(rounds.poll(node.nowMillis, node.settings.heartbeatIntervalMillis()));
+        boolean heartbeatDue = rounds.poll(node.nowMillis, node.settings.heartbeatIntervalMillis());
+        if (heartbeatDue && node.longPauseExpected) {
+            node.sendToOtherVoters(new PauseWarning());
+        }
+        replicas.flush(heartbeatDue);
         if (switchover != null && switchover.isDue(node, replicas)) {
             node.send(switchover.target(), new Nominate(true));
             return ReplicaRole.waitForPrimary(node, switchover.target(), cause);

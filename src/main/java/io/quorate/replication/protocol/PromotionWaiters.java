@@ -44,14 +44,18 @@ final class PromotionWaiters {
         long requestEpoch = node.getEpoch();
         long requestMillis = node.nowMillis;
         addWaiter(callback, (primary, problem) -> {
-            long elapsedTimeoutCount = (node.nowMillis - requestMillis) / node.settings.primaryTimeoutMillis();
+            long elapsedMillis = node.nowMillis - requestMillis;
             if (primary == null) {
-                return problem != null && elapsedTimeoutCount >= 1 ? OperationResult.refused(problem) : null;
+                return problem != null && elapsedMillis >= node.settings.primaryTimeoutMillis()
+                        ? OperationResult.refused(problem)
+                        : null;
             }
             if (!hasPrimary || node.getEpoch() > requestEpoch) {
                 return OperationResult.completed(describePrimary(primary));
             }
-            return elapsedTimeoutCount >= 3 ? OperationResult.unnecessary(describePrimary(primary)) : null;
+            return elapsedMillis >= node.settings.getMaxPrimaryTimeoutMillis()
+                    ? OperationResult.unnecessary(describePrimary(primary))
+                    : null;
         });
     }
 

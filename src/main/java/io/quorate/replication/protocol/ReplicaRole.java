@@ -156,7 +156,12 @@ final class ReplicaRole implements RoleHandler {
 
     @Override
     public long getDeadlineMillis() {
-        return prober != null ? prober.getDeadlineMillis() : lastContactMillis + node.settings.primaryTimeoutMillis();
+        if (prober != null) {
+            return prober.getDeadlineMillis();
+        }
+        boolean pauseExpected = receiver != null && receiver.isPauseExpectedAt(lastContactMillis);
+        return lastContactMillis
+                + (pauseExpected ? node.settings.getMaxPrimaryTimeoutMillis() : node.settings.primaryTimeoutMillis());
     }
 
     @Override

@@ -244,6 +244,11 @@ public final class ReplicationEngine implements ReplicationProtocol {
     }
 
     @Override
+    public void setLongPauseExpected(boolean expected) {
+        node.longPauseExpected = expected;
+    }
+
+    @Override
     public long submit(long epoch, byte[] payload) {
         return role instanceof PrimaryRole primary && epoch == node.getEpoch() ? primary.submit(payload) : REFUSED;
     }

@@ -69,6 +69,10 @@ public final class MemoryAccount {
         }
     }
 
+    public long getUsedBytes() {
+        return usedBytes;
+    }
+
     public void releaseAll() {
         if (chunkCount > 0) {
             pool.release(chunkCount);

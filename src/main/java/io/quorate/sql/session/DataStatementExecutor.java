@@ -99,6 +99,9 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                     execution.effects.refuseStateChanges();
                 }
                 result = write.executeWrite(execution);
+                if (transaction.isLarge() && !transactions.isMultiStatement()) {
+                    execution.control.requireWorker();
+                }
             } else {
                 runner.results.setBarrier(() -> confirmObservations(transaction, epoch));
                 runQuery((Statement.Select) statement, (QueryPlan) plan);

@@ -22,6 +22,8 @@ public final class EngineServices {
     /** Sorts and transactions together may use this fraction of the heap. */
     private static final int MEMORY_POOL_DIVISOR = 3;
 
+    private static final double HIGH_MEMORY_POOL_USAGE = 0.1;
+
     final Store store;
     final CommitService commitService;
     final DdlExecutor ddl;
@@ -29,6 +31,7 @@ public final class EngineServices {
     final StatementCache statements = new StatementCache();
     final NamedLocks namedLocks = new NamedLocks();
     final Semaphore memoryPool = MemoryAccount.createPool(Runtime.getRuntime().maxMemory() / MEMORY_POOL_DIVISOR);
+    private final int memoryPoolSize = memoryPool.availablePermits();
     final WorkerSlots workerSlots = new WorkerSlots(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), SqlLimits.MAX_QUEUED_STATEMENTS);
     final Map<Long, SqlSession> sessions = new ConcurrentHashMap<>();
@@ -45,6 +48,10 @@ public final class EngineServices {
         ddl = new DdlExecutor(store, ddlService);
         metadata = new MetadataService(store, ddlService);
         transactions = new TransactionManager(store, commitService, memoryPool);
+    }
+
+    public boolean isMemoryUsageHigh() {
+        return memoryPoolSize - memoryPool.availablePermits() > HIGH_MEMORY_POOL_USAGE * memoryPoolSize;
     }
 
     public TransactionManager getTransactions() {

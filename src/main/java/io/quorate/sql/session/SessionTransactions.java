@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The transaction boundaries, savepoints and table locks of one session. */
 final class SessionTransactions {
-    /** A larger transaction is ended on a worker thread. */
-    private static final int MAX_INLINE_LOCK_COUNT = 2000;
 
     private record Savepoint(String name, int undoPosition) {}
 
@@ -58,7 +56,7 @@ final class SessionTransactions {
     }
 
     boolean isLarge() {
-        return transaction != null && transaction.getLockCount() > MAX_INLINE_LOCK_COUNT;
+        return transaction != null && transaction.isLarge();
     }
 
     boolean hasState() {

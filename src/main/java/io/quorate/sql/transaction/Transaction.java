@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
     private static final int LOCK_BYTES = 160;
     private static final int WRITE_BYTES = 80;
+    private static final int MAX_INLINE_LOCK_COUNT = 2000;
+
+    /** Larger transactions commit one at a time, because encoding and applying an entry takes several copies of it. */
+    private static final int MAX_CONCURRENT_COMMIT_BYTES = 8 << 20;
+
     static final String SIZE_ERROR = "Transaction is too large; change or lock fewer rows in each transaction";
 
     private record UndoRecord(TableWrites table, KeyLock lock, byte @Nullable [] previousValue) {}
@@ -76,6 +81,7 @@ public final class Transaction {
     private final List<UndoRecord> undoLog = new ArrayList<>();
     private final List<CompletableFuture<@Nullable Void>> dependencies = new ArrayList<>();
     private long epoch;
+    private boolean hasLargeCommitPermit;
     private @Nullable EpochState epochState;
     private @Nullable ReadView snapshot;
 
@@ -97,8 +103,9 @@ public final class Transaction {
         return readOnly;
     }
 
-    public int getLockCount() {
-        return locks.size();
+    /** A large transaction runs and ends on a worker thread. */
+    public boolean isLarge() {
+        return locks.size() > MAX_INLINE_LOCK_COUNT || memory.getUsedBytes() > MAX_CONCURRENT_COMMIT_BYTES;
     }
 
     public boolean hasSnapshot() {
@@ -221,7 +228,7 @@ public final class Transaction {
 
     public void rollback() {
         release(null);
-        memory.releaseAll();
+        releaseMemory();
         tables.forEach(TableWrites::leaveGate);
     }
 
@@ -248,6 +255,10 @@ public final class Transaction {
     }
 
     private byte[] buildPayload(@Nullable SessionResult sessionResult) {
+        if (memory.getUsedBytes() > MAX_CONCURRENT_COMMIT_BYTES) {
+            manager.largeCommitPermit.acquireUninterruptibly();
+            hasLargeCommitPermit = true;
+        }
         checkEpoch();
         WriteEntryBuilder entry = new WriteEntryBuilder();
         for (TableWrites table : tables) {
@@ -261,7 +272,7 @@ public final class Transaction {
 
     private void finishCommit(CompletableFuture<@Nullable Void> commit, @Nullable SqlException error) {
         synchronized (this) {
-            memory.releaseAll();
+            releaseMemory();
             tables.forEach(TableWrites::leaveGate);
             // A failed commit stays pending until its epoch's locks are discarded, so every reader of its images fails.
             if (error == null) {
@@ -278,6 +289,14 @@ public final class Transaction {
             requireNonNull(epochState).locks().releaseLock(lock, this, commit);
         }
         closeSnapshot();
+    }
+
+    private void releaseMemory() {
+        memory.releaseAll();
+        if (hasLargeCommitPermit) {
+            hasLargeCommitPermit = false;
+            manager.largeCommitPermit.release();
+        }
     }
 
     private void closeSnapshot() {

@@ -13,6 +13,7 @@ public final class TransactionManager {
     final Store store;
     final CommitService commitService;
     final Semaphore memoryPool;
+    final Semaphore largeCommitPermit = new Semaphore(1, true);
     private final WriteGate gate = new WriteGate();
     private volatile CompletableFuture<@Nullable Void> visibilityBarrier = ExecutionControl.COMPLETED;
     private volatile EpochState state = new EpochState(CommitService.NO_EPOCH);

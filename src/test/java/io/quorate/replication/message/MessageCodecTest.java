@@ -22,6 +22,7 @@ import io.quorate.replication.message.Message.FenceReply;
 import io.quorate.replication.message.Message.MarkStale;
 import io.quorate.replication.message.Message.Nominate;
 import io.quorate.replication.message.Message.NotMember;
+import io.quorate.replication.message.Message.PauseWarning;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.Message.ReadBarrier;
@@ -61,6 +62,7 @@ class MessageCodecTest {
                 new Probe(-18),
                 new ProbeReply(-19, true, report),
                 new NotMember(),
+                new PauseWarning(),
                 new Nominate(true),
                 new Fence(-20),
                 new FenceReply(-21, true, report),

@@ -21,6 +21,7 @@ final class FaultInjector {
         POWER_LOSS,
         POWER_LOSS_ALL,
         PAUSE,
+        PAUSE_WARNING,
         CLOCK_JUMP,
         BARE_MAJORITY,
         ISOLATION,
@@ -129,6 +130,7 @@ final class FaultInjector {
             case POWER_LOSS -> target.losePower();
             case POWER_LOSS_ALL -> group.machines.forEach(Machine::losePower);
             case PAUSE -> Optional.ofNullable(target.process).ifPresent(NodeProcess::pause);
+            case PAUSE_WARNING -> target.execute(process -> process.protocol.setLongPauseExpected(true));
             case CLOCK_JUMP -> target.clockOffsetMillis += scheduler.random.nextLong(-100_000, 100_000);
             case BARE_MAJORITY -> separateLargestMinority();
             case ISOLATION -> group.isolate(target);

@@ -35,6 +35,22 @@ class PromotionScenarioTest extends GroupScenario {
     }
 
     @Test
+    void toleratesAnnouncedPauseAndStillReplacesFrozenPrimary() {
+        int promotionCount = group.checker.getPromotionCount();
+        n1.execute(process -> process.protocol.setLongPauseExpected(true));
+        group.scheduler.runFor(100);
+        n1.process.pause();
+        group.scheduler.runFor(1200);
+        n1.process.resume();
+        commitWrites(1);
+        assertThat(group.checker.getPromotionCount()).isEqualTo(promotionCount);
+
+        n1.process.pause();
+
+        assertThat(measureMillis(() -> commitWrites(1))).isLessThan(1450);
+    }
+
+    @Test
     void failsOverAgainAtOnceAfterSecondFailure() {
         n1.crash();
         group.waitForPrimary().crash();
