@@ -12,6 +12,11 @@ public record Packet(byte[] payload, int nextSequenceId) {
     /** A frame of exactly this length is continued by the next one. */
     static final int MAX_FRAME_BYTES = 0xFF_FFFF;
 
+    /** Returns the sequence id of the first of the encoded {@code packets}. */
+    public static int readSequenceId(byte[] packets) {
+        return Byte.toUnsignedInt(packets[HEADER_BYTES - 1]);
+    }
+
     /** Returns the first payload byte, which is the command or response type, or -1 if the payload is empty. */
     public int getType() {
         return payload.length == 0 ? -1 : payload[0] & 0xFF;

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,7 @@ final class GroupMonitor {
     private final GroupState state = new GroupState();
     private final Map<String, MemberWatcher> watchers = new HashMap<>();
     private final Map<Long, RouterSession> sessionsByConnectionId = new ConcurrentHashMap<>();
-    private final Semaphore primaryReads = new Semaphore(MAX_PRIMARY_READS);
+    private final PermitQueue primaryReads = new PermitQueue(MAX_PRIMARY_READS);
     private final MemoryPool heldMemory;
     private Map<String, String> memberDescriptors = Map.of();
     private volatile RoutingTable table = RoutingTable.createEmpty();
@@ -84,7 +83,7 @@ final class GroupMonitor {
         return table;
     }
 
-    Semaphore getPrimaryReadPermits() {
+    PermitQueue getPrimaryReadPermits() {
         return primaryReads;
     }
 

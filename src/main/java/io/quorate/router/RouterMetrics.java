@@ -16,7 +16,7 @@ record RouterMetrics(Counter commands, Counter retries, Counter holds, Counter r
         return new RouterMetrics(
                 registerCounter(registry, "commands", "MySQL commands received"),
                 registerCounter(registry, "retries", "Requests sent again after a refusal or a lost response"),
-                registerCounter(registry, "holds", "Waits of a request for the next routing table"),
+                registerCounter(registry, "holds", "Waits of a request for a node that can serve it"),
                 registerCounter(registry, "refusals", "Requests that failed because no node could serve them"));
     }
 

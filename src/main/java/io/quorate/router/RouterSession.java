@@ -22,10 +22,11 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's session, which outlives its connections to nodes. It keeps the state that the last response reported
+ * One client's session, which outlives its streams to nodes. It keeps the state that the last response reported
  * and the unanswered request, and gives both to the next node. Confined to the client's event loop.
  */
 final class RouterSession implements CommandHandler, NodeStream.Listener {
@@ -55,6 +56,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     /** The route of {@code node} once it has attached the session. KILL reads it from other event loops. */
     private volatile @Nullable Route attachedRoute;
 
+    private @Nullable CompletableFuture<@Nullable Void> primaryReadPermit;
     private @Nullable Deadline holdDeadline;
     private Deadline failedRoutesExpiry = Deadline.after(Duration.ZERO);
     private String lastFailure = "no node is available";
@@ -62,7 +64,6 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     private long lastSequence;
     private boolean loginAccepted;
     private boolean nodeIsNew;
-    private boolean holdsPrimaryReadPermit;
     private boolean held;
     private boolean closed;
 
@@ -115,7 +116,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
             case RelayMessage.Response response -> handleResponse(requireNonNull(request), response);
             case RelayMessage.ResponsePart part ->
                 requireNonNull(node)
-                        .pauseUntil(client.sendPackets(requireNonNull(request).addResponsePart(part.packets())));
+                        .pauseUntil(client.sendFragment(requireNonNull(request).addResponsePart(part.packets())));
             case RelayMessage.Attached attached -> handleAttached(attached);
             case RelayMessage.Refusal refusal -> {
                 if (attachedRoute != null) {
@@ -160,12 +161,14 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         RoutingTable table = group.getTable();
         Route route = selectRoute(table);
         if (route == null) {
-            holdRequest(table);
+            holdRequest(table, table.superseded());
         } else if (!route.equals(attachedRoute)) {
             attachToNode(route);
-        } else if (route.isPrimary() && !isWritable() && !acquirePrimaryReadPermit()) {
+        } else if (route.isPrimary()
+                && !isWritable()
+                && !requestPrimaryReadPermit().isDone()) {
             lastFailure = "no replica is current, and the primary is at its limit of reads";
-            holdRequest(table);
+            holdRequest(table, CompletableFuture.anyOf(table.superseded(), requestPrimaryReadPermit()));
         } else {
             sendRequest(requireNonNull(request).startAttempt(table.committedIndex(), nodeIsNew));
         }
@@ -256,8 +259,8 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         }
     }
 
-    /** Waits for the next routing table, within the limits on time and memory. */
-    private void holdRequest(RoutingTable table) {
+    /** Routes the request again after {@code event}, within the limits on time and memory. */
+    private void holdRequest(RoutingTable table, CompletableFuture<?> event) {
         if (holdDeadline == null) {
             holdDeadline = Deadline.after(HOLD_TIMEOUT);
         }
@@ -274,7 +277,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         }
         held = true;
         router.metrics().holds().inc();
-        var _ = table.superseded().thenRunAsync(() -> resumeRequest(sizeBytes), eventLoop);
+        var _ = event.whenCompleteAsync((_, _) -> resumeRequest(sizeBytes), eventLoop);
     }
 
     private void resumeRequest(int heldBytes) {
@@ -303,6 +306,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
                 ? createUnknownOutcomeError(message)
                 : new SqlException(ErrorCode.WRITE_REFUSED, "The request was not executed, because " + message);
         if (request != null && request.canBeDropped() && !hasUnknownOutcome() && !state.holdsResources()) {
+            releasePrimaryReadPermit();
             finishRequest(request.encodeError(error));
         } else {
             client.closeWithError(error);
@@ -338,15 +342,18 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         return policy instanceof RoutePolicy.Write;
     }
 
-    private boolean acquirePrimaryReadPermit() {
-        holdsPrimaryReadPermit = group.getPrimaryReadPermits().tryAcquire();
-        return holdsPrimaryReadPermit;
+    /** Keeps the position in the queue of an earlier call. */
+    private CompletableFuture<@Nullable Void> requestPrimaryReadPermit() {
+        if (primaryReadPermit == null) {
+            primaryReadPermit = group.getPrimaryReadPermits().requestPermit();
+        }
+        return primaryReadPermit;
     }
 
     private void releasePrimaryReadPermit() {
-        if (holdsPrimaryReadPermit) {
-            holdsPrimaryReadPermit = false;
-            group.getPrimaryReadPermits().release();
+        if (primaryReadPermit != null) {
+            group.getPrimaryReadPermits().releasePermit(primaryReadPermit);
+            primaryReadPermit = null;
         }
     }
 }

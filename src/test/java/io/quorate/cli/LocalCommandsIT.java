@@ -8,14 +8,16 @@ import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.SampleTable;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** {@code quorate local} on the directory of a running cluster. */
 class LocalCommandsIT {
     @RegisterExtension
-    final ClusterFixture cluster = new ClusterFixture(1);
+    final ClusterFixture cluster = new ClusterFixture(1).withRouters(1);
 
     @Test
     void restartsNodeAndClusterWithTheirData() throws Exception {
@@ -36,10 +38,17 @@ class LocalCommandsIT {
         Files.writeString(
                 directory.resolve("nodes/g1-n1/pid"),
                 Long.toString(ProcessHandle.current().pid()));
-        runCommand("local", "up", "--dir=" + directory).assertExitCode(0);
+        String summary = runCommand("local", "up", "--dir=" + directory)
+                .assertExitCode(0)
+                .stdout();
 
         cluster.waitUntilHealthy("g1");
         assertThat(SampleTable.readQuantityType(cluster, "g1")).isEqualTo("INT");
+        String password = cluster.getCluster().getCredentials().adminPassword();
+        assertThat(Pattern.compile("jdbc:\\S+").matcher(summary).results())
+                .hasSize(2)
+                .allSatisfy(url -> DriverManager.getConnection(url.group() + "&password=" + password)
+                        .close());
         assertThat(cluster.runCommand("fault", "delay-apply", "g1-n1", "2s")
                         .assertExitCode(3)
                         .stderr())

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 class RouterGroupsIT {
     @RegisterExtension
-    static final ClusterFixture CLUSTER = new ClusterFixture(2).withRouters(1);
+    static final ClusterFixture CLUSTER = new ClusterFixture(3).withRouters(1);
 
     private static final String READ_COUNTER = "SELECT value FROM counters WHERE id = 1";
 
@@ -30,8 +30,9 @@ class RouterGroupsIT {
     @Test
     void keepsConnectionsWhenThePrimariesOfAllGroupsFailTogether() throws SQLException {
         try (Connection first = router.connectAs("admin@g1");
-                Connection second = router.connectAs("admin@g2")) {
-            List<Connection> connections = List.of(first, second);
+                Connection second = router.connectAs("admin@g2");
+                Connection third = router.connectAs("admin@g3")) {
+            List<Connection> connections = List.of(first, second, third);
             for (Connection connection : connections) {
                 executeSql(
                         connection,
@@ -41,7 +42,7 @@ class RouterGroupsIT {
                         "INSERT INTO counters VALUES (1, 1)");
             }
             List<String> primaries =
-                    Stream.of("g1", "g2").map(CLUSTER::waitForPrimary).toList();
+                    Stream.of("g1", "g2", "g3").map(CLUSTER::waitForPrimary).toList();
 
             primaries.forEach(id -> CLUSTER.getProcess(id).pause());
             try {

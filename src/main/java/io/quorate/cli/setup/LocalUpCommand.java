@@ -163,6 +163,10 @@ final class LocalUpCommand extends LocalCommand.DirectoryCommand {
         for (RouterConfig router : config.routers()) {
             text.append("router: write_address=%s read_address=%s\n"
                     .formatted(router.writeAddress(), router.readAddress()));
+            for (String driver : List.of("mysql", "mariadb")) {
+                text.append("url: jdbc:%s://%s/?user=%s (password in %s)\n"
+                        .formatted(driver, router.writeAddress(), ClientOptionFile.getRouterUser(config), optionFile));
+            }
         }
         text.append("""
 

@@ -15,6 +15,14 @@ public final class ClientOptionFile {
         return cluster.file().resolveSibling("client.cnf");
     }
 
+    /** Returns the user name with which a router connects the admin account to the first group. */
+    public static String getRouterUser(ClusterConfig cluster) {
+        return Credentials.ADMIN_USER
+                + (cluster.groups().size() > 1
+                        ? "@" + cluster.groups().getFirst().name()
+                        : "");
+    }
+
     /** Points the file at the first router's write address, or at the first node if there is no router. */
     public static void write(ClusterConfig cluster, Credentials credentials) {
         GroupConfig group = cluster.groups().getFirst();
@@ -22,7 +30,7 @@ public final class ClientOptionFile {
         Address address = hasRouter
                 ? cluster.routers().getFirst().writeAddress()
                 : group.nodes().getFirst().sqlAddress();
-        String user = Credentials.ADMIN_USER + (hasRouter && cluster.groups().size() > 1 ? "@" + group.name() : "");
+        String user = hasRouter ? getRouterUser(cluster) : Credentials.ADMIN_USER;
         AtomicFiles.writePrivateFile(
                 getPath(cluster),
                 """

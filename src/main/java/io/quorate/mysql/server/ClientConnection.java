@@ -83,18 +83,32 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     /**
-     * Sends encoded packets. Large ones close the connection if the client does not read them in time, or if other
-     * clients' unread responses have used up the memory for them. Thread-safe.
+     * Sends whole packets. Large ones close the connection if the client does not read them in time, or, with error 1041,
+     * if other clients' unread responses have used up the memory for them. Thread-safe.
      */
     public ChannelFuture sendPackets(byte[] packets) {
-        int reservation = computeReservation(packets.length);
+        return sendBytes(packets, error -> {
+            PacketWriter out = new PacketWriter().setSequenceId(Packet.readSequenceId(packets));
+            Responses.writeError(out, error);
+            var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(out.drainBytes()));
+        });
+    }
+
+    /** Like {@link #sendPackets}, but the bytes may start inside a packet, where no error can replace them. */
+    public ChannelFuture sendFragment(byte[] fragment) {
+        return sendBytes(fragment, _ -> {});
+    }
+
+    private ChannelFuture sendBytes(byte[] bytes, Consumer<SqlException> refusalAction) {
+        int reservation = computeReservation(bytes.length);
         try {
             limits.getResponseMemory().reserveMemory(reservation);
         } catch (SqlException e) {
+            refusalAction.accept(e);
             closeWithWarning(e.getMessage());
             return channel.newFailedFuture(e);
         }
-        ChannelFuture written = channel.writeAndFlush(Unpooled.wrappedBuffer(packets));
+        ChannelFuture written = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
         if (reservation > 0) {
             Future<?> timeout = channel.eventLoop()
                     .schedule(

@@ -15,10 +15,10 @@ import java.net.InetAddress;
 import java.util.function.Supplier;
 
 /** The client's end of a {@link ClientConnection} that has no socket and runs on the calling thread. */
-final class EmbeddedClient {
+public final class EmbeddedClient {
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
-    EmbeddedClient(InetAddress address, ListenerLimits limits, LoginHandler loginHandler) {
+    public EmbeddedClient(InetAddress address, ListenerLimits limits, LoginHandler loginHandler) {
         Supplier<SslContext> noTls = () -> {
             throw SqlException.unsupported("TLS");
         };
@@ -34,7 +34,7 @@ final class EmbeddedClient {
     }
 
     /** Answers the greeting and the challenge, if there is one, and returns the server's last response. */
-    Packet sendLogin(String user, String password, String database) {
+    public Packet sendLogin(String user, String password, String database) {
         LoginRequest request = LoginRequest.create(user, database);
         PacketWriter out = new PacketWriter();
         request.writeHandshakeResponse(out.setSequenceId(pollPacket().nextSequenceId()));
@@ -48,12 +48,12 @@ final class EmbeddedClient {
         return pollPacket();
     }
 
-    void sendBytes(byte[] bytes) {
+    public void sendBytes(byte[] bytes) {
         channel.writeInbound(Unpooled.wrappedBuffer(bytes));
     }
 
     /** Returns the first packet of the server's next write, or null. */
-    Packet pollPacket() {
+    public Packet pollPacket() {
         channel.runPendingTasks();
         ByteBuf written = channel.readOutbound();
         return written == null ? null : TestPackets.decodePacket(ByteBufUtil.getBytes(written));

@@ -1,0 +1,73 @@
+package io.quorate.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.Responses;
+import io.quorate.mysql.TestPackets;
+import io.quorate.mysql.server.CommandHandler;
+import io.quorate.mysql.server.EmbeddedClient;
+import io.quorate.mysql.server.Handshake;
+import io.quorate.mysql.server.ListenerLimits;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import java.net.InetAddress;
+import org.junit.jupiter.api.Test;
+
+/** Sessions of groups whose monitors are not started, so that every request is held. */
+class HeldRequestsTest {
+    private static final int REQUEST_MEMORY_BYTES = 1_000_000;
+
+    private final ListenerLimits limits = new ListenerLimits(10, REQUEST_MEMORY_BYTES);
+    private final RouterContext router = new RouterContext(
+            null,
+            null,
+            null,
+            limits,
+            RouterMetrics.register(new PrometheusRegistry(), limits),
+            new NodeConnectionPool());
+
+    @Test
+    void refusesOnlyRequestsOfGroupThatExhaustsItsHoldMemory() {
+        GroupMonitor exhaustedGroup = new GroupMonitor("g1", router, null);
+        EmbeddedClient held = sendLargeQuery(exhaustedGroup);
+
+        EmbeddedClient refused = sendLargeQuery(exhaustedGroup);
+        EmbeddedClient ofOtherGroup = sendLargeQuery(new GroupMonitor("g2", router, null));
+
+        SqlException error = Responses.readError(refused.pollPacket());
+        assertThat(error.getCode()).isEqualTo(ErrorCode.WRITE_REFUSED);
+        assertThat(error).hasMessageContainingAll("group g1", "held requests");
+        assertThat(held.pollPacket()).isNull();
+        assertThat(ofOtherGroup.pollPacket()).isNull();
+        assertThat(router.metrics().holds().getLongValue()).isEqualTo(2);
+    }
+
+    private EmbeddedClient sendLargeQuery(GroupMonitor group) {
+        EmbeddedClient client = new EmbeddedClient(
+                InetAddress.getLoopbackAddress(),
+                limits,
+                (handshake, login, proof) ->
+                        acceptWithoutNode(handshake, new RouterSession(router, group, handshake, login, proof, true)));
+        client.sendLogin("user", "password", "");
+        client.sendBytes(TestPackets.encodePacket(
+                TestPackets.createQuery(" ".repeat(REQUEST_MEMORY_BYTES / 3)).payload()));
+        return client;
+    }
+
+    private static void acceptWithoutNode(Handshake handshake, RouterSession session) {
+        handshake.startSession(new CommandHandler() {
+            @Override
+            public void handleCommand(Packet packet) {
+                session.handleCommand(packet);
+            }
+
+            @Override
+            public void close() {
+                session.close();
+            }
+        });
+        handshake.acceptLogin("");
+    }
+}
