@@ -3,8 +3,11 @@ package io.quorate.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.cache.RowKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes that become visible, and later durable, atomically and in order. Only the apply thread uses it.
@@ -20,6 +23,10 @@ public final class Batch {
     private static final int METADATA_COLUMN_FAMILY_ID = 0;
     private static final int MAX_RETAINED_BYTES = 4 << 20;
 
+    /** A change that the row cache must see; {@code row} is null for a deletion. */
+    record RowWrite(RowKey key, byte @Nullable [] row) {}
+
+    private final List<RowWrite> rowWrites = new ArrayList<>();
     private final List<Keyspace> droppedKeyspaces = new ArrayList<>();
     private final List<Runnable> afterWriteActions = new ArrayList<>();
     private ByteWriter records = new ByteWriter();
@@ -44,6 +51,14 @@ public final class Batch {
         startRecord(PUT_TAG, keyspace.getColumnFamilyId());
         records.writeSizedBytes(key, keyOffset, keyLength);
         records.writeSizedBytes(value, valueOffset, valueLength);
+        if (keyspace.isRowCacheEnabled()) {
+            addRowWrite(
+                    keyspace,
+                    key,
+                    keyOffset,
+                    keyLength,
+                    Arrays.copyOfRange(value, valueOffset, valueOffset + valueLength));
+        }
     }
 
     public void delete(Keyspace keyspace, byte[] key) {
@@ -53,6 +68,14 @@ public final class Batch {
     public void delete(Keyspace keyspace, byte[] key, int keyOffset, int keyLength) {
         startRecord(DELETE_TAG, keyspace.getColumnFamilyId());
         records.writeSizedBytes(key, keyOffset, keyLength);
+        if (keyspace.isRowCacheEnabled()) {
+            addRowWrite(keyspace, key, keyOffset, keyLength, null);
+        }
+    }
+
+    private void addRowWrite(Keyspace keyspace, byte[] key, int keyOffset, int keyLength, byte @Nullable [] row) {
+        byte[] keyBytes = Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength);
+        rowWrites.add(new RowWrite(new RowKey(keyspace.getColumnFamilyId(), keyBytes), row));
     }
 
     /** Writes a replicated record, which snapshots include. Each owner uses a key prefix of its own. */
@@ -102,6 +125,10 @@ public final class Batch {
         byte[] serialized = records.toByteArray();
         clearRecords();
         return serialized;
+    }
+
+    List<RowWrite> drainRowWrites() {
+        return drainList(rowWrites);
     }
 
     List<Keyspace> drainDroppedKeyspaces() {

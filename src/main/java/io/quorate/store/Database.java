@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.platform.Directories;
 import io.quorate.schema.ByteReader;
+import io.quorate.store.cache.RowCache;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,16 +51,18 @@ final class Database extends ReferenceCounted {
     private final Path directory;
     private final RocksOptions options;
     private final RocksDB rocksDb;
+    private final RowCache rowCache;
     // Read without a lock. Changed under the monitor, which is held during manifest writes.
     private final Map<KeyspaceName, Keyspace> keyspaces = new ConcurrentHashMap<>();
     private boolean closed;
     private volatile boolean damaged;
     private volatile @Nullable Executor deletionExecutor;
 
-    private Database(Path directory, RocksOptions options, RocksDB rocksDb) {
+    private Database(Path directory, RocksOptions options, RocksDB rocksDb, RowCache rowCache) {
         this.directory = directory;
         this.options = options;
         this.rocksDb = rocksDb;
+        this.rowCache = rowCache;
     }
 
     static Database open(Path directory, StoreOptions storeOptions, Cache cache) {
@@ -74,7 +77,7 @@ final class Database extends ReferenceCounted {
             }
             List<ColumnFamilyHandle> handles = new ArrayList<>();
             RocksDB rocksDb = RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, handles);
-            Database database = new Database(directory, options, rocksDb);
+            Database database = new Database(directory, options, rocksDb, new RowCache(storeOptions.rowCacheBytes()));
             database.registerKeyspaces(names, handles.subList(1, handles.size()));
             return database;
         } catch (RocksDBException e) {
@@ -121,7 +124,12 @@ final class Database extends ReferenceCounted {
         return damaged;
     }
 
+    RowCache getRowCache() {
+        return rowCache;
+    }
+
     RocksOptions getOptions() {
+
         return options;
     }
 
@@ -180,6 +188,10 @@ final class Database extends ReferenceCounted {
             writeWhenSpaceAllows(writeBatch);
         } catch (RocksDBException e) {
             throw new StoreException("cannot write to " + this, e);
+        }
+        long sequence = rocksDb.getLatestSequenceNumber();
+        for (Batch.RowWrite write : batch.drainRowWrites()) {
+            rowCache.recordWrite(write.key(), write.row(), sequence);
         }
     }
 
@@ -308,6 +320,7 @@ final class Database extends ReferenceCounted {
 
     private void closeRocksDb() {
         rocksDb.close();
+        rowCache.close();
         options.close();
     }
 

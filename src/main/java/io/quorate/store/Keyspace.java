@@ -12,11 +12,15 @@ import org.rocksdb.RocksDBException;
  * open. Thread-safe.
  */
 public final class Keyspace extends ReferenceCounted {
+    private static final long NOT_CACHED = Long.MAX_VALUE;
+
     private final Database database;
     private final KeyspaceName name;
     private final ColumnFamilyHandle handle;
     private final int columnFamilyId;
     private int suspensionCount;
+    /** The row cache has seen every write after this sequence number. */
+    private volatile long cachedSinceSequence = NOT_CACHED;
 
     Keyspace(Database database, KeyspaceName name, ColumnFamilyHandle handle) {
         database.retain();
@@ -70,6 +74,19 @@ public final class Keyspace extends ReferenceCounted {
 
     int getColumnFamilyId() {
         return columnFamilyId;
+    }
+
+    /** Call it between batches. From then on the keyspace may change only through a {@link Batch}, not by ingestion. */
+    void enableRowCache() {
+        cachedSinceSequence = Math.min(cachedSinceSequence, getRocksDb().getLatestSequenceNumber());
+    }
+
+    boolean isRowCacheEnabled() {
+        return cachedSinceSequence != NOT_CACHED;
+    }
+
+    boolean isRowCacheEnabledAt(long snapshotSequence) {
+        return cachedSinceSequence <= snapshotSequence;
     }
 
     /** Deletes the keyspace durably, without a flush. Blocks; no unwritten batch may refer to the keyspace. */

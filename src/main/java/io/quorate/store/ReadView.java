@@ -2,7 +2,6 @@ package io.quorate.store;
 
 import io.quorate.schema.TableDefinition;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
 
 /**
@@ -43,11 +42,7 @@ public final class ReadView implements AutoCloseable {
 
     public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
         checkOpen();
-        try {
-            return keyspace.getRocksDb().get(keyspace.getHandle(), version.readOptions, key);
-        } catch (RocksDBException e) {
-            throw keyspace.recordReadFailure(e);
-        }
+        return version.readValue(keyspace, key);
     }
 
     /** Opens a cursor over the keys from {@code start}, inclusive, to {@code end}, exclusive. Null is unbounded. */

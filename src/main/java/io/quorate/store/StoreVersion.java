@@ -1,6 +1,9 @@
 package io.quorate.store;
 
+import io.quorate.store.cache.RowKey;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
 
 /**
@@ -13,7 +16,8 @@ final class StoreVersion extends ReferenceCounted {
     final Catalog catalog;
     final long appliedIndex;
     final Snapshot snapshot;
-    final ReadOptions readOptions;
+    private final long sequence;
+    private final ReadOptions readOptions;
 
     StoreVersion(Database database, KeyspaceSet keyspaces, Catalog catalog, long appliedIndex) {
         database.retain();
@@ -23,7 +27,31 @@ final class StoreVersion extends ReferenceCounted {
         this.catalog = catalog;
         this.appliedIndex = appliedIndex;
         this.snapshot = database.getRocksDb().getSnapshot();
+        this.sequence = snapshot.getSequenceNumber();
         this.readOptions = new ReadOptions().setSnapshot(snapshot);
+    }
+
+    byte @Nullable [] readValue(Keyspace keyspace, byte[] key) {
+        if (!keyspace.isRowCacheEnabledAt(sequence)) {
+            return readStoredValue(keyspace, key);
+        }
+        RowKey rowKey = new RowKey(keyspace.getColumnFamilyId(), key);
+        byte[] row = database.getRowCache().findRow(rowKey, sequence);
+        if (row == null) {
+            row = readStoredValue(keyspace, key);
+            if (row != null) {
+                database.getRowCache().offerRow(rowKey, row, sequence);
+            }
+        }
+        return row;
+    }
+
+    private byte @Nullable [] readStoredValue(Keyspace keyspace, byte[] key) {
+        try {
+            return keyspace.getRocksDb().get(keyspace.getHandle(), readOptions, key);
+        } catch (RocksDBException e) {
+            throw keyspace.recordReadFailure(e);
+        }
     }
 
     @Override

@@ -31,6 +31,8 @@ final class Tables {
     // Invariant: readableKeyspaces holds the keyspaces of the catalog and of completeTargets.
     private KeyspaceSet readableKeyspaces;
     private List<TableDefinition> completeTargets = List.of();
+    // Whether the catalog may have a table that does not use the row cache yet.
+    private boolean hasUncachedTables = true;
 
     Tables(Database database) {
         this.database = database;
@@ -119,6 +121,7 @@ final class Tables {
         KeyspaceSet.listNames(catalog.listTables()).forEach(unusedNames::remove);
         database.openKeyspaces(List.copyOf(unusedNames)).forEach(batch::dropKeyspace);
         writers.clear();
+        hasUncachedTables = true;
         refreshReadableKeyspaces(List.of());
     }
 
@@ -133,6 +136,12 @@ final class Tables {
         }
         if (!targets.equals(completeTargets)) {
             refreshReadableKeyspaces(targets);
+        }
+        if (hasUncachedTables) {
+            hasUncachedTables = false;
+            for (TableDefinition table : catalog.listTables()) {
+                readableKeyspaces.getKeyspace(table.primaryKey().keyspaceId()).enableRowCache();
+            }
         }
         return new StoreVersion(database, readableKeyspaces, catalog, appliedIndex);
     }

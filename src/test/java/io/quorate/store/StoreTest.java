@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowCodec;
@@ -16,8 +17,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -86,6 +89,29 @@ class StoreTest {
             model.put(newId, after);
         }
         fixture.changeRow(before, after);
+    }
+
+    @Test
+    void readsEachViewsOwnVersionOfRowByPrimaryKey() {
+        SplittableRandom random = new SplittableRandom(1);
+        IndexDefinition primaryKey = fixture.getTable().primaryKey();
+        KeyCodec codec = new KeyCodec(fixture.getTable(), primaryKey);
+        Map<Long, byte[]> model = new TreeMap<>();
+        SequencedMap<ReadView, Map<Long, byte[]>> expectedRowsByView = new LinkedHashMap<>();
+        for (int step = 0; step < 500; step++) {
+            changeRandomRow(model, random);
+            expectedRowsByView.put(fixture.getStore().openReadView(), Map.copyOf(model));
+            expectedRowsByView.forEach((view, expectedRows) -> {
+                for (long id = 0; id < 40; id++) {
+                    assertThat(view.get(primaryKey.keyspaceId(), codec.encodePrefix(id)))
+                            .isEqualTo(expectedRows.get(id));
+                }
+            });
+            if (expectedRowsByView.size() > 4) {
+                expectedRowsByView.pollFirstEntry().getKey().close();
+            }
+        }
+        expectedRowsByView.keySet().forEach(ReadView::close);
     }
 
     @Test

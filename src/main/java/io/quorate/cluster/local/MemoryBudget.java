@@ -1,10 +1,9 @@
 package io.quorate.cluster.local;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.OperationException;
+import io.quorate.platform.NativeMemory;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
@@ -19,12 +18,12 @@ public record MemoryBudget(long availableBytes) {
 
     /** Returns the memory of the machine, or the limit of the enclosing control group. */
     static long readLimitBytes() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return NativeMemory.getMachineBytes();
     }
 
     /** Returns the memory that is available now, within the limit of the enclosing container. */
     public static MemoryBudget measureMachine() {
-        long limitBytes = readLimitBytes();
+        long limitBytes = NativeMemory.getMachineBytes();
         try {
             Matcher available =
                     Pattern.compile("MemAvailable:\\s+(\\d+) kB").matcher(Files.readString(Path.of("/proc/meminfo")));

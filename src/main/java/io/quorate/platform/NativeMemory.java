@@ -1,0 +1,65 @@
+package io.quorate.platform;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Zeroed memory outside the heap. Unlike the memory of an {@code Arena}, a page becomes resident only when it is first
+ * used. No thread may access the memory after {@link #close}.
+ */
+public final class NativeMemory implements AutoCloseable {
+    public static final int CACHE_LINE_BYTES = 64;
+
+    private static final MethodHandle CALLOC =
+            findFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle FREE = findFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
+
+    private final MemorySegment allocation;
+    private final MemorySegment segment;
+
+    public NativeMemory(long byteCount) {
+        long allocatedBytes = byteCount + CACHE_LINE_BYTES;
+        try {
+            allocation = (MemorySegment) CALLOC.invokeExact(allocatedBytes, 1L);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call calloc", e);
+        }
+        if (allocation.address() == 0) {
+            throw new OutOfMemoryError("cannot allocate native memory: bytes=" + byteCount);
+        }
+        segment = allocation
+                .reinterpret(allocatedBytes)
+                .asSlice(Math.floorMod(-allocation.address(), CACHE_LINE_BYTES), byteCount);
+    }
+
+    private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    }
+
+    /** Returns the memory of the machine, or the limit of this process's control group if that is lower. */
+    public static long getMachineBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    /** Returns the memory, which starts at a cache line. */
+    public MemorySegment getSegment() {
+        return segment;
+    }
+
+    @Override
+    public void close() {
+        try {
+            FREE.invokeExact(allocation);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call free", e);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.quorate.store.cache;
+
+import io.quorate.platform.NativeMemory;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write-through cache of the newest version of rows, outside the heap. A hit costs two dependent memory accesses,
+ * where RocksDB needs dozens. Thread-safe until it is closed.
+ *
+ * <p>Sequence numbers order writes and snapshots: a snapshot contains the writes whose number is at most its own. The
+ * writer must record every write here before any reader has a snapshot that contains it.
+ */
+public final class RowCache implements AutoCloseable {
+    private static final int SHARD_COUNT = 16;
+
+    private final NativeMemory memory;
+    private final CacheShard[] shards = new CacheShard[SHARD_COUNT];
+
+    public RowCache(long capacityBytes) {
+        memory = new NativeMemory(capacityBytes);
+        long shardBytes = capacityBytes / SHARD_COUNT / NativeMemory.CACHE_LINE_BYTES * NativeMemory.CACHE_LINE_BYTES;
+        Arrays.setAll(shards, index -> new CacheShard(memory.getSegment().asSlice(index * shardBytes, shardBytes)));
+    }
+
+    /** Returns the row in the snapshot at {@code snapshotSequence}, or null if the cache does not know it. */
+    public byte @Nullable [] findRow(RowKey key, long snapshotSequence) {
+        return selectShard(key).findRow(key, snapshotSequence);
+    }
+
+    /** Caches a row that was read from the snapshot at {@code snapshotSequence}, unless it may have changed since. */
+    public void offerRow(RowKey key, byte[] row, long snapshotSequence) {
+        selectShard(key).offerRow(key, row, snapshotSequence);
+    }
+
+    /** Records the write at {@code sequence}, which is a deletion if {@code row} is null. */
+    public void recordWrite(RowKey key, byte @Nullable [] row, long sequence) {
+        selectShard(key).recordWrite(key, row, sequence);
+    }
+
+    private CacheShard selectShard(RowKey key) {
+        return shards[(int) (key.hash >>> Integer.SIZE) & (SHARD_COUNT - 1)];
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+}
