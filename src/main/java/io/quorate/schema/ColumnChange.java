@@ -9,9 +9,13 @@ import java.util.Collections;
 public record ColumnChange(Column source, Column target) {
     /** Returns whether every stored field of the source column is, unchanged, a valid field of the target column. */
     public boolean keepsFields() {
+        return hasSameEncoding() && acceptsEveryValue();
+    }
+
+    boolean acceptsEveryValue() {
         return (target.nullable() || !source.nullable())
                 && !addsAutoIncrement()
-                && hasSameEncoding()
+                && (hasSameEncoding() || isOrderPreservingWidening())
                 && fitsEveryValue();
     }
 

@@ -13,9 +13,24 @@ public record TableChange(TableDefinition source, TableDefinition target) {
     public boolean requiresRewrite() {
         return getPrimaryKeyEffect() != KeyEffect.SAME_BYTES
                 || !listColumnChanges().allMatch(ColumnChange::keepsFields)
-                || target.columns().stream()
-                        .anyMatch(column ->
-                                source.findColumnById(column.id()).isEmpty() && !column.hasValidInitialValue());
+                || addsColumnWithoutValue();
+    }
+
+    private boolean addsColumnWithoutValue() {
+        return target.columns().stream()
+                .anyMatch(column -> source.findColumnById(column.id()).isEmpty() && !column.hasValidInitialValue());
+    }
+
+    /** Returns a source index that has exactly the entries of the target's {@code index}, whatever the rows are. */
+    public Optional<IndexDefinition> findIdenticalIndex(IndexDefinition index) {
+        if (getPrimaryKeyEffect() != KeyEffect.SAME_BYTES
+                || addsColumnWithoutValue()
+                || !listColumnChanges().allMatch(ColumnChange::acceptsEveryValue)) {
+            return Optional.empty();
+        }
+        return source.indexes().stream()
+                .filter(existing -> canReuseEntries(existing, index))
+                .findFirst();
     }
 
     /** Returns the effect on the primary key, which may have different columns in the two layouts. */

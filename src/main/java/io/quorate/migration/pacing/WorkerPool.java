@@ -57,6 +57,10 @@ public final class WorkerPool implements AutoCloseable {
         }
     }
 
+    public <T> List<T> awaitConcatenation(List<CompletableFuture<List<T>>> jobs) {
+        return awaitAll(jobs).stream().flatMap(List::stream).toList();
+    }
+
     public <E, T> List<T> runAll(List<E> elements, ElementJob<E, T> job) {
         return awaitAll(submitAll(elements, job));
     }

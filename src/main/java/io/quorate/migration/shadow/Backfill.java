@@ -8,26 +8,19 @@ import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
 import io.quorate.migration.sort.SortBuffer;
 import io.quorate.migration.sort.SortedRun;
-import io.quorate.migration.sst.FlushedFiles;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
-import io.quorate.store.Keyspace;
-import io.quorate.store.ReadView;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Scans the source table in parallel key ranges and converts its rows. Rows that keep their order go straight to table
- * files; all other entries go to sorted runs.
+ * files; entries that need a sort go to sorted runs.
  *
  * <p>A range is scanned in segments, each with a snapshot and files of its own. The delta covers every key that has
  * changed since capture started, so it does not matter at which applied index a segment is read.
@@ -41,15 +34,15 @@ final class Backfill {
     record Segment(List<Path> rowFiles, List<List<SortedRun>> runs) {}
 
     private final BuildContext context;
-    private final Future<?> captureFlush;
+    private final BulkReader sourceReader;
     private final List<Part> parts;
     private final long maxSegmentNanos;
     private final Queue<SortBuffer[]> idleBuffers = new ConcurrentLinkedQueue<>();
-    private volatile @Nullable FlushedFiles sourceFiles;
 
     /** {@code captureFlush} completes once the flushed files hold every change that the delta lacks. */
     Backfill(BuildContext context, Future<?> captureFlush) {
-        this.captureFlush = captureFlush;
+        sourceReader = new BulkReader(
+                context.environment().store(), context.keyspaces().source(), captureFlush);
         this.context = context;
         parts = context.layout().parts();
         // One second for each GiB, so that a slow build of a large table does not produce small files.
@@ -68,9 +61,9 @@ final class Backfill {
     List<Segment> scanTable() throws IOException {
 
         List<KeyRange> ranges = context.planRanges("scan", context.keyspaces().source(), null);
-        return context.workers().runAll(ranges, (number, range) -> scanRange(number, range, ranges.size())).stream()
-                .flatMap(List::stream)
-                .toList();
+        return context.workers()
+                .awaitConcatenation(context.workers()
+                        .submitAll(ranges, (number, range) -> scanRange(number, range, ranges.size())));
     }
 
     private List<Segment> scanRange(int rangeNumber, KeyRange range, int rangeCount) throws IOException {
@@ -81,8 +74,11 @@ final class Backfill {
             String name = SEGMENT_PREFIX + rangeNumber + "-" + segments.size();
             boolean isRecovered = context.tasks().isCompleted(name);
             KeyRange segmentRange = remainder.getFirst();
-            ByteReader result =
-                    context.tasks().runTask(name, (meter, output) -> scanSegment(name, segmentRange, meter, output));
+            ByteReader result = context.tasks()
+                    .runTask(
+                            name,
+                            (meter, output) -> sourceReader.readRange(
+                                    segmentRange, source -> writeSegment(name, source, segmentRange, meter, output)));
             long rowCount = result.readVarLong();
             rangeRowCount += rowCount;
             context.progress().addCopiedRows(isRecovered ? 0 : rowCount);
@@ -96,27 +92,6 @@ final class Backfill {
         }
         context.progress().addCompletedRange(rangeRowCount, rangeCount);
         return segments;
-    }
-
-    /** Reads the table files directly, which is faster, as soon as they are recent enough. */
-    private void scanSegment(String name, KeyRange range, WorkMeter meter, ByteWriter result) throws IOException {
-        Keyspace table = context.keyspaces().source();
-        if (captureFlush.state() == Future.State.SUCCESS) {
-            FlushedFiles files = Objects.requireNonNullElseGet(
-                    sourceFiles, () -> new FlushedFiles(table.getRocksDb(), table.getHandle()));
-            sourceFiles = files;
-            try (EntryCursor source = files.openCursor(range)) {
-                writeSegment(name, source, range, meter, result);
-                return;
-            } catch (NoSuchFileException | EOFException e) {
-                // A compaction replaced a file, which is deleted in steps. The next segment lists the files again.
-                sourceFiles = null;
-            }
-        }
-        try (ReadView view = context.openReadView();
-                EntryCursor source = KeyspaceView.of(view, table).openCursor(range)) {
-            writeSegment(name, source, range, meter, result);
-        }
     }
 
     private void writeSegment(String name, EntryCursor source, KeyRange range, WorkMeter meter, ByteWriter result)
@@ -147,18 +122,20 @@ final class Backfill {
     private boolean copyRows(
             EntryCursor source, TableFileWriter rowWriter, SortBuffer[] buffers, WorkMeter meter, ByteWriter result)
             throws IOException {
-        RowEntries entries = new RowEntries(context.layout());
+        RowEntries entries = new RowEntries(context.layout(), part -> part.identicalIndex() == null);
         List<Suspect> unfitRows = new ArrayList<>();
-        int firstSortedPart = parts.getFirst().inSourceOrder() ? 1 : 0;
+        boolean keepsRowOrder = parts.getFirst().inSourceOrder();
+        int[] sortedParts =
+                parts.stream().filter(Part::needsSort).mapToInt(Part::number).toArray();
         long freeBufferBytes = context.limits().sortBufferBytes();
         long rowCount = 0;
         boolean isFull = false;
         while (!isFull && source.advance()) {
             if (entries.convertRow(source) == null) {
-                if (firstSortedPart > 0) {
+                if (keepsRowOrder) {
                     entries.copyEntry(0, rowWriter);
                 }
-                for (int number = firstSortedPart; number < buffers.length; number++) {
+                for (int number : sortedParts) {
                     entries.copyEntry(number, buffers[number]);
                     freeBufferBytes -= entries.getEntryLength(number) + SortBuffer.ENTRY_OVERHEAD_BYTES;
                 }

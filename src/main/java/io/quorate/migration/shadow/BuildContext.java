@@ -1,9 +1,12 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowLayout.Part;
+import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
 import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import java.io.IOException;
@@ -22,6 +25,16 @@ record BuildContext(
         TaskRunner tasks,
         WorkerPool workers,
         ProgressTracker progress) {
+    @FunctionalInterface
+    interface FileSource {
+        void writeEntries(TableFileWriter writer, WorkMeter meter) throws IOException;
+    }
+
+    @FunctionalInterface
+    interface EntryCopier {
+        void copyEntry(EntryCursor entry, TableFileWriter writer) throws IOException;
+    }
+
     ShadowLayout layout() {
         return environment.layout();
     }
@@ -55,6 +68,32 @@ record BuildContext(
 
     TableFileWriter createFileWriter(String taskName) {
         return new TableFileWriter(tasks.getDirectory().resolve(taskName), limits().maxFileBytes());
+    }
+
+    /** Returns the table files of task {@code name}, which {@code source} fills unless the task is complete. */
+    List<Path> writeFiles(String name, FileSource source) throws IOException {
+        return readFilePaths(tasks.runTask(name, (meter, result) -> writeFiles(name, meter, result, source)));
+    }
+
+    /** Like {@link #writeFiles(String, FileSource)}, for the entries of {@code range}. */
+    List<Path> copyRange(String name, BulkReader reader, KeyRange range, EntryCopier copier) throws IOException {
+        return readFilePaths(tasks.runTask(
+                name,
+                (meter, result) -> reader.readRange(
+                        range,
+                        entries -> writeFiles(name, meter, result, (writer, _) -> {
+                            while (entries.advance()) {
+                                copier.copyEntry(entries, writer);
+                                meter.recordEntry(entries.getValueLength());
+                            }
+                        }))));
+    }
+
+    private void writeFiles(String name, WorkMeter meter, ByteWriter result, FileSource source) throws IOException {
+        try (TableFileWriter writer = createFileWriter(name)) {
+            source.writeEntries(writer, meter);
+            writer.finish(result);
+        }
     }
 
     /** Reads the result of {@link TableFileWriter#finish}. */

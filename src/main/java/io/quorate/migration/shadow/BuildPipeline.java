@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /** Takes one attempt through its phases on the calling thread. After a restart, each phase skips its completed tasks. */
@@ -43,18 +44,16 @@ final class BuildPipeline implements AutoCloseable {
     void run() throws IOException {
         deferCompactions();
         // Until the start of capture is durable, a crash discards the work.
-        List<Backfill.Segment> segments = new Backfill(context, startFlush()).scanTable();
+        Future<?> captureFlush = startFlush();
+        List<Backfill.Segment> segments = new Backfill(context, captureFlush).scanTable();
         context.progress().startPhase(Phase.MERGE);
-        if (context.keyspaces().firstDelta().estimateKeyCount()
-                > context.limits().maxDrainEntries()) {
-            // Sorts most of the delta during the merge, so that catch-up does not wait for that.
-            var _ = startFlush();
-        }
-        new RunMerge(context).loadSegments(segments);
+        CatchUp catchUp = new CatchUp(context, this::startFlush);
+        catchUp.sealFirstGeneration();
+        new PartLoader(context, captureFlush).loadParts(segments);
         context.progress().startPhase(Phase.CATCH_UP);
         context.tasks().awaitReplay();
         deferCompactions();
-        new CatchUp(context).applyDelta();
+        catchUp.applyDelta();
         while (true) {
             waitUntilVerificationIsDue();
             context.progress().startPhase(Phase.VERIFY);

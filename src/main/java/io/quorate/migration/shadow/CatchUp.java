@@ -1,8 +1,5 @@
 package io.quorate.migration.shadow;
 
-import static io.quorate.migration.shadow.DeltaFormat.KEY_PREFIX_BYTES;
-import static io.quorate.migration.shadow.DeltaFormat.VALUE_PREFIX_BYTES;
-
 import io.quorate.migration.shadow.BuildState.Stage;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.sort.EntryCursor;
@@ -15,8 +12,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the delta to the backfilled shadow table, and switches capture to direct writes.
@@ -30,11 +31,23 @@ final class CatchUp {
     private final BuildContext context;
     private final BuildEnvironment environment;
     private final Capture capture;
+    private final Supplier<CompletableFuture<?>> flushStarter;
+    private @Nullable CompletableFuture<?> firstGenerationFlush;
 
-    CatchUp(BuildContext context) {
+    CatchUp(BuildContext context, Supplier<CompletableFuture<?>> flushStarter) {
+        this.flushStarter = flushStarter;
         this.context = context;
         environment = context.environment();
         capture = context.capture();
+    }
+
+    /** Seals generation 0 if it is large, so that its flush, which sorts it, overlaps with the caller's next work. */
+    void sealFirstGeneration() throws IOException {
+        BuildState state = capture.getState();
+        if (state.stage() == Stage.DELTA && state.generation() == 0 && !canDrainGeneration(0)) {
+            writeState(state.sealGeneration());
+            firstGenerationFlush = flushStarter.get();
+        }
     }
 
     void applyDelta() throws IOException {
@@ -84,10 +97,10 @@ final class CatchUp {
 
     private void mergeSealedGeneration(BuildState state) throws IOException {
         Keyspace sealed = context.keyspaces().getDelta(state.generation() - 1);
-        if (state.generation() == 1) {
-            // Sorts the largest generation, and keeps a restart from sealing and merging it again.
-            environment.store().flush();
-        }
+        BulkReader reader = new BulkReader(
+                environment.store(),
+                sealed,
+                state.generation() == 1 ? flushFirstGeneration() : new CompletableFuture<>());
         String prefix = "delta-" + state.stepId() + "-";
         List<List<CompletableFuture<List<Path>>>> jobsByPart = new ArrayList<>();
         for (Part part : context.layout().parts()) {
@@ -95,38 +108,22 @@ final class CatchUp {
             List<KeyRange> ranges =
                     context.planRanges(name, sealed, DeltaFormat.getRange(state.generation() - 1, part.number()));
             jobsByPart.add(context.workers()
-                    .submitAll(ranges, (number, range) -> exportRange(name + "-" + number, sealed, range)));
+                    .submitAll(
+                            ranges,
+                            (number, range) ->
+                                    context.copyRange(name + "-" + number, reader, range, DeltaFormat::copyChange)));
         }
         for (Part part : context.layout().parts()) {
-            List<Path> files = context.workers().awaitAll(jobsByPart.get(part.number())).stream()
-                    .flatMap(List::stream)
-                    .toList();
-            context.ingestFiles(prefix + part.number(), part, files);
+            context.ingestFiles(
+                    prefix + part.number(), part, context.workers().awaitConcatenation(jobsByPart.get(part.number())));
         }
     }
 
-    private List<Path> exportRange(String name, Keyspace sealed, KeyRange range) throws IOException {
-        return context.readFilePaths(context.tasks().runTask(name, (meter, result) -> {
-            try (ReadView view = context.openReadView();
-                    EntryCursor delta = KeyspaceView.of(view, sealed).openCursor(range);
-                    TableFileWriter writer = context.createFileWriter(name)) {
-                while (delta.advance()) {
-                    int keyLength = delta.getKeyLength() - KEY_PREFIX_BYTES;
-                    if (DeltaFormat.isTombstone(delta)) {
-                        writer.addTombstone(delta.getArray(), KEY_PREFIX_BYTES, keyLength);
-                    } else {
-                        writer.addEntry(
-                                delta.getArray(),
-                                KEY_PREFIX_BYTES,
-                                keyLength,
-                                delta.getKeyLength() + VALUE_PREFIX_BYTES,
-                                delta.getValueLength() - VALUE_PREFIX_BYTES);
-                    }
-                    meter.recordEntry(delta.getValueLength());
-                }
-                writer.finish(result);
-            }
-        }));
+    /** Also keeps a restart from sealing and merging the largest generation again. Later ones are read from memory. */
+    private Future<?> flushFirstGeneration() {
+        CompletableFuture<?> flush = Objects.requireNonNullElseGet(firstGenerationFlush, flushStarter);
+        flush.join();
+        return flush;
     }
 
     /** A direct write removes its key from the delta, so repeating the drain after a restart is harmless. */
@@ -144,6 +141,7 @@ final class CatchUp {
 
     /** Copies the first entries of {@code range} into {@code batch}, and returns the rest of the range. */
     private Optional<KeyRange> drainEntries(Keyspace target, KeyRange range, Batch batch) {
+        ChangeSink sink = new ChangeSink.OfBatch(batch, target);
         try (ReadView view = context.openReadView();
                 EntryCursor delta = new KeyspaceCursor(
                         KeyspaceView.of(
@@ -154,20 +152,7 @@ final class CatchUp {
                 if (batch.getSizeBytes() >= DRAIN_STEP_BYTES) {
                     return Optional.of(new KeyRange(delta.copyKey(), range.end()));
                 }
-                byte[] array = delta.getArray();
-                int keyLength = delta.getKeyLength() - KEY_PREFIX_BYTES;
-                if (DeltaFormat.isTombstone(delta)) {
-                    batch.delete(target, array, KEY_PREFIX_BYTES, keyLength);
-                } else {
-                    batch.put(
-                            target,
-                            array,
-                            KEY_PREFIX_BYTES,
-                            keyLength,
-                            array,
-                            delta.getKeyLength() + VALUE_PREFIX_BYTES,
-                            delta.getValueLength() - VALUE_PREFIX_BYTES);
-                }
+                DeltaFormat.copyChange(delta, sink);
             }
             return Optional.empty();
         } catch (IOException e) {

@@ -3,6 +3,7 @@ package io.quorate.migration.shadow;
 import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
 import io.quorate.schema.ByteWriter;
+import java.io.IOException;
 
 /**
  * The entries of the delta keyspace. The key is the generation, the part number and the shadow key. The value is empty
@@ -10,7 +11,7 @@ import io.quorate.schema.ByteWriter;
  */
 final class DeltaFormat {
     static final int KEY_PREFIX_BYTES = Integer.BYTES + 1;
-    static final int VALUE_PREFIX_BYTES = 1;
+    private static final int VALUE_PREFIX_BYTES = 1;
 
     private DeltaFormat() {}
 
@@ -27,6 +28,20 @@ final class DeltaFormat {
 
     static boolean isTombstone(EntryCursor entry) {
         return entry.getValueLength() == 0;
+    }
+
+    static void copyChange(EntryCursor entry, ChangeSink sink) throws IOException {
+        int keyLength = entry.getKeyLength() - KEY_PREFIX_BYTES;
+        if (isTombstone(entry)) {
+            sink.addTombstone(entry.getArray(), KEY_PREFIX_BYTES, keyLength);
+        } else {
+            sink.addEntry(
+                    entry.getArray(),
+                    KEY_PREFIX_BYTES,
+                    keyLength,
+                    entry.getKeyLength() + VALUE_PREFIX_BYTES,
+                    entry.getValueLength() - VALUE_PREFIX_BYTES);
+        }
     }
 
     static KeyRange getRange(int generation) {

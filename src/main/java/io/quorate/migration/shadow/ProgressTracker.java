@@ -11,9 +11,9 @@ final class ProgressTracker {
     private static final Logger LOG = LoggerFactory.getLogger(ProgressTracker.class);
 
     // The share of the build time before each phase, as measured on the benchmark table.
-    private static final double MERGE_START = 0.55;
-    private static final double CATCH_UP_START = 0.7;
-    private static final double VERIFY_START = 0.75;
+    private static final double MERGE_START = 0.42;
+    private static final double CATCH_UP_START = 0.62;
+    private static final double VERIFY_START = 0.7;
 
     private final BuildEnvironment environment;
     private final LongSummaryStatistics completedRanges = new LongSummaryStatistics();

@@ -12,6 +12,7 @@ import io.quorate.store.Batch;
 import io.quorate.store.Keyspace;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * rows with this class. Not thread-safe.
  */
 final class RowEntries {
-    private final Part[] parts;
+    private final @Nullable Part[] parts;
     private final @Nullable RowConverter converter;
     private final IndexKeyEncoder encoder;
     private final ByteWriter convertedRow = new ByteWriter();
@@ -31,8 +32,14 @@ final class RowEntries {
     private final int[] uniquePrefixLengths;
 
     RowEntries(ShadowLayout layout) {
+        this(layout, _ -> true);
+    }
+
+    /** The entries of the parts that {@code isNeeded} rejects are empty. */
+    RowEntries(ShadowLayout layout, Predicate<Part> isNeeded) {
         ShadowPlan plan = layout.plan();
-        parts = layout.parts().toArray(Part[]::new);
+        parts = new @Nullable Part[layout.parts().size()];
+        layout.parts().stream().filter(isNeeded).forEach(part -> parts[part.number()] = part);
         converter = layout.rewritesRows() ? new RowConverter(plan.source(), plan.target(), plan.zone()) : null;
         encoder = new IndexKeyEncoder(plan.target());
         offsets = new int[parts.length + 1];
@@ -68,17 +75,24 @@ final class RowEntries {
         entries.reset();
         for (int number = 0; number < parts.length; number++) {
             Part part = parts[number];
-            uniquePrefixLengths[number] = encoder.appendKey(part.indexNumber(), entries);
-            if (part.kind() == Kind.KEY_OWNERS) {
-                entries.writeBytes(sourceKey, 0, sourceKeyLength);
-            }
-            keyLengths[number] = entries.length() - offsets[number];
-            if (part.kind() == Kind.ROWS) {
-                entries.writeBytes(convertedRow.array(), 0, convertedRow.length());
+            if (part != null) {
+                appendEntry(part, sourceKey, sourceKeyLength);
             }
             offsets[number + 1] = entries.length();
         }
         return null;
+    }
+
+    private void appendEntry(Part part, byte[] sourceKey, int sourceKeyLength) {
+        int number = part.number();
+        uniquePrefixLengths[number] = encoder.appendKey(part.indexNumber(), entries);
+        if (part.kind() == Kind.KEY_OWNERS) {
+            entries.writeBytes(sourceKey, 0, sourceKeyLength);
+        }
+        keyLengths[number] = entries.length() - offsets[number];
+        if (part.kind() == Kind.ROWS) {
+            entries.writeBytes(convertedRow.array(), 0, convertedRow.length());
+        }
     }
 
     int getEntryLength(int partNumber) {

@@ -13,7 +13,12 @@ import java.util.stream.Stream;
  * @param laterDelta the other generations
  */
 record ShadowKeyspaces(
-        Keyspace source, Keyspace firstDelta, Keyspace laterDelta, Keyspace conflicts, List<Keyspace> parts)
+        Keyspace source,
+        Keyspace firstDelta,
+        Keyspace laterDelta,
+        Keyspace conflicts,
+        List<Keyspace> parts,
+        List<Keyspace> identicalIndexes)
         implements AutoCloseable {
     /** Opens the keyspaces, and creates the missing ones. */
     static ShadowKeyspaces open(Store store, ShadowLayout layout) {
@@ -26,13 +31,17 @@ record ShadowKeyspaces(
         List<Keyspace> opened = store.openKeyspaces(
                 Stream.concat(fixedNames.stream(), layout.parts().stream().map(Part::keyspaceName))
                         .toList());
-        opened.forEach(keyspace -> keyspace.retain());
+        List<Keyspace> identicalIndexes = store.openKeyspaces(layout.parts().stream()
+                .flatMap(part -> Stream.ofNullable(part.identicalIndex()))
+                .toList());
+        Stream.concat(opened.stream(), identicalIndexes.stream()).forEach(keyspace -> keyspace.retain());
         return new ShadowKeyspaces(
                 opened.get(0),
                 opened.get(1),
                 opened.get(2),
                 opened.get(3),
-                opened.subList(fixedNames.size(), opened.size()));
+                opened.subList(fixedNames.size(), opened.size()),
+                identicalIndexes);
     }
 
     Keyspace getDelta(int generation) {
@@ -43,7 +52,14 @@ record ShadowKeyspaces(
         return parts.get(part.number());
     }
 
-    /** Returns all keyspaces but the source. */
+    Keyspace getIdenticalIndex(Part part) {
+        return identicalIndexes.stream()
+                .filter(index -> index.getName().equals(part.identicalIndex()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns all keyspaces but those of the source table. */
     List<Keyspace> listWritten() {
         return Stream.concat(Stream.of(firstDelta, laterDelta, conflicts), parts.stream())
                 .toList();
@@ -52,6 +68,7 @@ record ShadowKeyspaces(
     @Override
     public void close() {
         source.release();
+        identicalIndexes.forEach(keyspace -> keyspace.release());
         listWritten().forEach(keyspace -> keyspace.release());
     }
 }

@@ -6,6 +6,7 @@ import io.quorate.schema.TableChange;
 import io.quorate.store.KeyspaceName;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The keyspaces that a plan builds. Every source row that fits has exactly one entry in each. */
 record ShadowLayout(ShadowPlan plan, List<Part> parts) {
@@ -27,6 +28,7 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
      * @param indexNumber the position in the target's indexes
      * @param inSourceOrder whether a scan of the source yields the entries in key order
      * @param mayHaveDuplicates whether it is unique and the source's constraints do not imply that
+     * @param identicalIndex a source index with the same entries, which is copied instead of sorting them
      */
     record Part(
             int number,
@@ -34,7 +36,12 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
             int indexNumber,
             KeyspaceName keyspaceName,
             boolean inSourceOrder,
-            boolean mayHaveDuplicates) {}
+            boolean mayHaveDuplicates,
+            @Nullable KeyspaceName identicalIndex) {
+        boolean needsSort() {
+            return !inSourceOrder && identicalIndex == null;
+        }
+    }
 
     static ShadowLayout fromPlan(ShadowPlan plan) {
         TableChange change = new TableChange(plan.source(), plan.target());
@@ -52,18 +59,21 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
             boolean keepsOrder = keyEffect == KeyEffect.SAME_BYTES || keyEffect == KeyEffect.ORDER_PRESERVED;
             parts.add(
                     index.isPrimary()
-                            ? new Part(parts.size(), Kind.ROWS, indexNumber, name, keepsOrder, false)
+                            ? new Part(parts.size(), Kind.ROWS, indexNumber, name, keepsOrder, false, null)
                             : new Part(
                                     parts.size(),
                                     Kind.INDEX,
                                     indexNumber,
                                     name,
                                     false,
-                                    needsUniquenessCheck(change, index)));
+                                    needsUniquenessCheck(change, index),
+                                    change.findIdenticalIndex(index)
+                                            .map(existing -> new KeyspaceName.Index(existing.keyspaceId()))
+                                            .orElse(null)));
         }
         if (keyEffect == KeyEffect.MAY_COLLIDE) {
             KeyspaceName name = new KeyspaceName.Local(plan.migrationId(), "key-owners");
-            parts.add(new Part(parts.size(), Kind.KEY_OWNERS, 0, name, false, true));
+            parts.add(new Part(parts.size(), Kind.KEY_OWNERS, 0, name, false, true, null));
         }
         return new ShadowLayout(plan, List.copyOf(parts));
     }

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes entries, given in key order, to files that a keyspace can ingest. Of equal keys it keeps the first. */
-final class TableFileWriter implements EntrySink, AutoCloseable {
+final class TableFileWriter implements EntrySink, ChangeSink, AutoCloseable {
     private final Path pathPrefix;
     private final long maxFileBytes;
     private final List<String> fileNames = new ArrayList<>();
@@ -27,11 +27,14 @@ final class TableFileWriter implements EntrySink, AutoCloseable {
         addEntry(array, offset, keyLength, offset + keyLength, valueLength);
     }
 
-    void addEntry(byte[] array, int keyOffset, int keyLength, int valueOffset, int valueLength) throws IOException {
+    @Override
+    public void addEntry(byte[] array, int keyOffset, int keyLength, int valueOffset, int valueLength)
+            throws IOException {
         selectFile(array, keyOffset, keyLength).addEntry(array, keyOffset, keyLength, valueOffset, valueLength);
     }
 
-    void addTombstone(byte[] array, int keyOffset, int keyLength) throws IOException {
+    @Override
+    public void addTombstone(byte[] array, int keyOffset, int keyLength) throws IOException {
         selectFile(array, keyOffset, keyLength).addTombstone(array, keyOffset, keyLength);
     }
 

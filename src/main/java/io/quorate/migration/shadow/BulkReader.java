@@ -1,0 +1,56 @@
+package io.quorate.migration.shadow;
+
+import io.quorate.migration.sort.EntryCursor;
+import io.quorate.migration.sort.KeyRange;
+import io.quorate.migration.sst.FlushedFiles;
+import io.quorate.store.Keyspace;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads ranges of a live keyspace, each as of some time after a flush began. Once that flush has ended it reads the
+ * table files directly, which is faster than a RocksDB iterator. Thread-safe.
+ */
+final class BulkReader {
+    /** Consumes a range. After an exception it may be called again, from the start of the range. */
+    @FunctionalInterface
+    interface RangeConsumer {
+        void consumeEntries(EntryCursor entries) throws IOException;
+    }
+
+    private final Store store;
+    private final Keyspace keyspace;
+    private final Future<?> flush;
+    private volatile @Nullable FlushedFiles flushedFiles;
+
+    BulkReader(Store store, Keyspace keyspace, Future<?> flush) {
+        this.store = store;
+        this.keyspace = keyspace;
+        this.flush = flush;
+    }
+
+    void readRange(KeyRange range, RangeConsumer consumer) throws IOException {
+        if (flush.state() == Future.State.SUCCESS) {
+            FlushedFiles files = Objects.requireNonNullElseGet(
+                    flushedFiles, () -> new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle()));
+            flushedFiles = files;
+            try (EntryCursor entries = files.openCursor(range)) {
+                consumer.consumeEntries(entries);
+                return;
+            } catch (NoSuchFileException | EOFException e) {
+                // A compaction replaced a file, which is deleted in steps. The next range lists the files again.
+                flushedFiles = null;
+            }
+        }
+        try (ReadView view = store.openReadView();
+                EntryCursor entries = KeyspaceView.of(view, keyspace).openCursor(range)) {
+            consumer.consumeEntries(entries);
+        }
+    }
+}
