@@ -131,7 +131,8 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
 
     @Override
     public void handleDisconnect(Throwable cause) {
-        if (cause instanceof SqlException error) {
+        // No error can follow a partly forwarded response, whose last sequence id is unknown.
+        if (cause instanceof SqlException error && (request == null || request.canRetry())) {
             client.closeWithError(hasUnknownOutcome() ? createUnknownOutcomeError(error.getMessage()) : error);
             close();
             return;

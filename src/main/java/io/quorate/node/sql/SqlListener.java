@@ -63,11 +63,12 @@ public final class SqlListener implements AutoCloseable {
         publisher = new NodeStatePublisher(backend);
         routers = new RouterConnections(
                 context, publisher, backend.replica().getNodeId().name(), credentials.adminToken());
-        // Few busy event loops need fewer wake-ups for each statement than many idle ones.
+        // Few busy event loops need fewer wake-ups for each statement than many idle ones. A router opens its
+        // connections before most of their sessions, so their number says nothing about the load.
         eventLoops = NettyTransport.createEventLoopGroup(
                 "sql",
                 eventLoopCount,
-                () -> limits.getConnectionCount() < FEW_CONNECTIONS_LIMIT
+                () -> limits.getConnectionCount() < FEW_CONNECTIONS_LIMIT && !routers.hasConnections()
                         ? FEW_CONNECTIONS_LOOP_COUNT
                         : eventLoopCount);
         lastWritableEpoch = backend.commits().getWritableEpoch();

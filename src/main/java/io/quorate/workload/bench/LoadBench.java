@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoadBench {
     private static final double GROWTH_FACTOR = 1.5;
     private static final int BISECTION_COUNT = 3;
+    private static final int ROUTED_REQUESTS_PER_DIRECT_REQUEST = 50;
     private static final Duration STEP_WARM_UP = Duration.ofSeconds(3);
 
     /** The rate that a search raises. */
@@ -34,9 +35,17 @@ public final class LoadBench {
         READS
     }
 
+    /** A small additional load that bypasses the router at the same time, which shows the latency that it adds. */
+    public record DirectLatency(LatencySummary writes, LatencySummary reads) {
+        String formatText() {
+            return "  direct writes: %s%n  direct reads:  %s%n".formatted(writes.formatText(), reads.formatText());
+        }
+    }
+
     /**
      * One offered load.
      *
+     * @param direct null unless the load goes through a router
      * @param cpuCores the average cores in use by the load generator and by each local process
      */
     public record Step(
@@ -45,17 +54,19 @@ public final class LoadBench {
             int readsPerSecond,
             LatencySummary writes,
             LatencySummary reads,
+            @Nullable DirectLatency direct,
             Map<String, Double> cpuCores,
             List<Check> checks,
             List<TimelinePoint> timeline) {
         String formatText() {
-            return "writes=%d/s reads=%d/s: %s%n  writes: %s%n  reads:  %s%n  cores: %s%n%s"
+            return "writes=%d/s reads=%d/s: %s%n  writes: %s%n  reads:  %s%n%s  cores: %s%n%s"
                     .formatted(
                             writesPerSecond,
                             readsPerSecond,
                             held ? "held" : "NOT HELD",
                             writes.formatText(),
                             reads.formatText(),
+                            direct == null ? "" : direct.formatText(),
                             cpuCores,
                             Check.formatTable(checks));
         }
@@ -141,8 +152,12 @@ public final class LoadBench {
     private boolean runStep(LoadSettings load) {
         TimeRange range;
         Map<String, Double> cpuCores = new TreeMap<>();
+        Traffic direct = group.getEndpoints().router() == null
+                ? null
+                : workload.startDirectTraffic(load.divideBy(ROUTED_REQUESTS_PER_DIRECT_REQUEST));
         Traffic traffic = workload.startTraffic(load);
-        try (traffic) {
+        try (direct;
+                traffic) {
             if (steps.isEmpty()) {
                 settings.withLoad(load).waitForWarmUp(traffic);
             } else {
@@ -171,6 +186,10 @@ public final class LoadBench {
                 load.readsPerSecond(),
                 traffic.writes().summarize(range),
                 traffic.reads().summarize(range),
+                direct == null
+                        ? null
+                        : new DirectLatency(
+                                direct.writes().summarize(range), direct.reads().summarize(range)),
                 cpuCores,
                 checks,
                 TimelinePoint.computeTimeline(traffic, workload.getMonitor(), range, range.startNanos())));

@@ -16,14 +16,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
 
 /** Probes every node over SQL for its role, its apply lag and its layout, and routes the load. Thread-safe. */
 public final class GroupMonitor implements AutoCloseable {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(10);
 
-    private final GroupEndpoints.@Nullable Router router;
     private final List<NodeObservation> nodes;
     private final TableModel model;
     private final LayoutClassifier classifier;
@@ -35,7 +33,6 @@ public final class GroupMonitor implements AutoCloseable {
 
     GroupMonitor(GroupEndpoints endpoints, TableModel model, Duration probeInterval) {
         SqlEndpoint primary = PrimaryLocator.findPrimary(endpoints.nodes());
-        this.router = endpoints.router();
         this.nodes = endpoints.nodes().stream().map(NodeObservation::new).toList();
         this.model = model;
         this.classifier = LayoutClassifier.create(primary, model);
@@ -120,21 +117,18 @@ public final class GroupMonitor implements AutoCloseable {
     }
 
     /** Returns a session whose request is abandoned when the node that it addresses is replaced as primary. */
-    SqlSession createWriteSession() {
-        return router == null ? createPrimarySession() : new SqlSession(Duration.ZERO);
+    SqlSession createPrimarySession() {
+        SqlSession session = new SqlSession(Duration.ZERO);
+        primarySessions.add(session);
+        return session;
     }
 
-    SqlEndpoint waitForWriteEndpoint() {
-        return router == null ? locator.waitForPrimary() : router.writeEndpoint();
+    SqlEndpoint waitForPrimaryEndpoint() {
+        return locator.waitForPrimary();
     }
 
     void reportFailedWrite() {
         locator.requestPoll();
-    }
-
-    @Nullable
-    SqlEndpoint getRouterReadEndpoint() {
-        return router == null ? null : router.readEndpoint();
     }
 
     /** Each reader stays on one replica while that replica serves, so that a fault moves few connections. */
@@ -147,12 +141,6 @@ public final class GroupMonitor implements AutoCloseable {
                 .filter(node -> node.isServing() && !isPrimary(node))
                 .toList();
         return replicas.isEmpty() ? waitForPrimary() : replicas.get(readerIndex / nodes.size() % replicas.size());
-    }
-
-    private SqlSession createPrimarySession() {
-        SqlSession session = new SqlSession(Duration.ZERO);
-        primarySessions.add(session);
-        return session;
     }
 
     private boolean isPrimary(NodeObservation node) {

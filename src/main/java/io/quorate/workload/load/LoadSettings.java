@@ -41,6 +41,18 @@ public record LoadSettings(
                 textProtocol);
     }
 
+    /** Returns a part of this load, with about the same rate on each connection. */
+    public LoadSettings divideBy(int divisor) {
+        return new LoadSettings(
+                Math.ceilDiv(writesPerSecond, divisor),
+                Math.ceilDiv(readsPerSecond, divisor),
+                Math.ceilDiv(countWriters(), divisor),
+                Math.ceilDiv(countReaders(), divisor),
+                writeMix,
+                writesPerTransaction,
+                textProtocol);
+    }
+
     int countWriters() {
         return countConnections(
                 writeConnectionCount, (double) writesPerSecond / PEAK_WRITES_PER_SECOND, PEAK_WRITE_CONNECTION_COUNT);

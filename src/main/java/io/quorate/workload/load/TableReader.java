@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.workload.Tasks;
 import io.quorate.workload.Timing;
+import io.quorate.workload.client.GroupEndpoints;
 import io.quorate.workload.client.SqlEndpoint;
 import io.quorate.workload.client.SqlSession;
 import io.quorate.workload.table.ColumnModel;
@@ -29,6 +30,7 @@ final class TableReader {
 
     private final TableModel model;
     private final GroupMonitor monitor;
+    private final GroupEndpoints.@Nullable Router router;
     private final LoadFindings findings;
     private final int readerIndex;
     private final String pointRead;
@@ -40,10 +42,16 @@ final class TableReader {
     /** The connection that last showed the new layout. A router promises monotonic reads for each connection. */
     private int targetLayoutConnection = -1;
 
-    TableReader(TableModel model, GroupMonitor monitor, LoadFindings findings, int readerIndex) {
+    TableReader(
+            TableModel model,
+            GroupMonitor monitor,
+            GroupEndpoints.@Nullable Router router,
+            LoadFindings findings,
+            int readerIndex) {
         TableLayout layout = model.getSourceLayout();
         this.model = model;
         this.monitor = monitor;
+        this.router = router;
         this.findings = findings;
         this.readerIndex = readerIndex;
         this.pointRead = layout.formatPointRead();
@@ -68,9 +76,8 @@ final class TableReader {
     }
 
     private boolean tryRead(int row, boolean isRange, Tasks tasks) {
-        SqlEndpoint router = monitor.getRouterReadEndpoint();
         NodeObservation node = router == null ? monitor.chooseReadNode(readerIndex) : null;
-        SqlEndpoint endpoint = node == null ? requireNonNull(router) : node.getEndpoint();
+        SqlEndpoint endpoint = node == null ? requireNonNull(router).readEndpoint() : node.getEndpoint();
         try {
             if (!session.execute(endpoint, () -> executeRead(endpoint, node, row, isRange))) {
                 findings.wrongRows.add("%s read for row %d on %s missed the row or returned values that no client wrote"

@@ -9,6 +9,7 @@ import io.quorate.workload.table.TableVerifier;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The loaded benchmark table in one group, with its monitor. Starts traffic, and verifies the table afterwards. */
 public final class TableWorkload implements AutoCloseable {
@@ -16,13 +17,15 @@ public final class TableWorkload implements AutoCloseable {
 
     private final TableModel model;
     private final GroupMonitor monitor;
+    private final GroupEndpoints endpoints;
     private final RowChooser chooser;
     private final SplittableRandom random;
     private final LoadFindings findings = new LoadFindings();
 
-    private TableWorkload(TableModel model, GroupMonitor monitor) {
+    private TableWorkload(TableModel model, GroupMonitor monitor, GroupEndpoints endpoints) {
         this.model = model;
         this.monitor = monitor;
+        this.endpoints = endpoints;
         this.chooser = new RowChooser(model.getLedger().getLoadedRowCount(), model.getSeed());
         this.random = new SplittableRandom(model.getSeed());
     }
@@ -37,7 +40,8 @@ public final class TableWorkload implements AutoCloseable {
     /** Uses a table that already has the rows and the source layout of {@code model}. */
     public static TableWorkload openTable(GroupEndpoints endpoints, TableModel model, LoadSettings settings) {
         GroupEndpoints loadEndpoints = settings.textProtocol() ? endpoints.withTextProtocol() : endpoints;
-        return new TableWorkload(model, new GroupMonitor(loadEndpoints, model, settings.getProbeInterval()));
+        return new TableWorkload(
+                model, new GroupMonitor(loadEndpoints, model, settings.getProbeInterval()), loadEndpoints);
     }
 
     public TableModel getModel() {
@@ -54,19 +58,28 @@ public final class TableWorkload implements AutoCloseable {
 
     /** Starts the load once every node has the loaded rows. */
     public Traffic startTraffic(LoadSettings settings) {
+        return startClients(settings, endpoints.router());
+    }
+
+    /** Like {@link #startTraffic}, but the load goes to the nodes even if the group has a router. */
+    public Traffic startDirectTraffic(LoadSettings settings) {
+        return startClients(settings, null);
+    }
+
+    private Traffic startClients(LoadSettings settings, GroupEndpoints.@Nullable Router router) {
         monitor.waitForCatchUp();
         Tasks tasks = new Tasks();
         RequestSchedule writes =
                 new RequestSchedule((double) settings.writesPerSecond() / settings.writesPerTransaction());
         RequestSchedule reads = new RequestSchedule(settings.readsPerSecond());
-        TableWriter writer = new TableWriter(model, monitor, chooser, findings);
+        TableWriter writer = new TableWriter(model, monitor, router, chooser, findings);
         for (int index = 0; index < settings.countWriters(); index++) {
             RandomGenerator writerRandom = random.split();
             tasks.start("writer-" + index, () -> writer.sendWrites(writes, settings, writerRandom, tasks));
         }
         for (int index = 0; index < settings.countReaders(); index++) {
             RandomGenerator readerRandom = random.split();
-            TableReader reader = new TableReader(model, monitor, findings, index);
+            TableReader reader = new TableReader(model, monitor, router, findings, index);
             tasks.start("reader-" + index, () -> reader.sendReads(reads, chooser, readerRandom, tasks));
         }
         return new Traffic(writes, reads, tasks);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.workload.Tasks;
 import io.quorate.workload.Timing;
+import io.quorate.workload.client.GroupEndpoints;
 import io.quorate.workload.client.SqlSession;
 import io.quorate.workload.client.WriteOutcome;
 import io.quorate.workload.table.ColumnModel;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the scheduled writes and records their outcomes in the ledger. Each connection runs {@link #sendWrites}. */
 final class TableWriter {
@@ -36,14 +38,21 @@ final class TableWriter {
     private final TableModel model;
     private final WriteLedger ledger;
     private final GroupMonitor monitor;
+    private final GroupEndpoints.@Nullable Router router;
     private final RowChooser chooser;
     private final LoadFindings findings;
     private final Map<WriteKind, Template> templates = new EnumMap<>(WriteKind.class);
 
-    TableWriter(TableModel model, GroupMonitor monitor, RowChooser chooser, LoadFindings findings) {
+    TableWriter(
+            TableModel model,
+            GroupMonitor monitor,
+            GroupEndpoints.@Nullable Router router,
+            RowChooser chooser,
+            LoadFindings findings) {
         this.model = model;
         this.ledger = model.getLedger();
         this.monitor = monitor;
+        this.router = router;
         this.chooser = chooser;
         this.findings = findings;
         for (WriteKind kind : WriteKind.values()) {
@@ -52,7 +61,7 @@ final class TableWriter {
     }
 
     void sendWrites(RequestSchedule schedule, LoadSettings settings, RandomGenerator random, Tasks tasks) {
-        try (SqlSession session = monitor.createWriteSession()) {
+        try (SqlSession session = router == null ? monitor.createPrimarySession() : new SqlSession(Duration.ZERO)) {
             while (tasks.isRunning()) {
                 int request = schedule.waitForNextRequest();
                 if (commitWrites(session, chooseWrites(settings, random))) {
@@ -109,7 +118,7 @@ final class TableWriter {
         while (true) {
             try {
                 session.execute(
-                                monitor.waitForWriteEndpoint(),
+                                router == null ? monitor.waitForPrimaryEndpoint() : router.writeEndpoint(),
                                 writes.size() == 1 ? body : () -> session.runTransaction(body))
                         .forEach(this::recordAcknowledged);
                 return true;
