@@ -57,11 +57,21 @@ public final class JvmOptions {
 
     private static final long MIN_MEMORY_BYTES_FOR_MANY_ARENAS = 3L << 30;
 
+    /**
+     * The serial collector would need less memory, but on a busy host its full collections exceed the primary timeout
+     * (journal/small-profile.md). Periodic collections return the heap of an idle node to the operating system.
+     */
     private static final List<String> SMALL_NODE = List.of(
-            "-XX:+UseSerialGC",
-            "-Xms16m",
+            "-XX:+UseG1GC",
+            "-Xms8m",
             "-Xmx256m",
-            "-Xmn4m",
+            "-XX:NewSize=2m",
+            "-XX:MaxNewSize=64m",
+            "-XX:MaxGCPauseMillis=50",
+            "-XX:MinHeapFreeRatio=10",
+            "-XX:MaxHeapFreeRatio=20",
+            "-XX:G1PeriodicGCInterval=30000",
+            "-XX:MetaspaceSize=96m",
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=2",
             "-XX:TrimNativeHeapInterval=5000");

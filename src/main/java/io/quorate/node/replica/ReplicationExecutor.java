@@ -9,12 +9,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the protocol's inputs on the replication thread, and one poll after each batch of them. After an exception the
  * protocol's state is undefined, so nothing more is run.
  */
 final class ReplicationExecutor implements Executor {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicationExecutor.class);
+    private static final int STALL_WARNING_MILLIS = 250;
+
     private final EventLoop eventLoop;
     private final IntSupplier poller;
     private final Consumer<Throwable> failureHandler;
@@ -22,6 +27,7 @@ final class ReplicationExecutor implements Executor {
     private boolean pollQueued = true;
 
     private @Nullable ScheduledFuture<?> timer;
+    private long timerDeadlineNanos;
     private volatile boolean stopped;
 
     /** {@code poller} returns the milliseconds after which it must run again if there is no input. */
@@ -79,8 +85,19 @@ final class ReplicationExecutor implements Executor {
             timer = null;
         }
         if (timer == null) {
-            timer = eventLoop.schedule(() -> runInput(() -> timer = null), delayMillis, TimeUnit.MILLISECONDS);
+            timerDeadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+            timer = eventLoop.schedule(() -> runInput(this::handleTimer), delayMillis, TimeUnit.MILLISECONDS);
         }
+    }
+
+    private void handleTimer() {
+        long stallMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timerDeadlineNanos);
+        if (stallMillis > STALL_WARNING_MILLIS) {
+            LOG.warn(
+                    "the replication thread was stalled for {} ms: a garbage collection, or an overloaded or paused host",
+                    stallMillis);
+        }
+        timer = null;
     }
 
     private void runGuarded(Runnable action) {
