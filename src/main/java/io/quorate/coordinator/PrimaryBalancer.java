@@ -15,7 +15,7 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps primaries off drained nodes and spread evenly over zones. Used by one thread. */
+/** Keeps primaries off drained nodes and spread evenly over zones and hosts. Used by one thread. */
 final class PrimaryBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryBalancer.class);
     /** A group is rebalanced only after it has been healthy in one epoch for this long. */

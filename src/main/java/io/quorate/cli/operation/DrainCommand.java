@@ -2,9 +2,9 @@ package io.quorate.cli.operation;
 
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
-import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.GroupView.NodeView;
+import io.quorate.cluster.placement.PrimaryMove;
 import io.quorate.cluster.placement.PrimaryPlacement;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +16,6 @@ import picocli.CommandLine.Command;
         description =
                 "Move primaries and reads off a zone or host, so that its nodes can be stopped. Refused if a group would lose its majority.")
 public final class DrainCommand extends NodeSelectionCommand {
-    private static final int MAX_CONCURRENT_SWITCHOVERS = 8;
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
     @Override
@@ -68,13 +67,11 @@ public final class DrainCommand extends NodeSelectionCommand {
                                         .map(GroupView::name)
                                         .toList()));
             }
-            Parallel.runAll(PrimaryPlacement.planMoves(groups, _ -> false), MAX_CONCURRENT_SWITCHOVERS, move -> {
-                try {
-                    move.execute(getClient().getAdminClient(), deadline.getRemaining());
-                } catch (OperationException e) {
-                    printDiagnostic("warning: " + e.getMessage());
-                }
-            });
+            PrimaryMove.executeAll(
+                    PrimaryPlacement.planMoves(groups, _ -> false),
+                    getClient().getAdminClient(),
+                    deadline,
+                    failure -> printDiagnostic("warning: " + failure.getMessage()));
             deadline.sleepAtMost(RETRY_INTERVAL);
         }
     }

@@ -2,10 +2,15 @@ package io.quorate.cli.setup;
 
 import io.quorate.cli.ClusterCommand;
 import io.quorate.cli.recovery.RecoverGroupCommand;
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.GroupCreator;
+import io.quorate.cluster.admin.GroupMember;
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.placement.PrimaryMove;
+import io.quorate.cluster.placement.PrimaryPlacement;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -35,7 +40,7 @@ public final class GroupCommand {
 
         @Override
         protected void runCommand() {
-            List<GroupOutcome> outcomes = Parallel.mapAll(selectGroups(groups), this::createGroup);
+            List<GroupOutcome> outcomes = spreadPrimaries(Parallel.mapAll(selectGroups(groups), this::createGroup));
             List<GroupOutcome> failures =
                     outcomes.stream().filter(outcome -> outcome.error() != null).toList();
             failures.forEach(failure -> printDiagnostic("quorate: " + failure.error()));
@@ -54,6 +59,27 @@ public final class GroupCommand {
                                 ? kind
                                 : OperationException.Kind.FAILED);
             }
+        }
+
+        /** Every new group promotes its first node, which would put all primaries in one zone. */
+        private List<GroupOutcome> spreadPrimaries(List<GroupOutcome> outcomes) {
+            List<GroupConfig> created = outcomes.stream()
+                    .filter(outcome -> outcome.error() == null)
+                    .map(outcome -> getCluster().getGroup(outcome.name()))
+                    .toList();
+            PrimaryMove.executeAll(
+                    PrimaryPlacement.planMoves(getClient().readGroups(created), _ -> true),
+                    getClient().getAdminClient(),
+                    Deadline.after(getTimeout()),
+                    failure -> printDiagnostic("warning: " + failure.getMessage()));
+            return Parallel.mapAll(
+                    outcomes, outcome -> outcome.error() == null ? readOutcome(outcome.name()) : outcome);
+        }
+
+        private GroupOutcome readOutcome(String name) {
+            GroupView group = getClient().readGroup(getCluster().getGroup(name));
+            return new GroupOutcome(
+                    name, group.findPrimary().map(GroupMember::id).orElse(null), null, null);
         }
 
         private GroupOutcome createGroup(GroupConfig group) {

@@ -1,12 +1,34 @@
 package io.quorate.cluster.placement;
 
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.AdminClient;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.NodeApi;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** A planned switchover of {@code group}. */
 public record PrimaryMove(String group, GroupMember source, GroupMember target) {
+    private static final int MAX_CONCURRENT_MOVES = 16;
+
+    /** Executes {@code moves} in parallel. A failed one is passed to {@code failureHandler} and does not stop the others. */
+    public static void executeAll(
+            List<PrimaryMove> moves,
+            AdminClient client,
+            Deadline deadline,
+            Consumer<OperationException> failureHandler) {
+        Parallel.runAll(moves, MAX_CONCURRENT_MOVES, move -> {
+            try {
+                move.execute(client, deadline.getRemaining());
+            } catch (OperationException e) {
+                failureHandler.accept(e);
+            }
+        });
+    }
+
     /** Refused if {@code source} is no longer the primary, so a move planned on an outdated view changes nothing. */
     public NodeApi.PromotionResult execute(AdminClient client, Duration timeout) {
         return client.call(

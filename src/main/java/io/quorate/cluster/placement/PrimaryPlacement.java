@@ -25,7 +25,7 @@ public final class PrimaryPlacement {
 
     /**
      * Returns moves that take the primary role off drained nodes, then moves of {@code rebalanceable} groups that each
-     * reduce the difference between two zones' primary counts.
+     * reduce the difference between the primary counts of two zones, or of two hosts without increasing that of their zones.
      */
     public static List<PrimaryMove> planMoves(List<GroupView> groups, Predicate<GroupView> rebalanceable) {
         PrimaryPlacement placement = new PrimaryPlacement(groups);
@@ -39,22 +39,27 @@ public final class PrimaryPlacement {
         for (GroupView group : groups) {
             GroupMember source = primaries.get(group.name());
             if (source != null && selection.test(group)) {
-                selectTarget(group)
-                        .filter(target -> group.isPrimaryDrained() || countInZone(source) - countInZone(target) >= 2)
-                        .ifPresent(target -> {
-                            primaries.put(group.name(), target);
-                            moves.add(new PrimaryMove(group.name(), source, target));
-                        });
+                selectTarget(group, source).ifPresent(target -> {
+                    primaries.put(group.name(), target);
+                    moves.add(new PrimaryMove(group.name(), source, target));
+                });
             }
         }
         return moves;
     }
 
-    private Optional<GroupMember> selectTarget(GroupView group) {
+    private Optional<GroupMember> selectTarget(GroupView group, GroupMember source) {
         return group.listVoters().stream()
                 .filter(node -> node.isAvailable() && node.hasState(NodeStatus.State.STREAMING))
                 .map(NodeView::member)
+                .filter(target -> group.isPrimaryDrained() || improvesBalance(source, target))
                 .min(Comparator.comparingLong(this::countInZone).thenComparingLong(this::countOnHost));
+    }
+
+    private boolean improvesBalance(GroupMember source, GroupMember target) {
+        long zoneDifference = countInZone(source) - countInZone(target);
+        boolean keepsZoneBalance = zoneDifference == 1 || source.zone().equals(target.zone());
+        return zoneDifference >= 2 || (keepsZoneBalance && countOnHost(source) - countOnHost(target) >= 2);
     }
 
     private long countInZone(GroupMember member) {

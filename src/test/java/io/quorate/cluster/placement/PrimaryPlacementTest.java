@@ -7,21 +7,25 @@ import io.quorate.cluster.admin.GroupViewBuilder;
 import io.quorate.cluster.admin.NodeStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PrimaryPlacementTest {
     @Test
-    void spreadsPrimariesEvenlyOverZones() {
-        List<GroupView> groups = IntStream.range(0, 120)
-                .mapToObj(index -> new GroupViewBuilder("g" + index).build())
-                .toList();
+    void spreadsPrimariesEvenlyOverZonesAndTheirHosts() {
+        Map<String, String> primaries = new TreeMap<>();
+        IntStream.range(0, 120).forEach(index -> primaries.put("g" + index, "n1"));
 
-        Map<String, Long> moveCounts = PrimaryPlacement.planMoves(groups, _ -> true).stream()
-                .collect(Collectors.groupingBy(move -> move.target().zone(), Collectors.counting()));
+        for (int run = 0; run < 3; run++) {
+            planMoves(primaries)
+                    .forEach(move -> primaries.put(move.group(), move.target().id()));
+        }
 
-        assertThat(moveCounts).isEqualTo(Map.of("b", 40L, "c", 40L));
+        assertThat(primaries.values().stream().collect(Collectors.groupingBy(id -> id, Collectors.counting())))
+                .isEqualTo(Map.of("n1", 20L, "n2", 20L, "n3", 20L, "n4", 20L, "n5", 40L));
+        assertThat(planMoves(primaries)).isEmpty();
     }
 
     @Test
@@ -41,5 +45,17 @@ class PrimaryPlacementTest {
         assertThat(PrimaryPlacement.planMoves(List.of(group), _ -> false))
                 .extracting(move -> move.target().id())
                 .containsExactly("n5");
+    }
+
+    private static List<PrimaryMove> planMoves(Map<String, String> primaries) {
+        List<GroupView> groups = primaries.entrySet().stream()
+                .map(entry -> new GroupViewBuilder(entry.getKey())
+                        .setState(NodeStatus.State.STREAMING, 1)
+                        .setState(
+                                NodeStatus.State.RUNNING,
+                                Integer.valueOf(entry.getValue().substring(1)))
+                        .build())
+                .toList();
+        return PrimaryPlacement.planMoves(groups, _ -> true);
     }
 }
