@@ -1,6 +1,6 @@
 // DOM construction and value formatting. Strings become text nodes, never markup.
 
-const SVG_TAGS = new Set(['svg', 'line', 'path', 'text']);
+const SVG_TAGS = new Set(['svg', 'line', 'path', 'text', 'title', 'rect']);
 const UNKNOWN = 'unknown';
 
 export function createElement(tag, attributes, ...children) {
@@ -11,6 +11,12 @@ export function createElement(tag, attributes, ...children) {
   element.append(...children.flat().filter((child) => child !== null && child !== false));
   return element;
 }
+
+export const createHeading = (...content) => createElement('h2', {}, ...content);
+export const createLine = (...parts) => createElement('div', { class: 'line' }, ...parts);
+export const createNote = (text) => createElement('span', { class: 'muted' }, text);
+export const createGroupLink = (group, label = group) => createElement('a', { href: `#${group}` }, label);
+export const createProgressBar = (fraction) => createElement('progress', { value: fraction });
 
 export function createBadge(state, label = state.replaceAll('_', ' ')) {
   return createElement('span', { class: `badge ${state}` }, label);

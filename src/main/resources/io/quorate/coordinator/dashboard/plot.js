@@ -1,6 +1,6 @@
 import { createElement, formatClockTime } from './elements.js';
 
-const AREA = { left: 40, right: 415, top: 8, bottom: 108 };
+const AREA = { left: 40, right: 415, top: 14, bottom: 108 };
 const AXIS_FORMAT = new Intl.NumberFormat('en-US', { notation: 'compact', maximumSignificantDigits: 3 });
 const LEGEND_MARKS = ['\u2500\u2500', '- -'];
 
@@ -20,8 +20,28 @@ function buildPathData(samples, field, toX, toY) {
     .join('');
 }
 
-/** Plots one or two fields of the non-empty array `samples` over time; `labels` maps each field to its legend text. */
-export function createPlot(title, samples, labels) {
+const formatValue = (value) => (value === null ? 'none' : AXIS_FORMAT.format(value));
+
+// Each sample has a transparent column whose tooltip gives its time and values.
+function createTooltips(samples, labels, toX) {
+  const width = (AREA.right - AREA.left) / samples.length;
+  return samples.map((sample) => {
+    const values = Object.entries(labels).map(([field, label]) => `${label} ${formatValue(sample[field])}`);
+    return createElement('rect', { x: toX(sample.time) - width / 2, y: AREA.top, width, height: AREA.bottom - AREA.top },
+      createElement('title', {}, `${formatClockTime(sample.time)}: ${values.join(', ')}`));
+  });
+}
+
+function createEventMark(event, x) {
+  return createElement('path', { class: `event ${event.type}`, d: `M${x} ${AREA.bottom}V9l-4 -7h8l-4 7` },
+    createElement('title', {}, `${formatClockTime(event.time)}: ${event.type.replace('_', '-')} ${event.subject}`));
+}
+
+/**
+ * Plots one or two fields of the non-empty array `samples` over time, and marks the `events` in that time. `labels` maps
+ * each field to its legend text.
+ */
+export function createPlot(title, samples, labels, events) {
   const fields = Object.keys(labels);
   const maximum = roundUpAxisMaximum(Math.max(1, ...samples.flatMap((sample) => fields.map((field) => sample[field]))));
   const [start, end] = [samples[0], samples.at(-1)].map((sample) => Date.parse(sample.time));
@@ -32,7 +52,11 @@ export function createPlot(title, samples, labels) {
     createElement('text', { x: AREA.left - 6, y: toY(value) + 4, 'text-anchor': 'end' }, AXIS_FORMAT.format(value)),
   ]);
   const legend = fields.map((field, index) =>
-    createElement('span', { class: `series-${index}` }, `${LEGEND_MARKS[index]} ${labels[field]}`));
+    createElement('span', { class: `series-${index}` },
+      `${LEGEND_MARKS[index]} ${labels[field]} ${formatValue(samples.at(-1)[field])}`));
+  const marks = events
+    .filter((event) => Date.parse(event.time) >= start && Date.parse(event.time) <= end)
+    .map((event) => createEventMark(event, toX(event.time)));
   const paths = fields.map((field, index) =>
     createElement('path', { class: `series-${index}`, d: buildPathData(samples, field, toX, toY) }));
   return createElement('div', {},
@@ -41,5 +65,7 @@ export function createPlot(title, samples, labels) {
       gridLines,
       createElement('text', { x: AREA.left, y: 124 }, formatClockTime(start)),
       createElement('text', { x: AREA.right, y: 124, 'text-anchor': 'end' }, `${formatClockTime(end)} UTC`),
-      paths));
+      paths,
+      createTooltips(samples, labels, toX),
+      marks));
 }
