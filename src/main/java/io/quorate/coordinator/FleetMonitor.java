@@ -1,7 +1,9 @@
 package io.quorate.coordinator;
 
+import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFileWatcher;
 import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.ClusterView;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.GroupView;
 import java.time.Instant;
@@ -21,19 +23,23 @@ public final class FleetMonitor {
     private final ClusterClient client;
     private final Map<String, Deque<TrafficSample>> groupHistories = new HashMap<>();
     private final Deque<TrafficSample> fleetHistory = new ArrayDeque<>();
-    private volatile List<GroupView> groups = List.of();
+    private volatile ClusterView view = new ClusterView(List.of(), List.of());
 
     FleetMonitor(ClusterFileWatcher clusterFile, ClusterClient client) {
         this.clusterFile = clusterFile;
         this.client = client;
     }
 
+    public ClusterView getView() {
+        return view;
+    }
+
     public List<GroupView> listGroups() {
-        return groups;
+        return view.groups();
     }
 
     public Optional<GroupView> findGroup(String name) {
-        return groups.stream().filter(group -> group.name().equals(name)).findFirst();
+        return listGroups().stream().filter(group -> group.name().equals(name)).findFirst();
     }
 
     public Optional<GroupMember> findPrimary(String group) {
@@ -46,18 +52,18 @@ public final class FleetMonitor {
     }
 
     void refreshGroups() {
-        List<GroupView> views = client.readGroups(clusterFile.readConfig().groups());
-        groups = views;
-        recordTraffic(views);
+        ClusterConfig cluster = clusterFile.readConfig();
+        view = client.readCluster(cluster, cluster.groups());
+        recordTraffic(view.groups());
     }
 
-    private synchronized void recordTraffic(List<GroupView> views) {
+    private synchronized void recordTraffic(List<GroupView> groups) {
         Instant now = Instant.now();
-        appendSample(fleetHistory, TrafficSample.summarizeGroups(now, views));
-        for (GroupView view : views) {
+        appendSample(fleetHistory, TrafficSample.summarizeGroups(now, groups));
+        for (GroupView group : groups) {
             appendSample(
-                    groupHistories.computeIfAbsent(view.name(), _ -> new ArrayDeque<>()),
-                    TrafficSample.summarizeGroups(now, List.of(view)));
+                    groupHistories.computeIfAbsent(group.name(), _ -> new ArrayDeque<>()),
+                    TrafficSample.summarizeGroups(now, List.of(group)));
         }
     }
 

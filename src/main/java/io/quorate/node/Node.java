@@ -43,7 +43,6 @@ import io.quorate.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -140,7 +139,7 @@ public final class Node implements AutoCloseable {
         startReplication(engine);
         migrations.start();
         startSqlListener(engine, accounts, routes);
-        startAdminServer(routes);
+        startAdminServer(routes, migrations);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             resources.register(PeriodicTask.start(
                     "schedule threads",
@@ -215,7 +214,7 @@ public final class Node implements AutoCloseable {
         network.startListening(options.config().peerAddress());
     }
 
-    private void startAdminServer(HttpRoutes routes) {
+    private void startAdminServer(HttpRoutes routes, MigrationService migrations) {
         FaultInjection faults = options.faultInjectionEnabled() ? driver.getFaultInjection() : null;
         AdminService.registerRoutes(
                 routes,
@@ -228,7 +227,7 @@ public final class Node implements AutoCloseable {
                         traffic,
                         drainMarker,
                         events::listEvents,
-                        List::of,
+                        migrations::listAlerts,
                         diskSpace,
                         faults));
         RecoveryEndpoints.registerRoutes(routes, driver.getReplica(), snapshotServer);

@@ -46,7 +46,7 @@ public final class GroupTable {
                 .map(problem -> "%s: %s: %s\n%s"
                         .formatted(
                                 Names.formatConstant(problem.severity()),
-                                Objects.requireNonNullElse(problem.node(), problem.group()),
+                                problem.subject(),
                                 problem.description(),
                                 problem.command() == null ? "" : "  run: " + problem.command() + "\n"))
                 .collect(Collectors.joining());

@@ -4,10 +4,10 @@ import io.quorate.cli.ClusterCommand;
 import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.RouterConfig;
+import io.quorate.cluster.status.ClusterReport;
 import io.quorate.cluster.status.GroupReport;
 import io.quorate.cluster.status.Problem;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,10 @@ public final class StatusCommand extends ClusterCommand {
             List<CoordinatorConfig> coordinators,
             List<Problem> problems) {}
 
-    @Parameters(arity = "0..1", paramLabel = "GROUP")
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "GROUP",
+            description = "One or more groups, comma-separated (default: all).")
     private @Nullable String groupNames;
 
     @Option(names = "--watch", description = "Repeat every second, until --timeout or Ctrl-C.")
@@ -47,42 +50,42 @@ public final class StatusCommand extends ClusterCommand {
     }
 
     private void printStatus() {
-        List<GroupReport> groups = getClient().readGroups(selectGroups(groupNames)).stream()
-                .map(GroupReport::fromView)
-                .toList();
-        List<Problem> problems = groups.stream()
-                .flatMap(group -> group.problems().stream())
-                .sorted(Comparator.comparing(Problem::severity))
-                .toList();
+        ClusterReport report = ClusterReport.fromView(getClient().readCluster(getCluster(), selectGroups(groupNames)));
         if (watch && isTerminal() && !isJsonFormat()) {
             getOut().print(CLEAR_SCREEN);
         }
         printResult(
-                new Result(groups, getCluster().routers(), getCluster().coordinators(), problems),
-                problemsOnly ? formatProblemSummary(groups) : formatGroups(groups));
+                new Result(report.groups(), getCluster().routers(), getCluster().coordinators(), report.problems()),
+                problemsOnly ? formatProblemSummary(report) : formatGroups(report));
     }
 
-    private static String formatGroups(List<GroupReport> groups) {
-        return groups.stream()
+    private static String formatGroups(ClusterReport report) {
+        String groups = report.groups().stream()
                 .map(group -> GroupTable.formatGroup(group) + GroupTable.formatProblems(group.problems()))
                 .collect(Collectors.joining("\n"));
+        return groups
+                + GroupTable.formatProblems(report.problems().stream()
+                        .filter(problem -> problem.group() == null)
+                        .toList());
     }
 
-    private static String formatProblemSummary(List<GroupReport> groups) {
-        List<String> sections = groups.stream()
-                .filter(group -> !group.problems().isEmpty())
-                .sorted(Comparator.comparing(
-                        group -> group.problems().getFirst().severity()))
-                .map(group -> "group=%s reachable=%d/%d failures_tolerated=%d\n%s\n"
+    private static String formatProblemSummary(ClusterReport report) {
+        List<GroupReport> groups = report.groups();
+        return GroupTable.formatProblems(report.problems())
+                + "%s writable_groups=%d/%d reachable_nodes=%d/%d"
                         .formatted(
-                                group.name(),
-                                group.reachableCount(),
-                                group.nodes().size(),
-                                group.failuresTolerated(),
-                                GroupTable.formatProblems(group.problems())))
-                .toList();
-        return sections.isEmpty()
-                ? "no problems"
-                : String.join("", sections) + "%d of %d groups have problems".formatted(sections.size(), groups.size());
+                                report.problems().isEmpty()
+                                        ? "no problems:"
+                                        : "problems=" + report.problems().size(),
+                                groups.stream()
+                                        .filter(group -> group.primary() != null)
+                                        .count(),
+                                groups.size(),
+                                groups.stream()
+                                        .mapToInt(GroupReport::reachableCount)
+                                        .sum(),
+                                groups.stream()
+                                        .mapToInt(group -> group.nodes().size())
+                                        .sum());
     }
 }

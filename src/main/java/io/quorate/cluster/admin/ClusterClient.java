@@ -1,11 +1,13 @@
 package io.quorate.cluster.admin;
 
 import io.quorate.cluster.Address;
+import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.Parallel;
+import io.quorate.cluster.ProcessConfig;
 import io.quorate.cluster.admin.GroupView.NodeView;
 import io.quorate.cluster.security.Credentials;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -40,6 +43,20 @@ public final class ClusterClient implements AutoCloseable {
 
     public AdminClient getAdminClient() {
         return adminClient;
+    }
+
+    /** Reads {@code groups}, and checks the routers and coordinators of {@code cluster} meanwhile. */
+    public ClusterView readCluster(ClusterConfig cluster, List<GroupConfig> groups) {
+        BatchDeadline deadline = new BatchDeadline(STATUS_TIMEOUT);
+        List<ProcessConfig> processes = Stream.<ProcessConfig>concat(
+                        cluster.routers().stream(), cluster.coordinators().stream())
+                .toList();
+        var failures = CompletableFuture.supplyAsync(
+                () -> Parallel.mapAll(processes, process -> checkProcess(process, deadline)),
+                Thread::startVirtualThread);
+        return new ClusterView(
+                Parallel.mapAll(groups, group -> readGroup(group, deadline)),
+                failures.join().stream().flatMap(Optional::stream).toList());
     }
 
     public List<GroupView> readGroups(List<GroupConfig> groups) {
@@ -155,9 +172,22 @@ public final class ClusterClient implements AutoCloseable {
                             null,
                             "%s is node %s, expected %s".formatted(member.httpAddress(), status.id(), member.id()));
         } catch (OperationException e) {
-            return new NodeView(
-                    member, null, Objects.requireNonNullElse(e.getCause(), e).getMessage());
+            return new NodeView(member, null, describeFailure(e));
         }
+    }
+
+    private Optional<ClusterView.UnreachableProcess> checkProcess(ProcessConfig process, BatchDeadline deadline) {
+        try {
+            adminClient.call(process.httpAddress(), ProcessApi.IDENTIFY, Empty.INSTANCE, deadline);
+            return Optional.empty();
+        } catch (OperationException e) {
+            return Optional.of(new ClusterView.UnreachableProcess(process, describeFailure(e)));
+        }
+    }
+
+    private static String describeFailure(OperationException failure) {
+        return String.valueOf(
+                Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
     }
 
     private static String toReplyKey(GroupMember member) {

@@ -135,8 +135,8 @@ final class HttpTransport implements AutoCloseable {
 
     private static String describeFailure(Throwable cause) {
         String message = Objects.requireNonNullElse(cause.getMessage(), "connection closed");
-        // The epoll transport puts the system call and error number before the description.
-        return message.replaceFirst(".* failed with error\\(-?\\d+\\): ", "");
+        // The epoll transport puts the system call and error number before the description, and the address after it.
+        return message.replaceFirst(".* failed with error\\(-?\\d+\\): ([^:]*).*", "$1");
     }
 
     private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param primary the primary that this node follows, or the node itself
  * @param applyLagSeconds the age of the oldest committed entry that is not applied
  * @param members empty until the node has created or joined its group
- * @param alerts node-local conditions that need an operator, such as a verification mismatch
+ * @param alerts conditions that only this node knows of, such as a verification mismatch
  */
 public record NodeStatus(
         String id,
@@ -31,7 +31,7 @@ public record NodeStatus(
         double applyLagSeconds,
 
         List<GroupMember> members,
-        List<String> alerts,
+        List<Alert> alerts,
         Resources resources,
         Traffic traffic) {
     public enum Role {
@@ -63,6 +63,9 @@ public record NodeStatus(
         UNVERIFIED,
         STALE
     }
+
+    /** {@code command} shows the details of the condition. */
+    public record Alert(String description, @Nullable String command) {}
 
     public record Resources(long diskFreeBytes, long diskTotalBytes, Instant certificateExpiry) {}
 

@@ -101,7 +101,8 @@ final class ProblemFinder {
             String replacement = writable ? ", or if the host is lost run 'quorate node replace %s'".formatted(id) : "";
             addNodeProblem(
                     id,
-                    "unreachable (%s); start it on its host%s".formatted(node.error(), replacement),
+                    "unreachable at %s (%s); start it%s"
+                            .formatted(node.member().httpAddress(), node.error(), replacement),
                     "quorate node run " + id);
             return;
         }
@@ -109,12 +110,12 @@ final class ProblemFinder {
             describeReplicationProblem(status).ifPresent(description -> addNodeProblem(id, description, null));
         }
         if (!node.member().voter()) {
-            addNodeProblem(id, "has no vote: a node replacement is unfinished", null);
+            addNodeProblem(id, "has no vote: its addition to the group is unfinished", "quorate node add " + id);
         }
         if (status.drained()) {
             addNodeProblem(id, "drained", "quorate undrain --node " + id);
         }
-        status.alerts().forEach(alert -> addNodeProblem(id, alert, null));
+        status.alerts().forEach(alert -> addNodeProblem(id, alert.description(), alert.command()));
         checkResources(id, status.resources());
     }
 
@@ -154,10 +155,10 @@ final class ProblemFinder {
     }
 
     private void addGroupProblem(String description, @Nullable String command) {
-        problems.add(new Problem(Severity.CRITICAL, view.name(), null, description, command));
+        problems.add(new Problem(Severity.CRITICAL, view.name(), view.name(), null, description, command));
     }
 
     private void addNodeProblem(String id, String description, @Nullable String command) {
-        problems.add(new Problem(Severity.WARNING, view.name(), id, description, command));
+        problems.add(new Problem(Severity.WARNING, id, view.name(), id, description, command));
     }
 }

@@ -10,14 +10,15 @@ import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.cluster.admin.GroupMember;
-import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.WebResponse;
+import io.quorate.cluster.status.ClusterReport;
 import io.quorate.cluster.status.EventReader;
 import io.quorate.cluster.status.GroupReport;
+import io.quorate.cluster.status.Problem;
 import io.quorate.coordinator.FleetMonitor;
 import io.quorate.coordinator.TrafficSample;
 import io.quorate.coordinator.rollout.RolloutService;
@@ -37,6 +38,7 @@ public final class Dashboard {
     /** The traffic, migrations and events are those of the selected group, or of the whole cluster. */
     record Page(
             List<GroupReport> groups,
+            List<Problem> problems,
             List<TrafficSample> traffic,
             List<MigrationReport> migrations,
             List<GroupEvent> events) {}
@@ -62,7 +64,7 @@ public final class Dashboard {
         routes.addProtectedPage("/", password, _ -> readResource("index.html", "text/html"));
         routes.addProtectedPage("/dashboard.css", password, _ -> readResource("dashboard.css", "text/css"));
         routes.addProtectedPage("/icon.svg", password, _ -> readResource("icon.svg", "image/svg+xml"));
-        for (String script : List.of("dashboard.js", "elements.js", "plot.js")) {
+        for (String script : List.of("dashboard.js", "elements.js", "groups.js", "migrations.js", "plot.js")) {
             routes.addProtectedPage("/" + script, password, _ -> readResource(script, "text/javascript"));
         }
         routes.addProtectedPage(
@@ -73,9 +75,9 @@ public final class Dashboard {
     }
 
     private Page buildPage(@Nullable String selectedGroup) {
-        List<GroupView> groups = monitor.listGroups();
-        List<String> shownGroups = groups.stream()
-                .map(GroupView::name)
+        ClusterReport cluster = ClusterReport.fromView(monitor.getView());
+        List<String> shownGroups = cluster.groups().stream()
+                .map(GroupReport::name)
                 .filter(name -> selectedGroup == null || name.equals(selectedGroup))
                 .toList();
         List<GroupHistory> shown = Parallel.mapAll(shownGroups, histories::get);
@@ -85,7 +87,8 @@ public final class Dashboard {
                 .limit(MAX_EVENT_COUNT)
                 .toList();
         return new Page(
-                groups.stream().map(GroupReport::fromView).toList(),
+                cluster.groups(),
+                cluster.problems(),
                 monitor.listTraffic(selectedGroup),
                 selectMigrations(selectedGroup == null ? rollouts.listRecentRollouts() : List.of(), shown),
                 events);

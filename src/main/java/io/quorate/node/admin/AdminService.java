@@ -33,7 +33,7 @@ public final class AdminService {
             TrafficMonitor traffic,
             DrainMarker drainMarker,
             Supplier<List<GroupEvent>> events,
-            Supplier<List<String>> alerts,
+            Supplier<List<NodeStatus.Alert>> alerts,
             DiskSpace diskSpace,
             @Nullable FaultInjection faultInjection) {}
 

@@ -2,6 +2,7 @@ package io.quorate.node.migration;
 
 import io.quorate.cluster.Names;
 import io.quorate.cluster.admin.GroupEvent;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.migration.DiskSpace;
 import io.quorate.migration.LocalBuilds;
@@ -19,6 +20,7 @@ import io.quorate.store.ApplyExecutor;
 import io.quorate.store.Store;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -59,6 +61,7 @@ public final class MigrationService implements AutoCloseable {
     private final MigrationEndpoints endpoints;
     private final DryRunner dryRunner;
     private final DdlService ddlService;
+    private final MigrationAlerts alerts;
 
     /** Loads the migrations of the store and resumes their builds. Apply must not have started. */
     public MigrationService(GroupAccess group, LocalResources local, LongFunction<TableHold> writeGate) {
@@ -76,12 +79,17 @@ public final class MigrationService implements AutoCloseable {
                 group.replica(), planner, committer, reports, builds, scheduler::requestStep));
         MigrationDescriber describer = new MigrationDescriber(group.name(), migrations, reports, drivers);
         endpoints = new MigrationEndpoints(group.commitService(), migrations, planner, committer, submitter, describer);
+        alerts = new MigrationAlerts(group.name(), migrations, builds, drivers);
         dryRunner = new DryRunner(group.name(), local, planner);
         ddlService = new ReplicatedDdlService(local.store(), migrations, committer, submitter, waiters, describer);
     }
 
     public DdlService getDdlService() {
         return ddlService;
+    }
+
+    public List<NodeStatus.Alert> listAlerts() {
+        return alerts.listAlerts();
     }
 
     public void registerEndpoints(HttpRoutes routes) {
