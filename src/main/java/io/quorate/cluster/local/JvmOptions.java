@@ -5,6 +5,7 @@ import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.ProcessConfig;
 import io.quorate.cluster.RouterConfig;
+import io.quorate.platform.NativeMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -93,7 +94,7 @@ public final class JvmOptions {
     }
 
     private static String selectStandardMalloc() {
-        return MemoryBudget.readLimitBytes() < MIN_MEMORY_BYTES_FOR_MANY_ARENAS
+        return NativeMemory.getMachineBytes() < MIN_MEMORY_BYTES_FOR_MANY_ARENAS
                 ? STANDARD_NODE_MALLOC + ":" + FEW_ARENAS
                 : STANDARD_NODE_MALLOC;
     }

@@ -16,11 +16,6 @@ public record MemoryBudget(long availableBytes) {
     /** An idle node with headroom for a light load. */
     private static final long SMALL_NODE_BYTES = 160 * MEBIBYTE;
 
-    /** Returns the memory of the machine, or the limit of the enclosing control group. */
-    static long readLimitBytes() {
-        return NativeMemory.getMachineBytes();
-    }
-
     /** Returns the memory that is available now, within the limit of the enclosing container. */
     public static MemoryBudget measureMachine() {
         long limitBytes = NativeMemory.getMachineBytes();

@@ -3,11 +3,25 @@ package io.quorate.sql.transaction;
 import io.quorate.store.Store;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Executor;
 
 /** The in-memory state of a primary. A step-down discards it, and with it every lock and pending image. */
-record EpochState(long epoch, long startNanos, LockTable locks, ConcurrentMap<Long, AutoIncrementCounter> counters) {
-    EpochState(long epoch) {
-        this(epoch, System.nanoTime(), new LockTable(), new ConcurrentHashMap<>());
+record EpochState(
+        long epoch,
+        long startNanos,
+        LockTable locks,
+        UniqueKeyFilters filters,
+        ConcurrentMap<Long, AutoIncrementCounter> counters) {
+    static EpochState create(long epoch, Store store) {
+        LockTable locks = new LockTable();
+        Executor buildExecutor =
+                task -> Thread.ofPlatform().name("unique-key-filter").daemon().start(task);
+        return new EpochState(
+                epoch,
+                System.nanoTime(),
+                locks,
+                new UniqueKeyFilters(store, locks, buildExecutor),
+                new ConcurrentHashMap<>());
     }
 
     AutoIncrementCounter getCounter(TableLayout table, Store store) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,15 @@ final class LockTable {
     @Nullable
     KeyLock findLock(KeyLock.Key key) {
         return locks.get(key);
+    }
+
+    /** Visits at least the keys of a keyspace that are locked or pending during the whole call. */
+    void forEachKey(long keyspaceId, Consumer<byte[]> visitor) {
+        for (KeyLock.Key key : locks.keySet()) {
+            if (key.keyspaceId() == keyspaceId) {
+                visitor.accept(key.bytes());
+            }
+        }
     }
 
     void releaseLock(KeyLock lock, Transaction transaction, @Nullable CompletableFuture<@Nullable Void> commit) {

@@ -85,10 +85,11 @@ public final class TableLayout {
     public byte[] extractPrimaryKey(int indexNumber, byte[] storedKey) {
         return indexNumber == PRIMARY
                 ? storedKey
-                : Arrays.copyOfRange(
-                        storedKey,
-                        keyCodecs[indexNumber].getPrefixLength(storedKey, columnPositions[indexNumber].length),
-                        storedKey.length);
+                : Arrays.copyOfRange(storedKey, getIndexColumnsLength(indexNumber, storedKey), storedKey.length);
+    }
+
+    int getIndexColumnsLength(int indexNumber, byte[] storedKey) {
+        return keyCodecs[indexNumber].getPrefixLength(storedKey, columnPositions[indexNumber].length);
     }
 
     /** Returns the encoded index columns of {@code row}, or null if there is no row or one of them is NULL. */

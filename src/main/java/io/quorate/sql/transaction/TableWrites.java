@@ -121,6 +121,9 @@ public final class TableWrites {
                                     ? requireNonNull(lock).key.bytes()
                                     : owner);
                 }
+                if (lock != null && number != TableLayout.PRIMARY) {
+                    getFilter(number).addKey(lock.key.bytes());
+                }
                 added[number] = lock;
             }
         }
@@ -216,6 +219,10 @@ public final class TableWrites {
                         transaction, createKey(indexNumber, key), mode, requireNonNull(control), lockTimeout));
     }
 
+    private UniqueKeyFilter getFilter(int indexNumber) {
+        return epochState.filters().getFilter(table, indexNumber);
+    }
+
     private KeyLock.Key createKey(int indexNumber, byte[] key) {
         return new KeyLock.Key(table.getIndex(indexNumber).keyspaceId(), key);
     }
@@ -235,6 +242,9 @@ public final class TableWrites {
         try (ReadView view = openLatestView()) {
             if (indexNumber == TableLayout.PRIMARY) {
                 return requireNonNullElse(view.get(key.keyspaceId(), key.bytes()), KeyLock.ABSENT);
+            }
+            if (!getFilter(indexNumber).mayContain(key.bytes())) {
+                return KeyLock.ABSENT;
             }
             try (Cursor cursor =
                     view.openCursor(key.keyspaceId(), key.bytes(), KeyCodec.getPrefixEnd(key.bytes()), false)) {

@@ -16,12 +16,13 @@ public final class TransactionManager {
     final Semaphore largeCommitPermit = new Semaphore(1, true);
     private final WriteGate gate = new WriteGate();
     private volatile CompletableFuture<@Nullable Void> visibilityBarrier = ExecutionControl.COMPLETED;
-    private volatile EpochState state = new EpochState(CommitService.NO_EPOCH);
+    private volatile EpochState state;
 
     public TransactionManager(Store store, CommitService commitService, Semaphore memoryPool) {
         this.store = store;
         this.commitService = commitService;
         this.memoryPool = memoryPool;
+        state = EpochState.create(CommitService.NO_EPOCH, store);
     }
 
     /** Returns a future that completes once new read views show every write that this node has acknowledged. */
@@ -65,7 +66,7 @@ public final class TransactionManager {
             synchronized (this) {
                 if (state.epoch() < epoch) {
                     handleStepDown();
-                    state = new EpochState(epoch);
+                    state = EpochState.create(epoch, store);
                 }
             }
         }

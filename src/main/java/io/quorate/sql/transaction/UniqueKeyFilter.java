@@ -1,0 +1,147 @@
+package io.quorate.sql.transaction;
+
+import io.quorate.store.Cursor;
+import io.quorate.store.ReadView;
+import io.quorate.store.StoreException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Proves that a key is absent from a unique secondary index without the seek in RocksDB, whose own filters do not
+ * apply because a stored key ends with the primary key. It is built in the background once the seeks have cost about
+ * as much as a scan of the index, and again when it is full. Thread-safe.
+ *
+ * <p>Invariant: a complete filter has every key that is stored or pending. A build first publishes the new filter, then
+ * adds the keys in the lock table, and then scans the store. A key is added under its lock, so either its writer sees
+ * the new filter, or its lock is still in the lock table, or its commit was applied before the scan.
+ */
+final class UniqueKeyFilter {
+    private static final Logger LOG = LoggerFactory.getLogger(UniqueKeyFilter.class);
+    private static final int SEEKS_PER_BUILD_ATTEMPT = 256;
+    private static final int SCANNED_KEYS_PER_SEEK = 100;
+    private static final int MIN_CAPACITY = 4096;
+    /** Bounds the time for which the scan holds a snapshot. */
+    private static final int KEYS_PER_VIEW = 10_000;
+
+    private record Contents(BloomFilter keys, boolean complete) {}
+
+    private final UniqueKeyFilters owner;
+    private final TableLayout table;
+    private final int indexNumber;
+    private final long keyspaceId;
+    private final AtomicLong seekCount = new AtomicLong();
+    private final AtomicBoolean building = new AtomicBoolean();
+    private volatile @Nullable Contents contents;
+
+    /** Corrects an estimate of RocksDB that is too low. Guarded by {@link #building}. */
+    private long lastScannedKeyCount;
+
+    UniqueKeyFilter(UniqueKeyFilters owner, TableLayout table, int indexNumber) {
+        this.owner = owner;
+        this.table = table;
+        this.indexNumber = indexNumber;
+        keyspaceId = table.getIndex(indexNumber).keyspaceId();
+    }
+
+    /** Returns false only if no row has {@code key}, whose lock the caller holds. */
+    boolean mayContain(byte[] key) {
+        Contents current = contents;
+        if (current == null || current.keys().getKeyCount() > current.keys().getCapacity()) {
+            requestBuild();
+        }
+        return current == null || !current.complete() || current.keys().mayContain(key);
+    }
+
+    /** Records that the caller, which holds the lock of {@code key}, has given that key to a row. */
+    void addKey(byte[] key) {
+        Contents current = contents;
+        if (current != null) {
+            current.keys().addKey(key, key.length);
+        }
+    }
+
+    boolean isCurrent() {
+        return table.isCurrent(owner.store.getCatalog());
+    }
+
+    long getCapacity() {
+        Contents current = contents;
+        return current == null ? 0 : current.keys().getCapacity();
+    }
+
+    private void requestBuild() {
+        if (seekCount.incrementAndGet() % SEEKS_PER_BUILD_ATTEMPT == 0 && building.compareAndSet(false, true)) {
+            owner.buildExecutor.execute(this::buildIfWorthwhile);
+        }
+    }
+
+    private void buildIfWorthwhile() {
+        try {
+            long keyCount = Math.max(estimateKeyCount(), lastScannedKeyCount);
+            BloomFilter keys = seekCount.get() * SCANNED_KEYS_PER_SEEK < keyCount ? null : publishEmptyFilter(keyCount);
+            if (keys != null) {
+                seekCount.set(0);
+                owner.locks.forEachKey(keyspaceId, key -> keys.addKey(key, key.length));
+                contents = new Contents(keys, addStoredKeys(keys));
+            }
+        } catch (StoreException e) {
+            contents = null;
+            LOG.warn("cannot build the filter of a unique index: keyspace_id={}: {}", keyspaceId, e.getMessage());
+        } finally {
+            building.set(false);
+        }
+    }
+
+    private long estimateKeyCount() {
+        try (ReadView view = owner.store.openReadView()) {
+            return table.isCurrent(view.getCatalog())
+                    ? view.getKeyspace(keyspaceId).estimateKeyCount()
+                    : 0;
+        }
+    }
+
+    /** Returns null, and keeps the present filter, unless there is memory for {@code keyCount} keys and some growth. */
+    private @Nullable BloomFilter publishEmptyFilter(long keyCount) {
+        synchronized (owner) {
+            long capacity = Math.min(2 * keyCount + MIN_CAPACITY, owner.computeFreeCapacity() + getCapacity());
+            if (capacity < keyCount + keyCount / 4 + MIN_CAPACITY) {
+                return null;
+            }
+            BloomFilter keys = new BloomFilter(capacity);
+            contents = new Contents(keys, false);
+            return keys;
+        }
+    }
+
+    /** Returns false if the layout was superseded during the scan. */
+    private boolean addStoredKeys(BloomFilter keys) {
+        lastScannedKeyCount = 0;
+        for (byte[] start = {}; start != null; ) {
+            try (ReadView view = owner.store.openReadView()) {
+                if (!table.isCurrent(view.getCatalog())) {
+                    return false;
+                }
+                start = addKeysOfView(view, start, keys);
+            }
+        }
+        return true;
+    }
+
+    /** Returns the key at which the scan continues, or null at the end of the index. */
+    private byte @Nullable [] addKeysOfView(ReadView view, byte[] start, BloomFilter keys) {
+        try (Cursor cursor = view.openCursor(keyspaceId, start, null, false)) {
+            for (int count = 0; cursor.next(); count++) {
+                byte[] storedKey = cursor.getKey();
+                if (count == KEYS_PER_VIEW) {
+                    return storedKey;
+                }
+                keys.addKey(storedKey, table.getIndexColumnsLength(indexNumber, storedKey));
+                lastScannedKeyCount++;
+            }
+            return null;
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.quorate.sql;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Uniqueness with enough inserts that the filter of the index is built, fills up and is built again. */
+class UniqueKeyTest extends EngineTestBase {
+    private static String formatInsert(int firstNumber, int rowCount) {
+        return IntStream.range(firstNumber, firstNumber + rowCount)
+                .mapToObj(number -> "('name" + number + "')")
+                .collect(joining(",", "INSERT IGNORE INTO t (name) VALUES ", ""));
+    }
+
+    @Test
+    void findsDuplicatesThatAnEarlierPrimaryWrote() {
+        for (int number = 0; number < 25_000; number += 1000) {
+            first.executeAll(formatInsert(number, 1000));
+        }
+        engine.stepDown();
+        log.startNextEpoch();
+
+        for (int number = 0; number < 50_000; number += 1000) {
+            assertThat(first.execute(formatInsert(number % 25_000, 1000))).isEqualTo("ok 0");
+        }
+    }
+
+    @Test
+    void findsDuplicatesThatWereUncommittedDuringTheBuild() {
+        second.executeAll("BEGIN", formatInsert(0, 100));
+        for (int number = 100; number < 3000; number += 100) {
+            first.executeAll(formatInsert(number, 100));
+        }
+        second.executeAll("COMMIT");
+
+        assertThat(first.execute(formatInsert(0, 3001))).isEqualTo("ok 1");
+    }
+
+    @Test
+    void insertsEachKeyOnceFromConcurrentSessions() {
+        for (int number = 0; number < 20_000; number += 50) {
+            String statement = formatInsert(Math.max(0, number - 50), 100);
+            List<CompletableFuture<TestSession.Reply>> replies = Stream.of(first, second, third)
+                    .map(session -> session.startStatement(statement))
+                    .toList();
+            assertThat(replies).extracting(EngineTestBase::getSummary).allMatch(summary -> summary.startsWith("ok"));
+        }
+
+        assertThat(first.execute("SELECT COUNT(*), COUNT(DISTINCT name) FROM t"))
+                .isEqualTo("20002|20002");
+    }
+}
