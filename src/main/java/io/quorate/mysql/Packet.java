@@ -1,5 +1,7 @@
 package io.quorate.mysql;
 
+import java.nio.ByteBuffer;
+
 /**
  * One logical packet, reassembled if it spanned several frames.
  *
@@ -11,6 +13,28 @@ public record Packet(byte[] payload, int nextSequenceId) {
 
     /** A frame of exactly this length is continued by the next one. */
     static final int MAX_FRAME_BYTES = 0xFF_FFFF;
+
+    /** Encodes one packet whose payload is {@code prefix}, which must fit in a frame, followed by {@code body}. */
+    public static byte[] encodeFrames(byte[] prefix, byte[] body) {
+        int payloadBytes = prefix.length + body.length;
+        int frameCount = payloadBytes / MAX_FRAME_BYTES + 1;
+        ByteBuffer frames = ByteBuffer.allocate(frameCount * HEADER_BYTES + payloadBytes);
+        int bodyOffset = 0;
+        for (int sequenceId = 0; sequenceId < frameCount; sequenceId++) {
+            int prefixBytes = sequenceId == 0 ? prefix.length : 0;
+            int bodyBytes = Math.min(MAX_FRAME_BYTES - prefixBytes, body.length - bodyOffset);
+            frames.putInt(encodeHeader(prefixBytes + bodyBytes, sequenceId))
+                    .put(prefix, 0, prefixBytes)
+                    .put(body, bodyOffset, bodyBytes);
+            bodyOffset += bodyBytes;
+        }
+        return frames.array();
+    }
+
+    /** Returns a frame's header as a big-endian integer. */
+    static int encodeHeader(int frameLength, int sequenceId) {
+        return Integer.reverseBytes(frameLength | sequenceId << 24);
+    }
 
     /** Returns the sequence id of the first of the encoded {@code packets}. */
     public static int readSequenceId(byte[] packets) {

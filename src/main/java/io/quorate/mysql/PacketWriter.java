@@ -112,7 +112,7 @@ public final class PacketWriter {
 
     private void endFrame() {
         int frameLength = buffer.length() - headerOffset - Packet.HEADER_BYTES;
-        buffer.setInt(headerOffset, Integer.reverseBytes(frameLength | sequenceId << 24));
+        buffer.setInt(headerOffset, Packet.encodeHeader(frameLength, sequenceId));
         sequenceId = (sequenceId + 1) & 0xFF;
         headerOffset = buffer.length();
     }

@@ -37,6 +37,17 @@ class PacketFramingTest {
         assertThat(packet.nextSequenceId()).isEqualTo(expectedFrameCount);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 250, FRAME - 1, FRAME, FRAME + 1, 2 * FRAME})
+    void encodesPrefixAndBodyLikeTheirConcatenation(int length) {
+        byte[] payload = new byte[length];
+        new Random(length).nextBytes(payload);
+
+        byte[] frames = Packet.encodeFrames(Arrays.copyOf(payload, 3), Arrays.copyOfRange(payload, 3, length));
+
+        assertThat(Arrays.mismatch(frames, TestPackets.encodePacket(payload))).isEqualTo(-1);
+    }
+
     @Test
     void refusesOversizedPacketAfterItsLastByte() {
         PacketAssembler assembler = new PacketAssembler(size -> PacketAssembler.checkLimit(size, 100));

@@ -1,7 +1,6 @@
 package io.quorate.mysql.relay;
 
 import io.quorate.mysql.Packet;
-import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.PayloadReader;
 import io.quorate.mysql.auth.AuthenticationPlugin;
 import io.quorate.mysql.auth.Login;
@@ -54,7 +53,7 @@ public final class RelayCodec {
             case Request request -> writeRequest(request, out);
             case ResponsePart part -> {
                 out.writeByte(RESPONSE_PART);
-                out.writeSizedBytes(part.packets());
+                out.writeVarInt(part.packets().length);
             }
             case Response response -> writeResponse(response, out);
             case Refusal refusal -> {
@@ -62,11 +61,7 @@ public final class RelayCodec {
                 out.writeString(refusal.reason());
             }
         }
-        return new PacketWriter()
-                .beginPacket()
-                .writeBytes(out.toByteArray())
-                .endPacket()
-                .drainBytes();
+        return Packet.encodeFrames(out.toByteArray(), getRelayedBytes(message));
     }
 
     /** Decodes {@code packet}, or throws error 1835. */
@@ -88,12 +83,7 @@ public final class RelayCodec {
                 case ATTACH -> readAttach(in);
                 case ATTACHED -> new Attached(in.readString(), readSessionState(in));
                 case DETACH -> new Detach();
-                case REQUEST ->
-                    new Request(
-                            in.readVarLong(),
-                            in.readLong(),
-                            in.readVarInt(),
-                            new Packet(in.readSizedBytes(), in.readByte()));
+                case REQUEST -> new Request(in.readVarLong(), in.readLong(), in.readVarInt(), readCommand(in));
                 case RESPONSE_PART -> new ResponsePart(in.readSizedBytes());
                 case RESPONSE ->
                     new Response(readSessionState(in), in.readVarInt(), in.readByte(), in.readSizedBytes());
@@ -103,6 +93,16 @@ public final class RelayCodec {
         } catch (IllegalArgumentException e) {
             throw PayloadReader.createMalformedError(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Returns the bytes that end {@code message}. They can be large, so they are copied only once. */
+    private static byte[] getRelayedBytes(RelayMessage message) {
+        return switch (message) {
+            case Request request -> request.command().payload();
+            case ResponsePart part -> part.packets();
+            case Response response -> response.packets();
+            default -> new byte[0];
+        };
     }
 
     private static void writeNodeState(NodeState state, ByteWriter out) {
@@ -122,8 +122,13 @@ public final class RelayCodec {
         out.writeVarLong(request.sequence());
         out.writeLong(request.retryAfterIndex());
         out.writeVarInt(request.statementOffset());
-        out.writeSizedBytes(request.command().payload());
         out.writeByte(request.command().nextSequenceId());
+        out.writeVarInt(request.command().payload().length);
+    }
+
+    private static Packet readCommand(ByteReader in) {
+        int nextSequenceId = in.readByte();
+        return new Packet(in.readSizedBytes(), nextSequenceId);
     }
 
     private static void writeResponse(Response response, ByteWriter out) {
@@ -131,7 +136,7 @@ public final class RelayCodec {
         writeSessionState(response.update(), out);
         out.writeVarInt(response.nextStatementOffset());
         out.writeByte(response.nextSequenceId());
-        out.writeSizedBytes(response.packets());
+        out.writeVarInt(response.packets().length);
     }
 
     private static void writeAttach(Attach attach, ByteWriter out) {
