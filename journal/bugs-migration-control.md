@@ -7,3 +7,10 @@
 | An unusable migration directory stopped the node at start and at a snapshot installation, which is how such a node passes a cut-over. | Writing `FailedBuildIT` | It is logged; only the builds fail. |
 | With two nodes dead and one build failed, the migration waited without naming the cause. | The simulator | The wait reason names the nodes and the remedy. |
 | Reopening a store in the same process raced with the background deletion of the generation that a snapshot had replaced. | `SnapshotTest` | Closing the store waits for the deletion. |
+
+## A failed build that was resumed
+
+A build that fails stops capturing writes and is deleted. If the deletion failed too, as both can on a full disk, the attempt
+stayed open. The retry after a committed cut-over resumed it, found its verification in the manifest, and reported ready, so
+that node **lost every write since the failure**. Review of the error paths of `ShadowBuilder` found it.
+`doesNotResumeVerifiedBuildThatFailedAndCouldNotBeDeleted` had 1,000 of 1,001 rows; a retry now finishes the deletion first.

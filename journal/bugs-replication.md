@@ -14,6 +14,9 @@ Seeds refer to the simulator as it was when the bug was found.
 | A snapshot transfer did not check the group identity. | After a recovery, an old member could supply diverged tables. | Review of `node.snapshot` | The request carries the identity. |
 | A replica could flush tables beyond a divergent log tail whose truncation was not durable. | A recovery from that node after a power loss would apply the tail. | Designing `group recover` | The commit index waits for the truncation's fsync. |
 | The primary stops its stream to a node when it appends that node's removal, so the node never learned of it. A retired node knew, but did not check. | Both answered direct reads with old data until stopped. | Review | The primary answers a non-member's probe with `NotMember`, and both refuse reads. `MembershipIT`, `GroupRecoveryIT` |
+| The log recorded a trim, but not the installation of a snapshot. A node whose tables alone were later emptied or restored seemed to await that snapshot still, so its vote required only its log base. | With two more nodes down, a primary **lacked acknowledged writes**. | Review of `NodeReport.getRequiredPosition`. `promotesNoLogWithTheVoteOfANodeThatLostItsInstalledSnapshot` failed in 8 of 8 seeds, and `old_tables_in_majority` lost writes on processes. | The installation is recorded before any later entry counts, and such a node starts stale. The simulator has the fault and the defect. |
+| The list of snapshot sources was fixed at the request, when an empty node knows only those that the primary names. | If those died, the node never caught up. | Review of `ReplicaHandle`; the simulator ignores that list | The list is read for each round. `asksSourceThatBecomesKnownAfterTheRequest` |
+| An empty or long-stopped node replayed every migration in the retained log. | Two minutes for 279 small migrations. | Promise check | An empty node takes a snapshot, and so does one that has spent a snapshot's time on a series of cut-overs. |
 | The design keyed the disk witness by a disk id. | Erase a disk, rejoin, restore a copy of the first disk: it matched the witness that it had left behind. | Review of the design, before any code | The witness is keyed by node, and has a random id that changes when trust is lowered. |
 
 ## Failures that were the simulation's own
@@ -22,5 +25,5 @@ Seeds refer to the simulator as it was when the bug was found.
 |---|---|---|
 | A new member never caught up (2 of 340,000 seeds) | The scaled-down window held 25 entries, less than the load during one 450 ms fsync. | The window holds 62 entries. Slow disks stay slow during the liveness check. |
 | No primary after the faults (seed 288697) | A removal raised the number of verified nodes required, after the one point at which the test applied `trust-disk`. | The test applied the rule every 5 s. That was weaker, and [is reverted](test-change-review.md#restored-checks). |
-| A migration never ended (544 of 20,000) | Two nodes dead and one build failed: no majority can be ready, and the dead nodes may return. This is a limit of the product; the operator starts a node or cancels. | In that state only, the test [starts the stopped nodes once](test-change-review.md#restored-checks). |
+| A migration never ended (544 of 20,000) | Two nodes dead and one build failed: no majority can be ready, and the dead nodes may return. This was a gap in P4, not in the test. | The primary now [rolls back after a timeout](test-change-review.md#the-last-exemption). |
 | A replacement never ended (seed 13933) | At a fixed 100 ms retry interval, the test moved the primary away just as often as a migration moved it back. | The interval is random. |

@@ -32,3 +32,16 @@ later migrations ran with every node up. Its two corrections are applied: the pr
 start of the stall, and nodes are stopped again once the stalled migration ends, so the step can occur once for each
 migration. Seeds 0 to 99,999 pass, with 1,866 such steps. It also approved the new assertion in `MembershipIT`.
 `quorate node replace` now varies its retry interval, as the simulator does.
+
+## The last exemption
+
+A fourth model checked the result (e89abe4). The `trust-disk` step is as strict as the original. The migration check was still
+weaker: the exempt state hid an unbounded wait that P4 does not allow, `repairAll` also resumed paused nodes, and each use
+restarted the 30 s timeout. The exemption is deleted: all migrations must end within one timeout of 30 s while the stopped
+nodes stay stopped.
+
+| Fix in the product | Verdict |
+|---|---|
+| Repeat failed builds indefinitely | Not built. It never ends if the cause is permanent. |
+| Roll back at once | Not built. A restart of one node would discard a copy of many hours. |
+| Roll back after 5% of the elapsed time, and at least 5 s, unless paused or postponed | Chosen. The wait is proportional to the work at stake. |

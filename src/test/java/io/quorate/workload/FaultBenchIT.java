@@ -22,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the fault benchmark on the product, and on nodes that are patched with a defect which it must detect. */
 class FaultBenchIT {
+    private static final String OVERLAY = "overlay";
+
     @TempDir
     private Path directory;
 
@@ -121,8 +123,23 @@ class FaultBenchIT {
         assertDetected(defect, Fault.OLD_DISK_IN_MAJORITY, Promise.MONOTONIC_REPLICA_READS);
     }
 
+    @Test
+    void detectsStatementsThatMissAnAcknowledgedWriteWhichIsNotYetApplied() throws IOException {
+        new SeededDefect("io.quorate.store.Applier", "public void writeBatch() {", """
+                public void writeBatch() {
+                    try { Thread.sleep(10); } catch (InterruptedException e) { throw new AssertionError(e); }
+                """)
+                .compileOverlay(directory.resolve(OVERLAY));
+        new SeededDefect("io.quorate.sql.access.LockingScan", "writes.awaitAcknowledgedWrites();", "")
+                .compileOverlay(directory.resolve(OVERLAY));
+        SeededDefect defect = new SeededDefect(
+                "io.quorate.node.replica.CommitPipeline", "if (request.awaitsApply()) {", "if (false) {");
+        assertDetected(
+                defect, Fault.PAUSE_REPLICA, Promise.P1_ACKNOWLEDGED_WRITES_SURVIVE, Promise.LINEARIZABLE_PRIMARY);
+    }
+
     private void assertDetected(SeededDefect defect, Fault fault, Promise... violated) throws IOException {
-        Path overlay = directory.resolve("overlay");
+        Path overlay = directory.resolve(OVERLAY);
         defect.compileOverlay(overlay);
         String classPath = overlay
                 + File.pathSeparator

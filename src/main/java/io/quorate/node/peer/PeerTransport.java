@@ -73,6 +73,9 @@ public final class PeerTransport implements Transport, PeerMessenger {
 
     @Override
     public void sendMessage(NodeId recipient, byte[] message) {
+        if (network.getEventLoop().isShuttingDown()) {
+            return;
+        }
         network.getEventLoop().execute(() -> {
             PeerConnection connection = findWritableConnection(recipient);
             if (connection != null) {

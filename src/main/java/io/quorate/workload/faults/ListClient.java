@@ -98,24 +98,40 @@ final class ListClient {
         switch (random.nextInt(10)) {
             case 0 -> appendToColdRow(keys.allocateColdKey());
             case 1 -> appendToColdRow(keys.acquireColdKey());
-            case 2 -> sendWrite(List.of(keys.acquireColdKey()), true);
-            case 3, 4 -> sendWrite(keys.choosePairToAppend(random, !writesOnly), false);
+            case 2 -> deleteRow(keys.acquireColdKey());
+            case 3, 4 -> appendToHotRows(keys.choosePairToAppend(random, !writesOnly));
             default ->
-                sendWrite(List.of(keys.choosePairToAppend(random, !writesOnly).get(random.nextInt(2))), false);
+                appendToHotRows(
+                        List.of(keys.choosePairToAppend(random, !writesOnly).get(random.nextInt(2))));
         }
     }
 
     private void appendToColdRow(long key) {
-        if (sendWrite(List.of(key), false) == WriteOutcome.ACKNOWLEDGED) {
+        List<Long> rowKeys = List.of(key);
+        long firstToken = recorder.allocateToken();
+        WriteOutcome outcome =
+                sendWrite(rowKeys, firstToken, false, () -> ListTable.appendToken(session, rowKeys, firstToken));
+        if (outcome == WriteOutcome.ACKNOWLEDGED && random.nextBoolean()) {
+            // If this scan misses the write that was just acknowledged, the final list lacks the second token.
+            long token = recorder.allocateToken();
+            outcome = sendWrite(rowKeys, token, false, () -> ListTable.appendThroughIndex(session, firstToken, token));
+        }
+        if (outcome == WriteOutcome.ACKNOWLEDGED) {
             keys.releaseColdKey(key);
         }
     }
 
-    private WriteOutcome sendWrite(List<Long> rowKeys, boolean isDelete) {
+    private void deleteRow(long key) {
+        sendWrite(List.of(key), recorder.allocateToken(), true, () -> ListTable.deleteRow(session, key));
+    }
+
+    private void appendToHotRows(List<Long> rowKeys) {
         long token = recorder.allocateToken();
-        SqlSession.Request<Integer> statements = () -> isDelete
-                ? ListTable.deleteRow(session, rowKeys.getFirst())
-                : ListTable.appendToken(session, rowKeys, token);
+        sendWrite(rowKeys, token, false, () -> ListTable.appendToken(session, rowKeys, token));
+    }
+
+    private WriteOutcome sendWrite(
+            List<Long> rowKeys, long token, boolean isDelete, SqlSession.Request<Integer> statements) {
         WriteOutcome outcome = WriteOutcome.ACKNOWLEDGED;
         long startNanos = Timing.getNanos();
         try {

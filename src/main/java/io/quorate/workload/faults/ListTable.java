@@ -77,6 +77,16 @@ final class ListTable {
         return affectedRowCount;
     }
 
+    /** Appends {@code token} to the row whose list ends with {@code lastToken}. */
+    static int appendThroughIndex(SqlSession session, long lastToken, long token) throws SQLException {
+        PreparedStatement statement = session.prepareStatement(
+                "UPDATE " + TABLE + " SET last_token = ?, tokens = CONCAT(tokens, ?) WHERE last_token = ?");
+        statement.setLong(1, token);
+        statement.setString(2, token + "\n");
+        statement.setLong(3, lastToken);
+        return statement.executeUpdate();
+    }
+
     static int deleteRow(SqlSession session, long key) throws SQLException {
         PreparedStatement statement = session.prepareStatement("DELETE FROM " + TABLE + " WHERE id = ?");
         statement.setLong(1, key);

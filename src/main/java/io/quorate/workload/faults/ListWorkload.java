@@ -30,7 +30,8 @@ import java.util.stream.Stream;
 public final class ListWorkload implements AutoCloseable {
     static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
-    private static final Duration AUDIT_INTERVAL = Duration.ofSeconds(1);
+    private static final int AUDITED_ROWS_PER_SECOND = 20_000;
+    private static final int MAX_AUDIT_INTERVAL_SECONDS = 10;
     private static final int REQUESTS_PER_CONNECTION_SECOND = 150;
 
     private final TargetGroup group;
@@ -275,7 +276,8 @@ public final class ListWorkload implements AutoCloseable {
     private void auditIndexes(SqlEndpoint node) {
         try (SqlSession session = new SqlSession(ListClient.RESPONSE_TIMEOUT)) {
             while (tasks.isRunning()) {
-                Timing.sleep(AUDIT_INTERVAL);
+                Timing.sleep(Duration.ofSeconds(
+                        Math.clamp(initialRowCount / AUDITED_ROWS_PER_SECOND, 1, MAX_AUDIT_INTERVAL_SECONDS)));
                 try {
                     recorder.indexAudits.add(
                             session.execute(node, () -> ListTable.auditIndex(session, node.getName())));

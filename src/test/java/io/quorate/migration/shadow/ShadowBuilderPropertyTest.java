@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
+import io.quorate.schema.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,10 +70,40 @@ class ShadowBuilderPropertyTest {
         assertThat(crashCount).isGreaterThan(5);
     }
 
+    /** Few unrestricted changes leave an index identical. */
+    @ParameterizedTest
+    @MethodSource("generateFewSeeds")
+    void matchesModelWhenAnIndexIsCopied(long seed) throws IOException {
+        random = new Random(~seed * 0x9E3779B97F4A7C15L);
+        workerCount = 1;
+        maxStepsPerCrash = 10;
+        RandomLayouts layouts = new RandomLayouts(random);
+        TableDefinition table = Stream.generate(layouts::generateSource)
+                .filter(source -> source.indexes().size() > 1)
+                .findFirst()
+                .orElseThrow();
+        runMigration(
+                random.nextBoolean(),
+                table,
+                source -> Stream.generate(() -> layouts.generateTarget(source))
+                        .filter(target ->
+                                ShadowLayout.fromPlan(new ShadowPlan(1, source, target, ZoneOffset.UTC))
+                                        .parts()
+                                        .stream()
+                                        .anyMatch(part -> part.identicalIndex() != null))
+                        .findFirst()
+                        .orElseThrow());
+    }
+
     private void runMigration(boolean verifiesOnCheckpoint) throws IOException {
         RandomLayouts layouts = new RandomLayouts(random);
-        scenario = new BuildScenario(
-                directory, random, layouts.generateSource(), layouts::generateTarget, random.nextBoolean());
+        runMigration(verifiesOnCheckpoint, layouts.generateSource(), layouts::generateTarget);
+    }
+
+    private void runMigration(
+            boolean verifiesOnCheckpoint, TableDefinition table, UnaryOperator<TableDefinition> change)
+            throws IOException {
+        scenario = new BuildScenario(directory, random, table, change, random.nextBoolean());
         limits = new BuildLimits(
                 8 << 10,
                 4 << 10,

@@ -20,21 +20,32 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 
 /** Rewrites {@code t(id, value)} and adds a unique index on {@code value}. */
 class ShadowBuilderTest {
     private static final int ROW_COUNT = 1000;
+    private static final String WRITE_EVENT = "jdk.FileWrite";
     private static final long ROWS_KEYSPACE_ID = 100;
     private static final IndexDefinition PRIMARY_KEY =
             new IndexDefinition(IndexDefinition.UNASSIGNED, IndexDefinition.PRIMARY_NAME, true, List.of(0));
@@ -149,8 +160,9 @@ class ShadowBuilderTest {
         assertThat(countShadowRows()).isEqualTo(ROW_COUNT + 1);
     }
 
-    @Test
-    void failsInsteadOfEndingScanAtUnreadableBlock() throws IOException, RocksDBException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsInsteadOfEndingScanAtUnreadableBlock(boolean damagedDuringBuild) throws IOException, RocksDBException {
         node.getStore().flush();
         Keyspace source = node.getStore()
                 .openKeyspaces(List.of(
@@ -167,13 +179,46 @@ class ShadowBuilderTest {
         Path path = Path.of(file.path(), file.fileName());
         byte[] contents = Files.readAllBytes(path);
         contents[contents.length / 3] ^= 1;
-        Files.write(path, contents);
+        Runnable damage = () -> assertDoesNotThrow(() -> Files.write(path, contents, StandardOpenOption.WRITE));
 
-        openBuilder(() -> {});
+        if (damagedDuringBuild) {
+            // The listener first runs once the ranges of the scan are planned.
+            openBuilder(damage);
+        } else {
+            damage.run();
+            openBuilder(() -> {});
+        }
         waitForPhase(Phase.FAILED);
 
         assertThat(node.confirmReady()).isFalse();
         assertThat(node.getBuilder().getProgress().failure()).contains("checksum mismatch");
+    }
+
+    /** A simulated crash keeps the page cache, so this test reads the order of the system calls instead. */
+    @Test
+    void fsyncsEachFileAndItsDirectoryBeforeRecordingItsTask(@TempDir Path recordingDirectory) throws IOException {
+        Path recordingFile = recordingDirectory.resolve("files.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable(WRITE_EVENT).withoutThreshold().with("throttle", "off");
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            openBuilder(() -> {});
+            scenario.waitUntil(node::confirmReady);
+            recording.dump(recordingFile);
+        }
+        List<RecordedEvent> events = RecordingFile.readAllEvents(recordingFile).stream()
+                .filter(event -> String.valueOf(event.getString("path"))
+                        .startsWith(node.getBuildDirectory().toString()))
+                .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                .toList();
+
+        assertThat(events)
+                .extracting(event -> event.getString("path").replaceAll(".*[./]", ""))
+                .contains("sst", "run", "manifest");
+        events.stream()
+                .collect(Collectors.groupingBy(event -> event.getThread().getJavaThreadId()))
+                .values()
+                .forEach(ShadowBuilderTest::assertSyncedAtEachManifestWrite);
     }
 
     @Test
@@ -234,6 +279,22 @@ class ShadowBuilderTest {
                         .join();
             }
         };
+    }
+
+    private static void assertSyncedAtEachManifestWrite(List<RecordedEvent> eventsOfThread) {
+        Set<Path> unsyncedPaths = new HashSet<>();
+        for (RecordedEvent event : eventsOfThread) {
+            Path path = Path.of(event.getString("path"));
+            if (!event.getEventType().getName().equals(WRITE_EVENT)) {
+                unsyncedPaths.remove(path);
+            } else if (path.endsWith("manifest")) {
+                assertThat(unsyncedPaths).isEmpty();
+                unsyncedPaths.add(path);
+            } else {
+                unsyncedPaths.addAll(List.of(path, path.getParent()));
+            }
+        }
+        assertThat(unsyncedPaths).isEmpty();
     }
 
     private void assertBuildIsDeleted() {

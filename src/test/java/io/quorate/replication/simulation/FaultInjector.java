@@ -94,6 +94,19 @@ final class FaultInjector {
         }
     }
 
+    /** Sometimes takes the installed tables away again, just when a promotion may depend on {@code machine}. */
+    void onSnapshotInstalled(Machine machine) {
+        if (enabledFaults.contains(Fault.OLD_TABLES)) {
+            scheduler.scheduleMillis(scheduler.drawLogUniform(1000), () -> {
+                if (!stopped) {
+                    loseState(Fault.OLD_TABLES, machine);
+                    machine.start();
+                    separateLargestMinority();
+                }
+            });
+        }
+    }
+
     void injectFault() {
         Machine primary = group.findPrimary();
         injectFault(primary != null && scheduler.drawChance(0.3) ? primary : scheduler.drawElement(group.machines));

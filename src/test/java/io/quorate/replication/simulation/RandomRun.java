@@ -50,6 +50,7 @@ final class RandomRun {
                 "the founding members", () -> members.stream().allMatch(machine -> group.hasCaughtUp(machine, 1)));
         FaultInjector faults = new FaultInjector(group);
         group.roleChangeListener = faults::onRoleChanged;
+        group.snapshotListener = faults::onSnapshotInstalled;
         double faultProbability = scheduler.drawElement(List.of(0.05, 0.15, 0.4));
         double migrationRequestProbability = scheduler.drawElement(List.of(0.0, 0.25));
         long maxStepMillis = scheduler.drawElement(List.of(20, 200, 600));

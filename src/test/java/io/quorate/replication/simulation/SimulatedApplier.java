@@ -79,6 +79,7 @@ final class SimulatedApplier {
             store.installSnapshot(source.process.store.getTables());
             scheduler.trace(machine, "installs a snapshot at index", getAppliedIndex());
             group.checker.countEvent("snapshots");
+            group.snapshotListener.accept(machine);
             reportApplied();
         } else {
             process.scheduleMicros(50_000, () -> installSnapshot(minimumIndex));

@@ -39,6 +39,7 @@ final class SimulatedGroup {
     double buildFailureProbability;
     boolean encodesMessages = true;
     Consumer<Machine> roleChangeListener = _ -> {};
+    Consumer<Machine> snapshotListener = _ -> {};
 
     private final Map<NodeId, Machine> machinesById = new HashMap<>();
     private long writeCount;

@@ -1,0 +1,12 @@
+# Repairing a damaged table file
+
+**Problem.** A read of a damaged block returned an error, and nothing more happened until a compaction reached that block.
+
+| Option | Verdict |
+|---|---|
+| Stop the node and rebuild at the next start, as after a failure of apply | Not built. It needs a supervisor and makes the node stale. If all nodes had the same damage, as from a bug in the table file writer, one client that retries a read would leave no majority. |
+| Install a peer's snapshot in the running node | Chosen. The log and the vote stay, and the old tables stay until the copy is verified. |
+
+A snapshot must not lower the applied index, so apply pauses during the transfer, and a primary first switches over. The node
+remains eligible as a last resort; a promotion cancels the repair. `damageFoundByReadIsRepairedFromPeersWithoutRestart` covers
+a replica and a primary.
