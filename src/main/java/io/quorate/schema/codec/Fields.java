@@ -136,15 +136,12 @@ final class Fields {
     }
 
     static void writeString(byte[] string, ByteWriter output) {
-        if (string.length < MEDIUM_STRING - EMPTY_STRING) {
-            output.writeByte(EMPTY_STRING + string.length);
-        } else if (string.length < 1 << Short.SIZE) {
-            output.writeByte(MEDIUM_STRING);
-            output.writeShort(string.length);
-        } else {
-            output.writeByte(LONG_STRING);
-            output.writeInt(string.length);
-        }
-        output.writeBytes(string);
-    }
+writeStringLength(string.length, output);
+output.writeBytes(string);
+}
+
+/** Appends the part of a string field that precedes its contents. */
+static void writeStringLength(int length, ByteWriter output) {
+if (length < MEDIUM_STRING - EMPTY_STRING) { output.writeByte(EMPTY_STRING + length); } else if (length < 1 << Short.SIZE) { output.writeByte(MEDIUM_STRING); output.writeShort(length); } else { output.writeByte(LONG_STRING); output.writeInt(length); }
+}
 }

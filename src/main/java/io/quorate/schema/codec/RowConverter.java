@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Converts encoded rows from one layout of a table to another. The result depends only on the constructor's arguments
  * and the row. Not thread-safe.
  *
- * <p>Consecutive fields that stay valid are copied as one run of bytes, and exact numbers are rescaled and checked as
- * {@code long}s. Other changes decode the value and apply strict {@link Coercion}.
+ * <p>Consecutive fields that stay valid are copied as one run of bytes. A changed field takes a {@link FieldConversion} if one applies, and otherwise is decoded for {@link ColumnConversion}.
  */
 public final class RowConverter {
     private sealed interface Step {}
@@ -33,10 +32,12 @@ public final class RowConverter {
     /** Converts the value of a column that gains AUTO_INCREMENT, and rejects 0 and NULL. */
     private record RequireNumber(ConvertValue conversion) implements Step {}
 
-    /** Multiplies an unscaled value from {@code minimum} to {@code maximum}; any other takes the fallback. */
-    private record Rescale(long factor, long minimum, long maximum, ConvertValue fallback) implements Step {}
+    private record ConvertField(FieldConversion conversion, ConvertValue fallback) implements Step {}
 
-    private static final int MAX_LONG_DIGITS = 18;
+/** Copies a field that stays valid unless it is NULL. */
+private record RequireValue(ConvertValue fallback) implements Step {}
+
+    
 
     private final ParsedRow row;
     private final Step[] steps;
@@ -78,17 +79,8 @@ public final class RowConverter {
         if (change.addsAutoIncrement()) {
             return new RequireNumber(new ConvertValue(source, target.withNullable(true)));
         }
-        ColumnType type = target.type();
-        int addedScale = type.scale() - source.type().scale();
-        if (source.type().kind().isExactNumeric()
-                && type.kind().isExactNumeric()
-                && addedScale >= 0
-                && addedScale <= MAX_LONG_DIGITS) {
-            long factor = Math.powExact(10L, addedScale);
-            return new Rescale(
-                    factor, type.getMinUnscaledValue() / factor, type.getMaxUnscaledValue() / factor, general);
-        }
-        return general;
+        if (new ColumnChange(source, target.withNullable(true)).keepsFields()) { return new RequireValue(general); }
+return FieldConversion.findFor(source.type(), target.type()).<Step>map(conversion -> new ConvertField(conversion, general)).orElse(general);
     }
 
     /**
@@ -102,10 +94,11 @@ public final class RowConverter {
         try {
             for (Step step : steps) {
                 switch (step) {
-                    case CopyFields copy -> copyFields(copy, output);
-                    case Rescale rescale -> rescaleField(rescale, output);
+                    case CopyFields copy -> copyFields(copy.firstId, copy.endId, output);
+                    case ConvertField convert -> convertField(convert, output);
+case RequireValue required -> copyRequiredValue(required.fallback, output);
                     case WriteConstant constant -> output.writeBytes(constant.field);
-                    case ConvertValue convert -> convertField(convert, output);
+                    case ConvertValue convert -> convertValue(convert, output);
                     case RequireNumber required -> convertRequiredNumber(required.conversion, output);
                     case RejectRow reject -> throw ColumnConversion.createMissingValueError(reject.addedColumn);
                 }
@@ -116,33 +109,32 @@ public final class RowConverter {
         }
     }
 
-    private void copyFields(CopyFields copy, ByteWriter output) {
-        int start = row.getOffset(copy.firstId);
-        output.writeBytes(row.getBytes(), start, row.getOffset(copy.endId) - start);
-    }
+    private void copyFields(int firstId, int endId, ByteWriter output) {
+int start = row.getOffset(firstId);
+output.writeBytes(row.getBytes(), start, row.getOffset(endId) - start);
+}
 
-    private void rescaleField(Rescale rescale, ByteWriter output) {
-        int offset = row.getOffset(rescale.fallback.source.id());
-        if (Fields.isLong(row.getBytes(), offset)) {
-            long value = Fields.readLong(row.getBytes(), offset);
-            if (value >= rescale.minimum && value <= rescale.maximum) {
-                Fields.writeLong(value * rescale.factor, output);
-                return;
-            }
-        }
-        convertField(rescale.fallback, output);
-    }
+private void copyRequiredValue(ConvertValue fallback, ByteWriter output) {
+int id = fallback.source.id();
+if (row.getBytes()[row.getOffset(id)] == Fields.NULL) { convertValue(fallback, output); } else { copyFields(id, id + 1, output); }
+}
+
+private void convertField(ConvertField convert, ByteWriter output) {
+int offset = row.getOffset(convert.fallback.source.id());
+if (row.getBytes()[offset] == Fields.NULL || !convert.conversion.tryConvert(row.getBytes(), offset, output)) {
+convertValue(convert.fallback, output);
+}
+}
 
     private void convertRequiredNumber(ConvertValue convert, ByteWriter output) {
-        int offset = output.length();
-        convertField(convert, output);
+        int offset = output.length(); convertValue(convert, output);
         byte[] field = output.array();
         if (field[offset] == Fields.NULL || (Fields.isLong(field, offset) && Fields.readLong(field, offset) == 0)) {
             throw ColumnConversion.createNumberingError(convert.target);
         }
     }
 
-    private void convertField(ConvertValue convert, ByteWriter output) {
+    private void convertValue(ConvertValue convert, ByteWriter output) {
         Object converted = ColumnConversion.convertValue(
                 row.readValue(convert.source), convert.source.type(), convert.target, zone);
         ValueCodec.writeValue(convert.target.type(), converted, output);

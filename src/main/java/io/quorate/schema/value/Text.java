@@ -14,11 +14,7 @@ public record Text(byte[] bytes) {
     }
 
     public boolean isAscii() {
-        int union = 0;
-        for (byte value : bytes) {
-            union |= value;
-        }
-        return union >= 0;
+        return Utf8.isAscii(bytes, 0, bytes.length);
     }
 
     public int countCharacters() {

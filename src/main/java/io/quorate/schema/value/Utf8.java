@@ -1,10 +1,25 @@
 package io.quorate.schema.value;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import java.nio.ByteOrder;
 
 /** Allocation-free decoding of UTF-8. */
 public final class Utf8 {
     public static final int MALFORMED = -1;
 
-    private Utf8() {}
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
+private Utf8() {}
+
+/** Returns whether the bytes from {@code start} to {@code end} are all ASCII. */
+public static boolean isAscii(byte[] bytes, int start, int end) {
+long union = 0;
+int position = start;
+for (; position <= end - Long.BYTES; position += Long.BYTES) { union |= (long) LONG.get(bytes, position); }
+for (; position < end; position++) { union |= bytes[position]; }
+return (union & HIGH_BITS) == 0;
+}
 
     /** Returns the code point that starts at {@code offset} and ends by {@code end}, or {@link #MALFORMED}. */
     public static int decodeCodePoint(byte[] bytes, int offset, int end) {

@@ -1,4 +1,6 @@
 package io.quorate.migration.shadow;
+import io.quorate.schema.IndexPart;
+import io.quorate.schema.value.EnumValue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -30,8 +32,7 @@ record ModelTable(TableDefinition definition) {
     Optional<Map<Integer, String>> convertRow(ModelTable source, Map<Integer, String> row) {
         Map<Integer, String> converted = new HashMap<>();
         for (Column column : definition.columns()) {
-            boolean isAdded = source.definition.findColumnById(column.id()).isEmpty();
-            String value = isAdded ? String.valueOf(ADDED_COLUMN_VALUE) : row.get(column.id());
+            String value = source.definition.findColumnById(column.id()).isEmpty() ? String.valueOf(ADDED_COLUMN_VALUE) : source.formatValue(row, column);
             if (!acceptsValue(column, value)) {
                 return Optional.empty();
             }
@@ -42,13 +43,21 @@ record ModelTable(TableDefinition definition) {
         return Optional.of(converted);
     }
 
-    static boolean acceptsValue(Column column, String value) {
+    /** Returns the text of a value of {@code row} for {@code target}. Only a string shows the fraction of a decimal. */
+private String formatValue(Map<Integer, String> row, Column target) {
+String value = row.get(target.id());
+int scale = definition.findColumnById(target.id()).orElseThrow().type().scale();
+return value != null && scale > 0 && target.type().kind().isText() ? value + "." + "0".repeat(scale) : value;
+}
+
+static boolean acceptsValue(Column column, String value) {
         if (value == null) {
             return column.nullable();
         }
-        boolean isNumber = value.matches("-?\\d+");
+        boolean isNumber = value.matches(column.type().unsigned() ? "\\d+" : "-?\\d+");
         return switch (column.type().kind()) {
-            case VARCHAR -> value.length() <= column.type().length();
+            case ENUM -> column.type().enumValues().contains(value);
+case CHAR, VARCHAR -> value.length() <= column.type().length();
             case SMALLINT -> isNumber && Long.parseLong(value) == (short) Long.parseLong(value);
             default -> isNumber;
         };
@@ -60,9 +69,10 @@ record ModelTable(TableDefinition definition) {
         for (IndexDefinition index : definition.indexes()) {
             if (index.unique() && row.keySet().containsAll(index.columnIds())) {
                 List<String> key = new ArrayList<>(List.of(index.name()));
-                for (Column column : definition.getIndexColumns(index)) {
-                    boolean ignoresCase = column.type().collation() == Collation.UTF8MB4_0900_AI_CI;
-                    String value = row.get(column.id());
+                for (IndexPart part : index.parts()) {
+boolean ignoresCase = definition.findColumnById(part.columnId()).orElseThrow().type().collation().isCaseInsensitive();
+String text = row.get(part.columnId());
+String value = part.isPrefix() ? text.substring(0, Math.min(text.length(), part.prefixLength())) : text;
                     key.add(ignoresCase ? value.toLowerCase(Locale.ROOT) : value);
                 }
                 keys.add(key);
@@ -101,8 +111,9 @@ record ModelTable(TableDefinition definition) {
             return null;
         }
         return switch (column.type().kind()) {
-            case VARCHAR -> new Text(text.getBytes(UTF_8));
-            case DECIMAL -> new BigDecimal(text);
+            case ENUM -> EnumValue.of(column.type(), column.type().enumValues().indexOf(text) + 1);
+case CHAR, VARCHAR -> new Text(text.getBytes(UTF_8));
+            case DECIMAL -> new BigDecimal(text).setScale(column.type().scale());
             default -> Long.valueOf(text);
         };
     }
