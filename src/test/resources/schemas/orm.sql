@@ -5,7 +5,7 @@ CREATE TABLE `accounts` (`id` bigint NOT NULL AUTO_INCREMENT PRIMARY KEY, `name`
 INSERT INTO `accounts` (`name`, `settings`, `created_at`) VALUES ('a', '{"b":1,"a":[]}', '2025-01-02 03:04:05.678901'), ('b', NULL, '2025-02-01');
 SELECT `accounts`.* FROM `accounts` WHERE `accounts`.`settings` IS NULL;
 ALTER TABLE `accounts` ADD `balance` decimal(10,2) DEFAULT '0.0' NOT NULL COMMENT 'in euros' AFTER `name`;
-CREATE INDEX `index_accounts_on_admin_and_created_at` USING btree ON `accounts` (`admin`, `created_at` DESC) ALGORITHM = INPLACE;
+CREATE INDEX `index_accounts_on_admin_and_created_at` ON `accounts` (`admin`, `created_at` DESC) ALGORITHM = INPLACE;
 SELECT id FROM accounts WHERE admin = FALSE AND created_at < '2026-01-01' ORDER BY created_at DESC LIMIT 5;
 ALTER TABLE `accounts` RENAME INDEX `index_accounts_on_name` TO `index_accounts_on_handle`;
 ALTER TABLE `accounts` RENAME COLUMN `name` TO `handle`;

@@ -67,16 +67,23 @@ public record ColumnChange(Column source, Column target) {
     private boolean isOrderPreservingWidening() {
         ColumnType from = source.type();
         ColumnType to = target.type();
-        return (from.kind().isExactNumeric() && to.kind().isExactNumeric() && to.scale() >= from.scale())
+        return (keepsNumericValues() && to.scale() >= from.scale())
                 || (from.kind() == TypeKind.DATE && to.kind() == TypeKind.DATETIME);
     }
 
-    /** Returns whether each value that fits the target type keeps its field bytes. */
+    /** Returns whether both types are exact numbers, and a value that fits stays the same but for rounding. */
+private boolean keepsNumericValues() {
+TypeKind from = source.type().kind();
+TypeKind to = target.type().kind();
+return from.isExactNumeric() && to.isExactNumeric() && (from == to || !(from.isBitOrYear() || to.isBitOrYear()));
+}
+
+/** Returns whether each value that fits the target type keeps its field bytes. */
     private boolean hasSameEncoding() {
         ColumnType from = source.type();
         ColumnType to = target.type();
         return switch (from.kind().getFamily()) {
-            case INTEGER, DECIMAL -> to.kind().isExactNumeric() && to.scale() == from.scale();
+            case INTEGER, DECIMAL -> keepsNumericValues() && to.scale() == from.scale();
             case FLOAT -> to.kind().isFloatingPoint();
             case DOUBLE, JSON, DATE, TIME, DATETIME, TIMESTAMP ->
                 to.kind() == from.kind() && to.scale() >= from.scale();

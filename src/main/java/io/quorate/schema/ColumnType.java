@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * The type of a column or an expression.
  *
- * @param length characters of CHAR and VARCHAR, bytes of BINARY and VARBINARY, precision of DECIMAL, 1 for
+ * @param length characters of CHAR and VARCHAR, bytes of BINARY and VARBINARY, precision of DECIMAL, bits of BIT, 1 for
  *     TINYINT(1), the digits of a computed BIGINT if they are known, otherwise 0
  * @param scale fractional digits of DECIMAL, TIME, DATETIME and TIMESTAMP, otherwise 0
  * @param collation {@link Collation#BINARY} except for text, ENUM and JSON
@@ -24,7 +24,8 @@ public record ColumnType(
     public static final ColumnType INT = of(TypeKind.INT);
     public static final ColumnType BIGINT = of(TypeKind.BIGINT);
     public static final ColumnType BIGINT_UNSIGNED = BIGINT.withUnsigned(true);
-    public static final ColumnType DOUBLE = of(TypeKind.DOUBLE);
+    public static final ColumnType YEAR = of(TypeKind.YEAR).withUnsigned(true);
+public static final ColumnType DOUBLE = of(TypeKind.DOUBLE);
     public static final ColumnType DATE = of(TypeKind.DATE);
     public static final ColumnType JSON = of(TypeKind.JSON);
 
@@ -98,7 +99,7 @@ public record ColumnType(
         if (kind == TypeKind.DECIMAL) {
             return length > 18 ? Long.MAX_VALUE : Math.powExact(10L, length) - 1;
         }
-        return kind == TypeKind.BIGINT ? Long.MAX_VALUE : (1L << countMagnitudeBits()) - 1;
+        return countMagnitudeBits() >= Long.SIZE - 1 ? Long.MAX_VALUE : (1L << countMagnitudeBits()) - 1;
     }
 
     /** Returns the smallest value of an integer or DECIMAL type. */
@@ -116,7 +117,7 @@ public record ColumnType(
     }
 
     private int countMagnitudeBits() {
-        return Byte.SIZE * kind.getByteWidth() - (unsigned ? 0 : 1);
+        return kind == TypeKind.BIT ? length : Byte.SIZE * kind.getByteWidth() - (unsigned ? 0 : 1);
     }
 
     /** Returns the number of decimal digits of a numeric type. */
@@ -127,7 +128,8 @@ public record ColumnType(
             case MEDIUMINT -> unsigned ? 8 : 7;
             case INT -> 10;
             case BIGINT -> length > 0 ? length : unsigned ? 20 : 19;
-            case FLOAT -> 12;
+            case YEAR -> 4;
+case FLOAT -> 12;
             case DOUBLE -> 22;
             default -> length;
         };
@@ -138,11 +140,11 @@ public record ColumnType(
         String parameters = switch (kind) {
             case TINYINT -> length == 1 ? "(1)" : "";
             case DECIMAL -> "(" + length + "," + scale + ")";
-            case CHAR, VARCHAR, BINARY, VARBINARY -> "(" + length + ")";
+            case BIT, CHAR, VARCHAR, BINARY, VARBINARY -> "(" + length + ")";
             case TIME, DATETIME, TIMESTAMP -> scale == 0 ? "" : "(" + scale + ")";
             case ENUM -> enumValues.stream().map(SqlQuoting::quoteString).collect(joining(",", "(", ")"));
             default -> "";
         };
-        return kind.getSqlName() + parameters + (unsigned ? " unsigned" : "");
+        return kind.getSqlName() + parameters + (unsigned && !kind.isBitOrYear() ? " unsigned" : "");
     }
 }

@@ -9,7 +9,9 @@ public enum TypeKind {
     MEDIUMINT(Family.INTEGER, 3),
     INT(Family.INTEGER, 4),
     BIGINT(Family.INTEGER, 8),
-    DECIMAL(Family.DECIMAL, 0),
+    BIT(Family.INTEGER, 8),
+YEAR(Family.INTEGER, 2),
+DECIMAL(Family.DECIMAL, 0),
     FLOAT(Family.FLOAT, 4),
     DOUBLE(Family.DOUBLE, 8),
     CHAR(Family.TEXT, 0),
@@ -84,7 +86,10 @@ public enum TypeKind {
         return family == Family.INTEGER;
     }
 
-    public boolean isExactNumeric() {
+    /** Returns whether values are unsigned integers that have their own forms in input, output and strings. */
+public boolean isBitOrYear() { return this == BIT || this == YEAR; }
+
+public boolean isExactNumeric() {
         return isInteger() || this == DECIMAL;
     }
 

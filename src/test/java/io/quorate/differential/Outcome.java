@@ -23,8 +23,11 @@ sealed interface Outcome {
     record Update(long affectedRows) implements Outcome {}
 
     record Failure(int errorCode, String message) implements Outcome {
-        static Failure of(String sql, SQLException error) {
-            if (error.getErrorCode() == 0) {
+        /** The code for a result with the type code of ENUM, which MySQL sends by mistake and the driver cannot read. */
+static final int UNREADABLE_ENUM = 0;
+
+static Failure of(String sql, SQLException error) {
+            if (error.getErrorCode() == 0 && !error.getMessage().startsWith("Unknown type '247'")) {
                 throw new AssertionError("driver error in " + sql, error);
             }
             return new Failure(Mysql9Changes.translateErrorCode(error), error.getMessage());

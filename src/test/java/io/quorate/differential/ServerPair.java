@@ -63,7 +63,8 @@ final class ServerPair {
         }
         comparedCount++;
         Outcome expected = executeStatement(mysql, removeIndexAccess(sql), prepared);
-        if (prepared && !expected.matches(actual) && PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode)) {
+        if (expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) { return compareStatement(sql, false, context); }
+if (prepared && !expected.matches(actual) && PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode)) {
             expected = new ParameterizedStatement(removeIndexAccess(sql), List.of()).executeOn(mysql);
         }
         if (!expected.matches(actual)
@@ -113,7 +114,8 @@ final class ServerPair {
         if (expected instanceof Outcome.Update || actual instanceof Outcome.Update) {
             return expected.getClass() == actual.getClass();
         }
-        return (isValueError(expected) && isValueError(actual))
+        // MySQL has two codes for a default that a new character set cannot hold.
+return (expected.hasErrorCode(3854) && actual.hasErrorCode(ErrorCode.INVALID_DEFAULT.getNumber())) || (isValueError(expected) && isValueError(actual))
                 || (sql.contains(DdlGenerator.ACTION_SEPARATOR)
                         && !actual.hasErrorCode(ErrorCode.INTERNAL_ERROR.getNumber()));
     }

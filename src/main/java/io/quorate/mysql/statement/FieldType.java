@@ -37,7 +37,9 @@ final class FieldType {
             case MEDIUMINT -> INT24;
             case INT -> LONG;
             case BIGINT -> LONGLONG;
-            case DECIMAL -> NEWDECIMAL;
+            case BIT -> BIT;
+case YEAR -> YEAR;
+case DECIMAL -> NEWDECIMAL;
             case FLOAT -> FLOAT;
             case DOUBLE -> DOUBLE;
             case CHAR, BINARY, ENUM -> STRING;

@@ -21,7 +21,8 @@ sealed interface FieldConversion {
     static Optional<FieldConversion> findFor(ColumnType source, ColumnType target) {
         TypeKind from = source.kind();
         TypeKind to = target.kind();
-        boolean isUnpaddedString = to.isString() && to != TypeKind.BINARY;
+        if (from.isBitOrYear() || to.isBitOrYear()) { return Optional.empty(); }
+boolean isUnpaddedString = to.isString() && to != TypeKind.BINARY;
         int addedScale = target.scale() - source.scale();
         if (from.isExactNumeric() && to.isExactNumeric() && addedScale >= 0 && addedScale <= MAX_LONG_DIGITS) {
             long factor = Math.powExact(10L, addedScale);

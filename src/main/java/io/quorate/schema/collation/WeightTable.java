@@ -21,13 +21,19 @@ import java.util.zip.GZIPInputStream;
  * (0 or 1) by which the last weight grows from one code point to the next, and the weights of the first code point.
  */
 final class WeightTable {
-    /** Orders by code point. */
+    private static final int BLOCK_BITS = 8;
+
+/** Orders by code point. */
     static final WeightTable CODE_POINTS = new WeightTable(List.of(new Run(0, 1, new int[] {0})));
 
     private record Run(int firstCodePoint, int step, int[] weights) {}
 
     private final int[] firstCodePoints;
-    private final byte[] steps;
+    
+/** For each block of code points, the run of its first one. It narrows the search for the others. */
+private final int[] blockRuns = new int[(Character.MAX_CODE_POINT >> BLOCK_BITS) + 2];
+
+private final byte[] steps;
     private final int[] weightOffsets;
     private final char[] weights;
 
@@ -44,6 +50,7 @@ final class WeightTable {
             }
             weightOffsets[i + 1] = offset;
         }
+Arrays.setAll(blockRuns, block -> searchRuns(block << BLOCK_BITS, 0, runs.size()));
     }
 
     static WeightTable loadResource(Collation collation) {
@@ -65,7 +72,12 @@ final class WeightTable {
     }
 
     int findRun(int codePoint) {
-        int index = Arrays.binarySearch(firstCodePoints, codePoint);
+        int block = codePoint >> BLOCK_BITS;
+return searchRuns(codePoint, blockRuns[block], blockRuns[block + 1] + 1);
+}
+
+private int searchRuns(int codePoint, int firstRun, int endRun) {
+int index = Arrays.binarySearch(firstCodePoints, firstRun, endRun, codePoint);
         return index >= 0 ? index : -index - 2;
     }
 

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
  */
 final class WeightedKeys extends CollationKeys {
     private static final int ASCII_LIMIT = 0x80;
-    private static final int WEIGHTS_PER_LEAD_BYTE = 1 << Short.SIZE;
+    private static final int TWO_BYTE_LIMIT = 0x800;
+private static final int WEIGHTS_PER_LEAD_BYTE = 1 << Short.SIZE;
     private static final int NO_PAD_TERMINATOR = 1;
     private static final int NO_WEIGHT = -1;
 
@@ -32,7 +33,10 @@ final class WeightedKeys extends CollationKeys {
     /** The code of each UTF-8 byte that is a whole character with one context-free code, otherwise 0. */
     private final byte[] asciiCodes = new byte[256];
 
-    WeightedKeys(WeightTable table, boolean padSpace) {
+    /** The {@linkplain #findCode code} of each character of up to two UTF-8 bytes that has one context-free code, otherwise 0. */
+private final int[] characterCodes = new int[TWO_BYTE_LIMIT];
+
+WeightedKeys(WeightTable table, boolean padSpace) {
         this.table = table;
         int[] asciiWeights = IntStream.range(0, ASCII_LIMIT)
                 .map(codePoint -> getSingleWeight(table, codePoint))
@@ -50,11 +54,11 @@ final class WeightedKeys extends CollationKeys {
         rangeLeadBytes = new int[rangeStarts.length];
         assignLeadBytes();
         terminator = padSpace ? rangeLeadBytes[findRange(padWeight)] : NO_PAD_TERMINATOR;
-        for (int codePoint = 0; codePoint < ASCII_LIMIT; codePoint++) {
-            int weight = asciiWeights[codePoint];
-            asciiCodes[codePoint] =
-                    (byte) (weight == NO_WEIGHT || weight == padWeight ? 0 : rangeLeadBytes[findRange(weight)]);
-        }
+        for (int codePoint = 0; codePoint < TWO_BYTE_LIMIT; codePoint++) {
+int weight = getSingleWeight(table, codePoint);
+characterCodes[codePoint] = weight == NO_WEIGHT || weight == padWeight ? 0 : findCode(weight);
+}
+for (int codePoint = 0; codePoint < ASCII_LIMIT; codePoint++) { asciiCodes[codePoint] = (byte) characterCodes[codePoint]; }
     }
 
     private static int getSingleWeight(WeightTable table, int codePoint) {
@@ -78,7 +82,18 @@ final class WeightedKeys extends CollationKeys {
         return index >= 0 ? index : -index - 2;
     }
 
-    @Override
+    /** Returns the one or three bytes of the code of {@code weight} as a number. */
+private int findCode(int weight) {
+int range = findRange(weight);
+int leadByte = rangeLeadBytes[range];
+return isLongCode[leadByte] ? (leadByte << Short.SIZE) | (weight - rangeStarts[range]) : leadByte;
+}
+
+private static void appendCode(int code, ByteWriter output) {
+output.writeLowBytes(code, code < WEIGHTS_PER_LEAD_BYTE ? 1 : 1 + Short.BYTES);
+}
+
+@Override
     public void appendKey(byte[] string, int offset, int length, ByteWriter output) {
         int keyOffset = output.reserve(length);
         byte[] key = output.array();
@@ -108,17 +123,13 @@ final class WeightedKeys extends CollationKeys {
         int pendingSpaceCount = 0;
         int position = start;
         while (position < end && weightCount < maxWeightCount) {
-            byte code = asciiCodes[string[position] & 0xFF];
-            if (code != 0 && pendingSpaceCount == 0) {
-                output.writeByte(code);
-                weightCount++;
-                position++;
-                continue;
-            }
+            
             int decoded = Utf8.decodeCodePoint(string, position, end);
             int codePoint = decoded == Utf8.MALFORMED ? '?' : decoded;
             position += Utf8.getEncodedLength(codePoint);
-            int run = table.findRun(codePoint);
+            int code = codePoint < TWO_BYTE_LIMIT && pendingSpaceCount == 0 ? characterCodes[codePoint] : 0;
+if (code != 0) { appendCode(code, output); weightCount++; continue; }
+int run = table.findRun(codePoint);
             for (int i = 0; i < table.getWeightCount(run) && weightCount < maxWeightCount; i++) {
                 weightCount++;
                 int weight = table.getWeight(run, codePoint, i);
@@ -136,11 +147,7 @@ final class WeightedKeys extends CollationKeys {
         for (int i = 0; i < precedingSpaceCount; i++) {
             output.writeByte(weight < padWeight ? terminator - 1 : terminator + 1);
         }
-        int range = findRange(weight);
-        output.writeByte(rangeLeadBytes[range]);
-        if (isLongCode[rangeLeadBytes[range]]) {
-            output.writeShort(weight - rangeStarts[range]);
-        }
+        appendCode(findCode(weight), output);
     }
 
     @Override

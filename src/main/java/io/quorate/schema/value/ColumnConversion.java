@@ -56,9 +56,11 @@ public final class ColumnConversion {
             case TIME -> kind == TypeKind.TIME || !kind.isTemporal();
             case DECIMAL, FLOAT, DOUBLE -> !kind.isTemporal() && kind != TypeKind.JSON;
             case JSON -> kind == TypeKind.JSON || kind.isString();
-            default -> true;
+            case BIT -> kind.isInteger() && kind != TypeKind.YEAR;
+case YEAR -> kind.isInteger() && kind != TypeKind.BIT;
+default -> true;
         };
-        if (!isSupported) {
+        if (!isSupported || (kind.isBitOrYear() && !source.kind().isInteger())) {
             throw SqlException.unsupported("converting a column from " + source.toSql() + " to " + target.toSql());
         }
     }

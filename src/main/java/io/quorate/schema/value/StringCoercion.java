@@ -108,7 +108,9 @@ final class StringCoercion {
     static EnumValue coerceEnum(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
         int index = switch (value) {
             case Number number -> (int) number.doubleValue();
-            case EnumValue member when member.index() == 0 -> 0;
+            // MySQL reads such a literal in the column's character set, but a parameter in the connection's.
+case Binary binary when !new Text(binary.bytes()).isAscii() -> throw SqlException.unsupported("a binary string with non-ASCII bytes as an ENUM value");
+case EnumValue member when member.index() == 0 -> 0;
             default -> findEnumIndex(toText(value, type, zone).stripTrailingSpaces(), type);
         };
         // The string '0' selects the empty value, but the number 0 does not.

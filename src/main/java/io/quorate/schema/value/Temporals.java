@@ -103,10 +103,13 @@ public final class Temporals {
         return compact.matches() ? compact : null;
     }
 
-    private static @Nullable LocalDateTime buildDateTime(Matcher fields) {
+    /** Returns the year from 1970 to 2069 that ends with {@code twoDigitYear}. */
+static int addCentury(int twoDigitYear) { return twoDigitYear + (twoDigitYear < 70 ? 2000 : 1900); }
+
+private static @Nullable LocalDateTime buildDateTime(Matcher fields) {
         int year = parseField(fields, 1);
         if (fields.group(1).length() == 2) {
-            year += year < 70 ? 2000 : 1900;
+            year = addCentury(year);
         }
         try {
             return LocalDateTime.of(

@@ -53,8 +53,9 @@ return (union & HIGH_BITS) == 0;
 
     /** Returns the size of the first {@code characterCount} characters of a string, or {@code length} if it has fewer. */
     public static int getPrefixSize(byte[] bytes, int offset, int length, int characterCount) {
-        int startedCount = 0;
-        for (int size = 0; length > characterCount && size < length; size++) {
+        if (length <= characterCount || isAscii(bytes, offset, offset + characterCount)) { return Math.min(length, characterCount); }
+int startedCount = 0;
+        for (int size = 0; size < length; size++) {
             if ((bytes[offset + size] & 0xC0) != 0x80 && ++startedCount > characterCount) {
                 return size;
             }

@@ -33,10 +33,8 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         IndexListEditor indexEditor = new IndexListEditor(columns, clauses);
         indexEditor.inheritIndexes(source);
         TableValidator.validateColumns(columns);
-        TableDefinition edited = new TableDefinition(
-                source.id(),
-                source.database(),
-                source.name(),
+        TableName name = clauses.resolveName(new TableName(source.database(), source.name()));
+TableDefinition edited = new TableDefinition(source.id(), name.database(), name.name(),
                 columns,
                 indexEditor.addIndexes(),
                 source.nextColumnId(),

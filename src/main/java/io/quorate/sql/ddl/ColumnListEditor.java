@@ -1,4 +1,5 @@
 package io.quorate.sql.ddl;
+import io.quorate.schema.value.ValueFormat;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
@@ -29,6 +30,7 @@ final class ColumnListEditor {
         this.tableCollation = tableCollation;
         this.zone = zone;
         columns = new ArrayList<>(source.columns());
+columns.replaceAll(this::roundFloatDefault);
     }
 
     static SqlException createDropError(String name) {
@@ -59,7 +61,13 @@ final class ColumnListEditor {
         return columns;
     }
 
-    private Column editColumn(Column column, TableClause.ColumnEdit edit) {
+    /** MySQL carries a default over as text, in which a FLOAT has six digits. */
+private Column roundFloatDefault(Column column) {
+return column.defaultValue() instanceof ColumnDefault.Constant(Float value)
+? column.withDefault(new ColumnDefault.Constant(Float.valueOf(ValueFormat.format(value, 0, zone)))) : column;
+}
+
+private Column editColumn(Column column, TableClause.ColumnEdit edit) {
         return switch (edit) {
             case TableClause.ChangeColumn change -> change.column().buildColumn(column.id(), tableCollation, zone);
             case TableClause.RenameColumn rename -> column.withName(rename.newName());

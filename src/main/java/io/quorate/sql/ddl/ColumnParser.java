@@ -40,7 +40,7 @@ final class ColumnParser {
             Map.entry("VARCHARACTER", TypeKind.VARCHAR),
             Map.entry("NVARCHAR", TypeKind.VARCHAR));
     private static final Set<String> UNSUPPORTED_TYPES = ReservedWords.splitWords("""
-            BIT YEAR SET LONG VECTOR GEOMETRY POINT LINESTRING POLYGON MULTIPOINT MULTILINESTRING MULTIPOLYGON
+            SET LONG VECTOR GEOMETRY POINT LINESTRING POLYGON MULTIPOINT MULTILINESTRING MULTIPOLYGON
             GEOMETRYCOLLECTION GEOMCOLLECTION""");
     private static final Set<String> UNSUPPORTED_ATTRIBUTES = ReservedWords.splitWords("""
             ZEROFILL INVISIBLE ASCII UNICODE BYTE SERIAL SRID COLUMN_FORMAT STORAGE ENGINE_ATTRIBUTE
@@ -156,7 +156,7 @@ final class ColumnParser {
         if (!hasValidCount || arguments.stream().anyMatch(argument -> argument >>> Integer.SIZE != 0)) {
             throw cursor.createSyntaxError(first);
         }
-        boolean unsigned = kind.isNumeric() && !cursor.acceptKeywords("SIGNED") && cursor.acceptKeywords("UNSIGNED");
+        boolean unsigned = kind.isNumeric() && kind != TypeKind.BIT && !cursor.acceptKeywords("SIGNED") && cursor.acceptKeywords("UNSIGNED");
         return new TypeSpecification(
                 kind,
                 arguments.isEmpty() ? TypeSpecification.OMITTED : arguments.getFirst(),

@@ -83,7 +83,7 @@ public final class DdlParser {
         }
         throw new SqlException(
                 ErrorCode.INVALID_ARGUMENTS,
-                "A migration needs ALTER TABLE (other than RENAME TO), CREATE INDEX or DROP INDEX; run other statements with a MySQL client");
+                "A migration needs ALTER TABLE (other than RENAME TO alone), CREATE INDEX or DROP INDEX; run other statements with a MySQL client");
     }
 
     private DdlStatement readStatement() {
@@ -161,12 +161,10 @@ public final class DdlParser {
         DdlTokens.refuseFeatures(cursor, Map.of("PARTITION", "partitioning"));
         TableClauses clauses = clauseParser.getClauses();
         List<TableClause.RenameTable> renames = clauses.listAll(TableClause.RenameTable.class);
-        if (renames.isEmpty() || renames.getLast().target().equals(table)) {
+        if (renames.isEmpty() || renames.getLast().target().equals(table) || clauses.clauses().size() > 1) {
             return new AlterTable(table, clauses);
         }
-        if (clauses.clauses().size() > 1) {
-            throw SqlException.unsupported("RENAME TO together with other changes");
-        }
+        
         return new DdlStatement.RenameTables(
                 List.of(new DdlStatement.Rename(table, renames.getLast().target())));
     }

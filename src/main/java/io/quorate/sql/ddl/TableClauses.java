@@ -21,7 +21,11 @@ public record TableClauses(List<TableClause> clauses) {
                 .resolveCollation(inherited);
     }
 
-    String resolveComment(String inherited) {
+    TableName resolveName(TableName inherited) {
+return findLast(TableClause.RenameTable.class).map(TableClause.RenameTable::target).orElse(inherited);
+}
+
+String resolveComment(String inherited) {
         return findLast(TableClause.SetComment.class)
                 .map(TableClause.SetComment::comment)
                 .orElse(inherited);

@@ -1,4 +1,5 @@
 package io.quorate.sql.expression;
+import io.quorate.schema.value.BitAndYearValues;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -178,6 +179,10 @@ public final class Conversions {
     /** Like {@link #toStringOf}, but without checking that the characters exist in the character set of {@code collation}. */
     static Expression toUncheckedString(Expression operand, Collation collation) {
         ColumnType type = Types.createStringType(Types.getTextLength(operand.type()), collation);
+if (operand.getKind() == TypeKind.YEAR) {
+return operand.mapValue(type, (value, _) -> createString(BitAndYearValues.toBytes((Number) value, operand.type()), collation));
+}
+refuseBitOrYear(operand, "a string");
         if (operand.getKind().getFamily() == type.kind().getFamily()) {
             return Expression.deriveFrom(List.of(operand), type, operand.evaluator())
                     .withNullable(operand.nullable());
@@ -238,7 +243,8 @@ public final class Conversions {
 
     private static Expression toTemporal(
             Expression operand, TypeKind kind, BiFunction<Object, EvaluationContext, @Nullable Object> converter) {
-        return operand.getKind() == kind
+        refuseBitOrYear(operand, "a date or time");
+return operand.getKind() == kind
                 ? operand
                 : operand.mapValue(ColumnType.of(kind, 0, Types.getTemporalScale(operand.type())), (value, context) -> {
                             Object converted = converter.apply(value, context);
@@ -299,7 +305,14 @@ public final class Conversions {
         return toStringOf(operand, operand.getKind().isBinary() ? Collation.BINARY : Collation.DEFAULT);
     }
 
-    static void refuseJson(Expression operand, String feature) {
+    /** Throws error 1235 if {@code operand} is a BIT or a YEAR, which MySQL does not treat as an integer in {@code role}. */
+public static void refuseBitOrYear(Expression operand, String role) {
+if (operand.getKind().isBitOrYear()) {
+throw SqlException.unsupported("a " + operand.getKind() + " value as " + role + "; add 0 to make it a number");
+}
+}
+
+static void refuseJson(Expression operand, String feature) {
         if (operand.getKind() == TypeKind.JSON) {
             throw SqlException.unsupported(feature);
         }

@@ -113,7 +113,8 @@ public final class Types {
     /** Returns the type that holds the values of all {@code alternatives}, as for CASE and UNION. */
     public static ColumnType findCommonType(
             List<Expression> alternatives, Collation connectionCollation, String operation) {
-        List<ColumnType> types = alternatives.stream()
+        alternatives.forEach(operand -> Conversions.refuseBitOrYear(operand, "a result of " + operation));
+List<ColumnType> types = alternatives.stream()
                 .filter(operand -> !operand.isNullLiteral())
                 .map(Expression::type)
                 .distinct()

@@ -124,12 +124,12 @@ record TableRows(TableDefinition table) {
                     .orElseThrow();
             row.set("CHARACTER_MAXIMUM_LENGTH", length)
                     .set("CHARACTER_OCTET_LENGTH", length * characterSet.getMaxBytesPerCharacter());
-        } else if (kind.isNumeric()) {
+        } else if (kind.isNumeric() && kind != TypeKind.YEAR) {
             row.set("NUMERIC_PRECISION", (kind == TypeKind.MEDIUMINT ? type.withUnsigned(false) : type).getPrecision());
         } else if (kind.isTemporal() && kind != TypeKind.DATE) {
             row.set("DATETIME_PRECISION", type.scale());
         }
-        if (kind.isExactNumeric()) {
+        if (kind.isExactNumeric() && !kind.isBitOrYear()) {
             row.set("NUMERIC_SCALE", type.scale());
         }
         return type.hasCollation()
@@ -144,7 +144,7 @@ record TableRows(TableDefinition table) {
                 binary.bytes().length == 0 ? "" : truncateAtZeroByte(binary).toString();
             case ColumnDefault.Constant(Text text) -> new Text(CharacterSet.UTF8MB3.encodeText(text)).toString();
             case ColumnDefault.Constant(Object value) ->
-                ValueFormat.toText(value, column.type().scale(), zone, true).toString();
+                DefinitionFormatter.formatDefaultValue(value, column.type(), zone);
             case ColumnDefault.ConstantExpression expression ->
                 expression.text().replace("\\", "\\\\").replace("'", "\\'");
             case ColumnDefault.Call call -> call.toSql();

@@ -153,7 +153,8 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
 
     private static AggregateFunction bindExtremum(Expression argument, int direction) {
         record Candidate(@Nullable Object key, Object value) {}
-        // MIN and MAX compare ENUM values by label, unlike ORDER BY.
+        if (argument.getKind() == TypeKind.BIT) { Conversions.refuseBitOrYear(argument, "an argument of MIN or MAX"); }
+// MIN and MAX compare ENUM values by label, unlike ORDER BY.
         Expression operand = argument.getKind() == TypeKind.ENUM
                 ? Conversions.toStringOf(argument, argument.type().collation())
                 : argument;

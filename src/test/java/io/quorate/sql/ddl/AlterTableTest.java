@@ -77,14 +77,13 @@ class AlterTableTest {
                 "ADD c INT CHECK (c > 0)",
                 "ADD c INT REFERENCES other (id)",
                 "ADD c FLOAT(5,2)",
-                "ADD c YEAR",
+                "ADD c SET('a')",
                 "ADD c CHAR(1) COLLATE utf8mb4_0900_as_cs",
                 "ADD FOREIGN KEY (customer_id) REFERENCES other (id)",
                 "DROP PRIMARY KEY",
                 "ENGINE=MyISAM",
                 "ORDER BY amount",
-                "PARTITION BY HASH (id)",
-                "ADD c INT, RENAME TO other"
+                "PARTITION BY HASH (id)"
             })
     void refusesUnsupportedClause(String actions) {
         assertThatThrownBy(() -> planTarget(actions)).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_SUPPORTED);
