@@ -1,13 +1,16 @@
 package io.quorate.migration;
 
 import io.quorate.schema.ByteWriter;
+import io.quorate.schema.KeyEffect;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.codec.IndexKeyEncoder;
 import io.quorate.schema.codec.RowConverter;
 import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -17,21 +20,42 @@ import java.util.Optional;
  * The size of a build on one node.
  *
  * @param builtBytes the size of the keyspaces to build
+ * @param workTime the time that one unpaced worker needs on the machine of journal/dry-run-estimate.md
  */
-public record BuildEstimate(long rowCount, long builtBytes) {
+public record BuildEstimate(long rowCount, long builtBytes, Duration workTime) {
     private static final int SAMPLE_ROW_COUNT = 64;
+    private static final double NANOS_PER_SOURCE_BYTE = 4.6;
+    private static final double NANOS_PER_WRITTEN_BYTE = 7.5;
+    private static final double NANOS_PER_SORTED_ENTRY = 900;
 
     /** Estimates from the size of the source table and from the conversion of its first rows. */
     public static BuildEstimate estimateBuild(Store store, MigrationPlan plan, ZoneId zone) {
         try (ReadView view = store.openReadView()) {
             if (!view.canRead(plan.source())) {
-                return new BuildEstimate(0, 0);
+                return new BuildEstimate(0, 0, Duration.ZERO);
             }
             Keyspace rows = view.getKeyspace(plan.source().primaryKey().keyspaceId());
-            double sizeRatio =
-                    plan.getMethod() == MigrationPlan.Method.METADATA ? 0 : sampleSizeRatio(view, rows, plan, zone);
-            return new BuildEstimate(rows.estimateKeyCount(), (long) (rows.estimateBytes() * sizeRatio));
+            long rowCount = rows.estimateKeyCount();
+            if (plan.getMethod() == MigrationPlan.Method.METADATA) {
+                return new BuildEstimate(rowCount, 0, Duration.ZERO);
+            }
+            long sourceBytes = rows.estimateBytes();
+            long builtBytes = (long) (sourceBytes * sampleSizeRatio(view, rows, plan, zone));
+            return new BuildEstimate(rowCount, builtBytes, estimateWorkTime(plan, rowCount, sourceBytes, builtBytes));
         }
+    }
+
+    private static Duration estimateWorkTime(MigrationPlan plan, long rowCount, long sourceBytes, long builtBytes) {
+        KeyEffect keyEffect = new TableChange(plan.source(), plan.target()).getPrimaryKeyEffect();
+        boolean sortsRows = keyEffect == KeyEffect.DISTINCT || keyEffect == KeyEffect.MAY_COLLIDE;
+        // Rows in a new order are written to sorted runs first, and keys that may collide are sorted once more.
+        long sortCount = plan.listBuiltIndexes().stream()
+                        .filter(index -> sortsRows || !index.isPrimary())
+                        .count()
+                + (keyEffect == KeyEffect.MAY_COLLIDE ? 1 : 0);
+        return Duration.ofNanos((long) (NANOS_PER_SOURCE_BYTE * sourceBytes
+                + NANOS_PER_WRITTEN_BYTE * builtBytes * (sortsRows ? 2 : 1)
+                + NANOS_PER_SORTED_ENTRY * rowCount * sortCount));
     }
 
     /** Returns the peak additional space: sorted runs and the files that are merged from them exist together. */

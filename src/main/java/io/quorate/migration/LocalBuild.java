@@ -22,7 +22,12 @@ final class LocalBuild {
     private final ZoneId zone;
     private final Function<ShadowPlan, ShadowBuilder> builderFactory;
     private final RemainingTimeEstimator estimator = new RemainingTimeEstimator();
+    private final long startNanos = System.nanoTime();
     private Controls controls;
+
+    /** Whether the build has run at its own speed since the migration started, and its time is yet to be taken. */
+    private volatile boolean isTimed;
+
     private volatile @Nullable ShadowBuilder builder;
     private volatile long cutOverIndex;
 
@@ -39,6 +44,26 @@ final class LocalBuild {
         setControls(controls);
     }
 
+    /** Times the build, which must not have been resumed from an earlier process. */
+    void startTiming() {
+        isTimed = true;
+    }
+
+    /** Returns the duration of a timed build once, at the first call after it is ready. */
+    Optional<Duration> pollBuildTime() {
+        ShadowProgress.Phase phase = findBuilder()
+                .map(ShadowBuilder::getProgress)
+                .orElse(SUSPENDED_PROGRESS)
+                .phase();
+        if (!isTimed || (phase != ShadowProgress.Phase.READY && phase != ShadowProgress.Phase.BLOCKED)) {
+            return Optional.empty();
+        }
+        isTimed = false;
+        return phase == ShadowProgress.Phase.READY
+                ? Optional.of(Duration.ofNanos(System.nanoTime() - startNanos))
+                : Optional.empty();
+    }
+
     /** Returns the builder unless the build is suspended. Thread-safe. */
     Optional<ShadowBuilder> findBuilder() {
         return Optional.ofNullable(builder);
@@ -48,12 +73,16 @@ final class LocalBuild {
     Optional<ShadowBuilder> detachBuilder() {
         Optional<ShadowBuilder> detached = findBuilder();
         builder = null;
+        isTimed = false;
         return detached;
     }
 
     /** A committed cut-over blocks apply, so it cancels the rate limit and pacing. */
     void setControls(Controls newControls) {
         controls = newControls;
+        if (controls.paused() || controls.maxRowsPerSecond() != 0) {
+            isTimed = false;
+        }
         findBuilder()
                 .ifPresent(current ->
                         current.setControls(controls.paused(), controls.maxRowsPerSecond(), cutOverIndex != 0));
@@ -76,9 +105,13 @@ final class LocalBuild {
     }
 
     /** Thread-safe. */
+    BuildEstimate estimateBuild(Store store) {
+        return BuildEstimate.estimateBuild(store, stage.plan(), zone);
+    }
+
+    /** Thread-safe. */
     long estimateRemainingBytes(Store store) {
-        return BuildEstimate.estimateBuild(store, stage.plan(), zone)
-                .getRemainingBytes(createReport().progress().fraction());
+        return estimateBuild(store).getRemainingBytes(createReport().progress().fraction());
     }
 
     /** Thread-safe. */

@@ -37,6 +37,7 @@ public final class LocalBuilds implements AutoCloseable {
     private final ApplyExecutor applyExecutor;
     private final Pacer pacer;
     private final Path directory;
+    private final BuildSpeed speed;
     private final Runnable changeListener;
     private final Map<Long, LocalBuild> builds = new ConcurrentHashMap<>();
     // These delete their data in the background.
@@ -48,11 +49,23 @@ public final class LocalBuilds implements AutoCloseable {
         this.applyExecutor = applyExecutor;
         this.pacer = pacer;
         this.directory = directory;
+        this.speed = new BuildSpeed(pacer.getWorkerCount());
         this.changeListener = changeListener;
     }
 
     public List<BuildReport> listReports() {
         return builds.values().stream().map(LocalBuild::createReport).toList();
+    }
+
+    public BuildSpeed getSpeed() {
+        return speed;
+    }
+
+    /** Records the duration of each build that has just become ready. One thread at a time may call it. */
+    public void measureSpeed() {
+        for (LocalBuild build : builds.values()) {
+            build.pollBuildTime().ifPresent(time -> speed.recordBuild(build.estimateBuild(store), time));
+        }
     }
 
     public Optional<BlockedCutOver> findBlockedCutOver() {
@@ -146,7 +159,7 @@ public final class LocalBuilds implements AutoCloseable {
         deleteDirectoriesExcept(stages.values().stream()
                 .map(stage -> resolveDirectory(stage.buildId()))
                 .toList());
-        stages.forEach(this::openBuild);
+        stages.forEach((migration, stage) -> openBuild(migration, stage, false));
     }
 
     private static boolean ownsKeyspace(Stage.Running stage, KeyspaceName name) {
@@ -163,13 +176,16 @@ public final class LocalBuilds implements AutoCloseable {
         deleteDirectoriesExcept(List.of());
     }
 
-    void openBuild(Migration migration, Stage.Running stage) {
+    void openBuild(Migration migration, Stage.Running stage, boolean isNew) {
         if (stage.plan().getMethod() != MigrationPlan.Method.METADATA) {
             Path buildDirectory = resolveDirectory(stage.buildId());
             LocalBuild build = new LocalBuild(
                     migration,
                     stage,
                     plan -> ShadowBuilder.open(store, applyExecutor, pacer, buildDirectory, plan, changeListener));
+            if (isNew) {
+                build.startTiming();
+            }
             build.openBuilder();
             builds.put(stage.buildId(), build);
         }

@@ -91,7 +91,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     @Override
     public void openBuild(Migration migration, Stage.Running stage) {
-        builds.openBuild(migration, stage);
+        builds.openBuild(migration, stage, true);
     }
 
     @Override

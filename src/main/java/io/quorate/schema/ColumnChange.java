@@ -72,13 +72,15 @@ public record ColumnChange(Column source, Column target) {
     }
 
     /** Returns whether both types are exact numbers, and a value that fits stays the same but for rounding. */
-private boolean keepsNumericValues() {
-TypeKind from = source.type().kind();
-TypeKind to = target.type().kind();
-return from.isExactNumeric() && to.isExactNumeric() && (from == to || !(from.isBitOrYear() || to.isBitOrYear()));
-}
+    private boolean keepsNumericValues() {
+        TypeKind from = source.type().kind();
+        TypeKind to = target.type().kind();
+        return from.isExactNumeric()
+                && to.isExactNumeric()
+                && (from == to || !(from.isBitOrYear() || to.isBitOrYear()));
+    }
 
-/** Returns whether each value that fits the target type keeps its field bytes. */
+    /** Returns whether each value that fits the target type keeps its field bytes. */
     private boolean hasSameEncoding() {
         ColumnType from = source.type();
         ColumnType to = target.type();

@@ -25,7 +25,7 @@ public record ColumnType(
     public static final ColumnType BIGINT = of(TypeKind.BIGINT);
     public static final ColumnType BIGINT_UNSIGNED = BIGINT.withUnsigned(true);
     public static final ColumnType YEAR = of(TypeKind.YEAR).withUnsigned(true);
-public static final ColumnType DOUBLE = of(TypeKind.DOUBLE);
+    public static final ColumnType DOUBLE = of(TypeKind.DOUBLE);
     public static final ColumnType DATE = of(TypeKind.DATE);
     public static final ColumnType JSON = of(TypeKind.JSON);
 
@@ -129,7 +129,7 @@ public static final ColumnType DOUBLE = of(TypeKind.DOUBLE);
             case INT -> 10;
             case BIGINT -> length > 0 ? length : unsigned ? 20 : 19;
             case YEAR -> 4;
-case FLOAT -> 12;
+            case FLOAT -> 12;
             case DOUBLE -> 22;
             default -> length;
         };

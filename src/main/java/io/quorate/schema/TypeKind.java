@@ -10,8 +10,8 @@ public enum TypeKind {
     INT(Family.INTEGER, 4),
     BIGINT(Family.INTEGER, 8),
     BIT(Family.INTEGER, 8),
-YEAR(Family.INTEGER, 2),
-DECIMAL(Family.DECIMAL, 0),
+    YEAR(Family.INTEGER, 2),
+    DECIMAL(Family.DECIMAL, 0),
     FLOAT(Family.FLOAT, 4),
     DOUBLE(Family.DOUBLE, 8),
     CHAR(Family.TEXT, 0),
@@ -87,9 +87,11 @@ DECIMAL(Family.DECIMAL, 0),
     }
 
     /** Returns whether values are unsigned integers that have their own forms in input, output and strings. */
-public boolean isBitOrYear() { return this == BIT || this == YEAR; }
+    public boolean isBitOrYear() {
+        return this == BIT || this == YEAR;
+    }
 
-public boolean isExactNumeric() {
+    public boolean isExactNumeric() {
         return isInteger() || this == DECIMAL;
     }
 

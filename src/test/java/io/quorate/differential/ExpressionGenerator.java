@@ -96,7 +96,7 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
         return column.name()
                 + switch (column.type().kind() == TypeKind.JSON ? 0 : random.nextInt(7)) {
                     // MySQL folds IS NULL of a NOT NULL column, and then derives some result types from the constant.
-case 0 -> !column.nullable() ? " <=> NULL" : random.nextBoolean() ? " IS NULL" : " IS NOT NULL";
+                    case 0 -> !column.nullable() ? " <=> NULL" : random.nextBoolean() ? " IS NULL" : " IS NOT NULL";
                     case 1 -> " BETWEEN " + literals.get() + " AND " + literals.get();
                     // In MySQL, IN with a TIME literal or parameter misses rows that = finds.
                     case 2 -> {

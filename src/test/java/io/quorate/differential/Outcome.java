@@ -24,9 +24,9 @@ sealed interface Outcome {
 
     record Failure(int errorCode, String message) implements Outcome {
         /** The code for a result with the type code of ENUM, which MySQL sends by mistake and the driver cannot read. */
-static final int UNREADABLE_ENUM = 0;
+        static final int UNREADABLE_ENUM = 0;
 
-static Failure of(String sql, SQLException error) {
+        static Failure of(String sql, SQLException error) {
             if (error.getErrorCode() == 0 && !error.getMessage().startsWith("Unknown type '247'")) {
                 throw new AssertionError("driver error in " + sql, error);
             }

@@ -63,8 +63,10 @@ final class ServerPair {
         }
         comparedCount++;
         Outcome expected = executeStatement(mysql, removeIndexAccess(sql), prepared);
-        if (expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) { return compareStatement(sql, false, context); }
-if (prepared && !expected.matches(actual) && PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode)) {
+        if (expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) {
+            return compareStatement(sql, false, context);
+        }
+        if (prepared && !expected.matches(actual) && PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode)) {
             expected = new ParameterizedStatement(removeIndexAccess(sql), List.of()).executeOn(mysql);
         }
         if (!expected.matches(actual)
@@ -115,7 +117,8 @@ if (prepared && !expected.matches(actual) && PARAMETER_ERRORS.stream().anyMatch(
             return expected.getClass() == actual.getClass();
         }
         // MySQL has two codes for a default that a new character set cannot hold.
-return (expected.hasErrorCode(3854) && actual.hasErrorCode(ErrorCode.INVALID_DEFAULT.getNumber())) || (isValueError(expected) && isValueError(actual))
+        return (expected.hasErrorCode(3854) && actual.hasErrorCode(ErrorCode.INVALID_DEFAULT.getNumber()))
+                || (isValueError(expected) && isValueError(actual))
                 || (sql.contains(DdlGenerator.ACTION_SEPARATOR)
                         && !actual.hasErrorCode(ErrorCode.INTERNAL_ERROR.getNumber()));
     }

@@ -13,6 +13,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.collation.CollationKeys;
+import io.quorate.schema.value.BitAndYearValues;
 import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.ColumnConversion;
 import io.quorate.schema.value.EnumValue;
@@ -149,8 +150,11 @@ class ValueDifferentialIT {
                 : readRows("SELECT c FROM t").getFirst().getFirst();
         String actual;
         try {
+            Object value = computation.get();
             actual = Outcome.describeValue(
-                    ValueFormat.toBytes(computation.get(), column.type().scale(), ZoneOffset.UTC));
+                    column.type().kind().isBitOrYear()
+                            ? BitAndYearValues.toBytes((Number) value, column.type())
+                            : ValueFormat.toBytes(value, column.type().scale(), ZoneOffset.UTC));
         } catch (SqlException e) {
             if (e.getCode() == ErrorCode.NOT_SUPPORTED) {
                 return;

@@ -7,6 +7,7 @@ import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.StoreFixture;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
@@ -19,18 +20,19 @@ import org.junit.jupiter.api.io.TempDir;
 class BuildEstimateTest {
     @Test
     void reportsShortageOnlyIfNoMajorityCanHaveSpace() {
-        BuildEstimate estimate = new BuildEstimate(1, 50 << 20);
+        BuildEstimate estimate = new BuildEstimate(1, 50 << 20, Duration.ZERO);
         Map<String, Long> availableBytes = new HashMap<>(Map.of("n1", 99L << 20, "n2", -1L, "n3", 100L << 20));
         assertThat(estimate.findDiskShortage(availableBytes, 5)).isEmpty();
 
         availableBytes.put("n4", 1L << 20);
         assertThat(estimate.findDiskShortage(availableBytes, 5).orElseThrow())
                 .contains("about 100 MiB", "n1 has 99 MiB, n2 has 0 MiB, n4 has 1 MiB");
-        assertThat(new BuildEstimate(1, 0).findDiskShortage(availableBytes, 5)).isEmpty();
+        assertThat(new BuildEstimate(1, 0, Duration.ZERO).findDiskShortage(availableBytes, 5))
+                .isEmpty();
     }
 
     @Test
-    void estimatesLessSpaceForAnIndexThanForARewrite(@TempDir Path directory) {
+    void estimatesLessSpaceAndTimeForAnIndexThanForARewrite(@TempDir Path directory) {
         try (StoreFixture fixture = new StoreFixture(directory)) {
             LongStream.range(0, 2000)
                     .forEach(id -> fixture.changeRow(
@@ -47,6 +49,7 @@ class BuildEstimateTest {
             assertThat((double) rewrite.builtBytes() / fixture.getStore().estimateTableBytes())
                     .isBetween(0.7, 1.3);
             assertThat(indexBuild.builtBytes()).isBetween(1L, rewrite.builtBytes() / 5);
+            assertThat(indexBuild.workTime()).isPositive().isLessThan(rewrite.workTime());
         }
     }
 

@@ -63,7 +63,9 @@ public final class RandomSchemas {
     public ColumnType generateType(TypeKind kind) {
         int stringLength = kind.isLargeObject() ? 0 : chooseElement(List.of(1, 3, 8, 30));
         return switch (kind.getFamily()) {
-            case INTEGER -> ColumnType.of(kind, kind == TypeKind.BIT ? chooseElement(List.of(1, 9, 64)) : 0, 0).withUnsigned(kind.isBitOrYear() || random.nextInt(3) == 0);
+            case INTEGER ->
+                ColumnType.of(kind, kind == TypeKind.BIT ? chooseElement(List.of(1, 9, 64)) : 0, 0)
+                        .withUnsigned(kind.isBitOrYear() || random.nextInt(3) == 0);
             case DECIMAL -> {
                 int precision = 1 + random.nextInt(random.nextInt(4) == 0 ? 65 : 20);
                 yield ColumnType.ofDecimal(
@@ -121,7 +123,8 @@ public final class RandomSchemas {
 
     public Object generateValue(ColumnType type) {
         Object value = switch (type.kind().getFamily()) {
-            case INTEGER, DECIMAL -> type.kind().isBitOrYear() ? (Object) generateBitsOrYear(type) : generateExactNumber(type);
+            case INTEGER, DECIMAL ->
+                type.kind().isBitOrYear() ? (Object) generateBitsOrYear(type) : generateExactNumber(type);
             case FLOAT, DOUBLE ->
                 random.nextBoolean()
                         ? chooseElement(List.of(0.0, -0.0, 1.0, -2.5, 0.1))
@@ -165,10 +168,12 @@ public final class RandomSchemas {
     }
 
     private long generateBitsOrYear(ColumnType type) {
-return type.kind() == TypeKind.BIT ? generateExactNumber(type).longValue() : chooseElement(List.of(0, 1901, 1999, 2000, 2024, 2155));
-}
+        return type.kind() == TypeKind.BIT
+                ? generateExactNumber(type).longValue()
+                : chooseElement(List.of(0, 1901, 1999, 2000, 2024, 2155));
+    }
 
-private BigDecimal generateExactNumber(ColumnType type) {
+    private BigDecimal generateExactNumber(ColumnType type) {
         if (random.nextInt(3) == 0) {
             return BigDecimal.valueOf(random.nextInt(-3, 40));
         }

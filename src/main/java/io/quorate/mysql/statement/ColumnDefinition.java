@@ -33,7 +33,7 @@ public record ColumnDefinition(
     private static final int BLOB = 1 << 4;
     private static final int UNSIGNED = 1 << 5;
     private static final int ZEROFILL = 1 << 6;
-private static final int BINARY = 1 << 7;
+    private static final int BINARY = 1 << 7;
     private static final int ENUM = 1 << 8;
     private static final int FIXED_FIELD_BYTES = 12;
     private static final int VARIABLE_SCALE = 31;
@@ -75,7 +75,8 @@ private static final int BINARY = 1 << 7;
         boolean isBinary =
                 type.kind().isNumeric() ? table.isEmpty() : !type.collation().isCaseInsensitive();
         return (type.kind().isLargeObject() ? BLOB : 0)
-                | (type.kind() == TypeKind.YEAR ? ZEROFILL : 0) | (type.unsigned() ? UNSIGNED : 0)
+                | (type.kind() == TypeKind.YEAR ? ZEROFILL : 0)
+                | (type.unsigned() ? UNSIGNED : 0)
                 | (isBinary ? BINARY : 0)
                 | (type.kind() == TypeKind.ENUM ? ENUM : 0);
     }

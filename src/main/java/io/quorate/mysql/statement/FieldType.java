@@ -38,8 +38,8 @@ final class FieldType {
             case INT -> LONG;
             case BIGINT -> LONGLONG;
             case BIT -> BIT;
-case YEAR -> YEAR;
-case DECIMAL -> NEWDECIMAL;
+            case YEAR -> YEAR;
+            case DECIMAL -> NEWDECIMAL;
             case FLOAT -> FLOAT;
             case DOUBLE -> DOUBLE;
             case CHAR, BINARY, ENUM -> STRING;

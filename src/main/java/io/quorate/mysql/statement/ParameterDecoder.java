@@ -70,11 +70,16 @@ public final class ParameterDecoder {
         byte[] nullBitmap = reader.readBytes(Math.ceilDiv(parameterCount, Byte.SIZE));
         readTypes(reader);
         for (int index = 0; index < parameterCount; index++) {
-            int type = types[2 * index] & 0xFF;
+            boolean isNull = (nullBitmap[index / Byte.SIZE] & (1 << (index % Byte.SIZE))) != 0;
+            // Connector/J sends no types for as long as all values are NULL.
+            if (types.length == 0 && !isNull) {
+                throw createArgumentError("the first execution has no parameter types");
+            }
+            int type = types.length == 0 ? FieldType.NULL : types[2 * index] & 0xFF;
             ByteWriter sentEarlier = longData.get(index);
             if (sentEarlier != null) {
                 values[index] = decodeString(sentEarlier.toByteArray(), type, clientCharset);
-            } else if ((nullBitmap[index / Byte.SIZE] & (1 << (index % Byte.SIZE))) == 0 && type != FieldType.NULL) {
+            } else if (!isNull && type != FieldType.NULL) {
                 values[index] = readValue(reader, type, (types[2 * index + 1] & UNSIGNED_FLAG) != 0, clientCharset);
             }
         }
@@ -87,8 +92,6 @@ public final class ParameterDecoder {
             if (!Arrays.equals(types, sentTypes)) {
                 types = sentTypes;
             }
-        } else if (types.length == 0) {
-            throw createArgumentError("the first execution has no parameter types");
         }
     }
 

@@ -1,10 +1,10 @@
 package io.quorate.mysql.statement;
-import io.quorate.schema.value.BitAndYearValues;
 
 import io.quorate.mysql.PacketWriter;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.BitAndYearValues;
 import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
@@ -85,14 +85,15 @@ public final class ResultSetEncoder {
             case Text text -> valueCharsets[index].encodeText(text);
             case EnumValue enumValue -> valueCharsets[index].encodeText(enumValue.label());
             case Number number when types[index].kind().isBitOrYear() -> BitAndYearValues.toBytes(number, types[index]);
-default -> ValueFormat.toBytes(value, types[index].scale(), zone);
+            default -> ValueFormat.toBytes(value, types[index].scale(), zone);
         };
         out.writeLengthEncodedBytes(bytes);
     }
 
     private void writeBinary(PacketWriter out, int index, Object value, ZoneId zone) {
         TypeKind kind = types[index].kind();
-        switch (kind == TypeKind.BIT ? TypeKind.Family.BINARY : kind.getFamily()) { case INTEGER ->
+        switch (kind == TypeKind.BIT ? TypeKind.Family.BINARY : kind.getFamily()) {
+            case INTEGER ->
                 out.writeInteger(
                         ((Number) value).longValue(), kind == TypeKind.MEDIUMINT ? Integer.BYTES : kind.getByteWidth());
             case FLOAT -> out.writeInt(Float.floatToIntBits(((Number) value).floatValue()));

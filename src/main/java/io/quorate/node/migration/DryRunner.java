@@ -4,6 +4,7 @@ import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.migration.DryRunReport;
 import io.quorate.migration.BuildEstimate;
+import io.quorate.migration.BuildSpeed;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.shadow.ConflictScan;
@@ -18,19 +19,19 @@ import java.util.concurrent.Semaphore;
 
 /** Reports what a migration would do, from the primary's data, and changes nothing. Thread-safe. */
 final class DryRunner {
-    /** The rate at which one worker produces verified table files; see journal/migration-control.md. */
-    private static final long BUILD_BYTES_PER_SECOND = 20L << 20;
 
     private final String group;
     private final MigrationService.LocalResources local;
     private final MigrationPlanner planner;
+    private final BuildSpeed speed;
     // A scan outlives a client that times out, so repeated requests must not accumulate.
     private final Semaphore scanPermit = new Semaphore(1);
 
-    DryRunner(String group, MigrationService.LocalResources local, MigrationPlanner planner) {
+    DryRunner(String group, MigrationService.LocalResources local, MigrationPlanner planner, BuildSpeed speed) {
         this.group = group;
         this.local = local;
         this.planner = planner;
+        this.speed = speed;
     }
 
     /** Blocks for a scan of the table, unless the change is metadata-only or would be refused. */
@@ -54,8 +55,7 @@ final class DryRunner {
     }
 
     private double estimateSeconds(BuildEstimate estimate, long maxRowsPerSecond) {
-        double seconds = (double) estimate.builtBytes()
-                / (BUILD_BYTES_PER_SECOND * local.pacer().getWorkerCount());
+        double seconds = speed.estimateTime(estimate).toMillis() / 1000.0;
         return maxRowsPerSecond == 0 ? seconds : Math.max(seconds, (double) estimate.rowCount() / maxRowsPerSecond);
     }
 

@@ -80,7 +80,7 @@ public final class MigrationService implements AutoCloseable {
         MigrationDescriber describer = new MigrationDescriber(group.name(), migrations, reports, drivers);
         endpoints = new MigrationEndpoints(group.commitService(), migrations, planner, committer, submitter, describer);
         alerts = new MigrationAlerts(group.name(), migrations, builds, drivers);
-        dryRunner = new DryRunner(group.name(), local, planner);
+        dryRunner = new DryRunner(group.name(), local, planner, builds.getSpeed());
         ddlService = new ReplicatedDdlService(local.store(), migrations, committer, submitter, waiters, describer);
     }
 
@@ -107,6 +107,7 @@ public final class MigrationService implements AutoCloseable {
 
     private Duration runStep() {
         long availableDiskBytes = local.diskSpace().getAvailableBytes();
+        builds.measureSpeed();
         reports.sendReport(availableDiskBytes);
         long epoch = group.commitService().getWritableEpoch();
         Migrations migrations = storedMigrations.getMigrations();

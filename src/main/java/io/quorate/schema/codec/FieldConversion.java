@@ -1,12 +1,15 @@
 package io.quorate.schema.codec;
-import java.util.HashMap;
-import java.util.List;
+
 import io.quorate.schema.ByteWriter;
-import io.quorate.schema.value.Utf8;
-import java.util.Map;
-import java.util.Optional;
+import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Utf8;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the common values of one changed column from field to field, without decoding them. Its results equal those
@@ -21,16 +24,23 @@ sealed interface FieldConversion {
     static Optional<FieldConversion> findFor(ColumnType source, ColumnType target) {
         TypeKind from = source.kind();
         TypeKind to = target.kind();
-        if (from.isBitOrYear() || to.isBitOrYear()) { return Optional.empty(); }
-boolean isUnpaddedString = to.isString() && to != TypeKind.BINARY;
+        if (from.isBitOrYear() || to.isBitOrYear()) {
+            return Optional.empty();
+        }
+        boolean isUnpaddedString = to.isString() && to != TypeKind.BINARY;
         int addedScale = target.scale() - source.scale();
         if (from.isExactNumeric() && to.isExactNumeric() && addedScale >= 0 && addedScale <= MAX_LONG_DIGITS) {
             long factor = Math.powExact(10L, addedScale);
-            return Optional.of(new Rescale(factor, target.getMinUnscaledValue() / factor, target.getMaxUnscaledValue() / factor));
+            return Optional.of(
+                    new Rescale(factor, target.getMinUnscaledValue() / factor, target.getMaxUnscaledValue() / factor));
         }
         if (from.isString() && isUnpaddedString) {
-            boolean keepsAllBytes = from.isText() == to.isText() && target.collation().getCharacterSet().containsAll(source.collation().getCharacterSet());
-            return Optional.of(new CopyString(getMaxLength(target), !keepsAllBytes, to == TypeKind.CHAR));
+            // Only ASCII has the same bytes as text and as a binary string in every character set.
+            CharacterSet repertoire =
+                    from.isText() == to.isText() ? target.collation().getCharacterSet() : CharacterSet.ASCII;
+            boolean fitsRepertoire = repertoire.containsAll(source.collation().getCharacterSet());
+            return Optional.of(
+                    new CopyString(getMaxLength(target), fitsRepertoire ? null : repertoire, to == TypeKind.CHAR));
         }
         if (from.isInteger() && isUnpaddedString) {
             return Optional.of(new FormatInteger(getMaxLength(target)));
@@ -38,7 +48,9 @@ boolean isUnpaddedString = to.isString() && to != TypeKind.BINARY;
         if (from.isString() && to.isInteger()) {
             return Optional.of(new ParseInteger(target.getMaxUnscaledValue()));
         }
-        return from == TypeKind.ENUM && to == TypeKind.ENUM ? Optional.of(MapEnumIndex.of(source, target)) : Optional.empty();
+        return from == TypeKind.ENUM && to == TypeKind.ENUM
+                ? Optional.of(MapEnumIndex.of(source, target))
+                : Optional.empty();
     }
 
     /** Returns a size in bytes up to which every string fits {@code type}. */
@@ -50,24 +62,44 @@ boolean isUnpaddedString = to.isString() && to != TypeKind.BINARY;
     record Rescale(long factor, long minimum, long maximum) implements FieldConversion {
         @Override
         public boolean tryConvert(byte[] row, int offset, ByteWriter output) {
-            if (!Fields.isLong(row, offset)) { return false; }
+            if (!Fields.isLong(row, offset)) {
+                return false;
+            }
             long value = Fields.readLong(row, offset);
-            if (value < minimum || value > maximum) { return false; }
+            if (value < minimum || value > maximum) {
+                return false;
+            }
             Fields.writeLong(value * factor, output);
             return true;
         }
     }
 
-    /** Copies a string that fits unchanged. */
-    record CopyString(long maxLength, boolean requiresAscii, boolean removesTrailingSpaces) implements FieldConversion {
+    /** Copies a string that fits unchanged; a null {@code repertoire} needs no check. */
+    record CopyString(long maxLength, @Nullable CharacterSet repertoire, boolean removesTrailingSpaces)
+            implements FieldConversion {
         @Override
         public boolean tryConvert(byte[] row, int offset, ByteWriter output) {
             int start = Fields.getStringOffset(row, offset);
             int end = Fields.skipField(row, offset);
-            if (end - start > maxLength || (removesTrailingSpaces && end > start && row[end - 1] == ' ') || (requiresAscii && !Utf8.isAscii(row, start, end))) {
+            if (end - start > maxLength
+                    || (removesTrailingSpaces && end > start && row[end - 1] == ' ')
+                    || (repertoire != null
+                            && !Utf8.isAscii(row, start, end)
+                            && !containsCharacters(repertoire, row, start, end))) {
                 return false;
             }
             output.writeBytes(row, offset, end - offset);
+            return true;
+        }
+
+        private static boolean containsCharacters(CharacterSet repertoire, byte[] text, int start, int end) {
+            for (int position = start; position < end; ) {
+                int codePoint = Utf8.decodeCodePoint(text, position, end);
+                if (codePoint == Utf8.MALFORMED || !repertoire.containsCodePoint(codePoint)) {
+                    return false;
+                }
+                position += Utf8.getEncodedLength(codePoint);
+            }
             return true;
         }
     }
@@ -78,8 +110,12 @@ boolean isUnpaddedString = to.isString() && to != TypeKind.BINARY;
         public boolean tryConvert(byte[] row, int offset, ByteWriter output) {
             long value = Fields.isLong(row, offset) ? Fields.readLong(row, offset) : -1;
             int digitCount = 1;
-            for (long rest = value / 10; rest > 0; rest /= 10) { digitCount++; }
-            if (value < 0 || digitCount > maxLength) { return false; }
+            for (long rest = value / 10; rest > 0; rest /= 10) {
+                digitCount++;
+            }
+            if (value < 0 || digitCount > maxLength) {
+                return false;
+            }
             Fields.writeStringLength(digitCount, output);
             int start = output.reserve(digitCount);
             for (int position = start + digitCount - 1; position >= start; position--) {
@@ -96,13 +132,19 @@ boolean isUnpaddedString = to.isString() && to != TypeKind.BINARY;
         public boolean tryConvert(byte[] row, int offset, ByteWriter output) {
             int start = Fields.getStringOffset(row, offset);
             int end = Fields.skipField(row, offset);
-            if (start == end || end - start > MAX_LONG_DIGITS) { return false; }
+            if (start == end || end - start > MAX_LONG_DIGITS) {
+                return false;
+            }
             long value = 0;
             for (int position = start; position < end; position++) {
-                if (row[position] < '0' || row[position] > '9') { return false; }
+                if (row[position] < '0' || row[position] > '9') {
+                    return false;
+                }
                 value = value * 10 + (row[position] - '0');
             }
-            if (value > maximum) { return false; }
+            if (value > maximum) {
+                return false;
+            }
             Fields.writeLong(value, output);
             return true;
         }
@@ -113,14 +155,18 @@ boolean isUnpaddedString = to.isString() && to != TypeKind.BINARY;
         static MapEnumIndex of(ColumnType source, ColumnType target) {
             Map<String, Integer> indexesByLabel = new HashMap<>();
             target.enumValues().forEach(label -> indexesByLabel.put(label, indexesByLabel.size() + 1));
-            return new MapEnumIndex(source.enumValues().stream().map(label -> indexesByLabel.getOrDefault(label, 0)).toList());
+            return new MapEnumIndex(source.enumValues().stream()
+                    .map(label -> indexesByLabel.getOrDefault(label, 0))
+                    .toList());
         }
 
         @Override
         public boolean tryConvert(byte[] row, int offset, ByteWriter output) {
             int index = (int) Fields.readLong(row, offset);
             int targetIndex = index == 0 ? 0 : targetIndexes.get(index - 1);
-            if (targetIndex == 0) { return false; }
+            if (targetIndex == 0) {
+                return false;
+            }
             Fields.writeLong(targetIndex, output);
             return true;
         }

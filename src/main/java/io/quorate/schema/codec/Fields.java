@@ -136,12 +136,20 @@ final class Fields {
     }
 
     static void writeString(byte[] string, ByteWriter output) {
-writeStringLength(string.length, output);
-output.writeBytes(string);
-}
+        writeStringLength(string.length, output);
+        output.writeBytes(string);
+    }
 
-/** Appends the part of a string field that precedes its contents. */
-static void writeStringLength(int length, ByteWriter output) {
-if (length < MEDIUM_STRING - EMPTY_STRING) { output.writeByte(EMPTY_STRING + length); } else if (length < 1 << Short.SIZE) { output.writeByte(MEDIUM_STRING); output.writeShort(length); } else { output.writeByte(LONG_STRING); output.writeInt(length); }
-}
+    /** Appends the part of a string field that precedes its contents. */
+    static void writeStringLength(int length, ByteWriter output) {
+        if (length < MEDIUM_STRING - EMPTY_STRING) {
+            output.writeByte(EMPTY_STRING + length);
+        } else if (length < 1 << Short.SIZE) {
+            output.writeByte(MEDIUM_STRING);
+            output.writeShort(length);
+        } else {
+            output.writeByte(LONG_STRING);
+            output.writeInt(length);
+        }
+    }
 }

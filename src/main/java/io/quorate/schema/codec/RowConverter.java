@@ -3,7 +3,6 @@ package io.quorate.schema.codec;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnChange;
-import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.ColumnConversion;
@@ -34,10 +33,8 @@ public final class RowConverter {
 
     private record ConvertField(FieldConversion conversion, ConvertValue fallback) implements Step {}
 
-/** Copies a field that stays valid unless it is NULL. */
-private record RequireValue(ConvertValue fallback) implements Step {}
-
-    
+    /** Copies a field that stays valid unless it is NULL. */
+    private record RequireValue(ConvertValue fallback) implements Step {}
 
     private final ParsedRow row;
     private final Step[] steps;
@@ -79,8 +76,12 @@ private record RequireValue(ConvertValue fallback) implements Step {}
         if (change.addsAutoIncrement()) {
             return new RequireNumber(new ConvertValue(source, target.withNullable(true)));
         }
-        if (new ColumnChange(source, target.withNullable(true)).keepsFields()) { return new RequireValue(general); }
-return FieldConversion.findFor(source.type(), target.type()).<Step>map(conversion -> new ConvertField(conversion, general)).orElse(general);
+        if (new ColumnChange(source, target.withNullable(true)).keepsFields()) {
+            return new RequireValue(general);
+        }
+        return FieldConversion.findFor(source.type(), target.type())
+                .<Step>map(conversion -> new ConvertField(conversion, general))
+                .orElse(general);
     }
 
     /**
@@ -96,7 +97,7 @@ return FieldConversion.findFor(source.type(), target.type()).<Step>map(conversio
                 switch (step) {
                     case CopyFields copy -> copyFields(copy.firstId, copy.endId, output);
                     case ConvertField convert -> convertField(convert, output);
-case RequireValue required -> copyRequiredValue(required.fallback, output);
+                    case RequireValue required -> copyRequiredValue(required.fallback, output);
                     case WriteConstant constant -> output.writeBytes(constant.field);
                     case ConvertValue convert -> convertValue(convert, output);
                     case RequireNumber required -> convertRequiredNumber(required.conversion, output);
@@ -110,24 +111,29 @@ case RequireValue required -> copyRequiredValue(required.fallback, output);
     }
 
     private void copyFields(int firstId, int endId, ByteWriter output) {
-int start = row.getOffset(firstId);
-output.writeBytes(row.getBytes(), start, row.getOffset(endId) - start);
-}
+        int start = row.getOffset(firstId);
+        output.writeBytes(row.getBytes(), start, row.getOffset(endId) - start);
+    }
 
-private void copyRequiredValue(ConvertValue fallback, ByteWriter output) {
-int id = fallback.source.id();
-if (row.getBytes()[row.getOffset(id)] == Fields.NULL) { convertValue(fallback, output); } else { copyFields(id, id + 1, output); }
-}
+    private void copyRequiredValue(ConvertValue fallback, ByteWriter output) {
+        int id = fallback.source.id();
+        if (row.getBytes()[row.getOffset(id)] == Fields.NULL) {
+            convertValue(fallback, output);
+        } else {
+            copyFields(id, id + 1, output);
+        }
+    }
 
-private void convertField(ConvertField convert, ByteWriter output) {
-int offset = row.getOffset(convert.fallback.source.id());
-if (row.getBytes()[offset] == Fields.NULL || !convert.conversion.tryConvert(row.getBytes(), offset, output)) {
-convertValue(convert.fallback, output);
-}
-}
+    private void convertField(ConvertField convert, ByteWriter output) {
+        int offset = row.getOffset(convert.fallback.source.id());
+        if (row.getBytes()[offset] == Fields.NULL || !convert.conversion.tryConvert(row.getBytes(), offset, output)) {
+            convertValue(convert.fallback, output);
+        }
+    }
 
     private void convertRequiredNumber(ConvertValue convert, ByteWriter output) {
-        int offset = output.length(); convertValue(convert, output);
+        int offset = output.length();
+        convertValue(convert, output);
         byte[] field = output.array();
         if (field[offset] == Fields.NULL || (Fields.isLong(field, offset) && Fields.readLong(field, offset) == 0)) {
             throw ColumnConversion.createNumberingError(convert.target);

@@ -23,17 +23,17 @@ import java.util.zip.GZIPInputStream;
 final class WeightTable {
     private static final int BLOCK_BITS = 8;
 
-/** Orders by code point. */
+    /** Orders by code point. */
     static final WeightTable CODE_POINTS = new WeightTable(List.of(new Run(0, 1, new int[] {0})));
 
     private record Run(int firstCodePoint, int step, int[] weights) {}
 
     private final int[] firstCodePoints;
-    
-/** For each block of code points, the run of its first one. It narrows the search for the others. */
-private final int[] blockRuns = new int[(Character.MAX_CODE_POINT >> BLOCK_BITS) + 2];
 
-private final byte[] steps;
+    /** For each block of code points, the run of its first one. It narrows the search for the others. */
+    private final int[] blockRuns = new int[(Character.MAX_CODE_POINT >> BLOCK_BITS) + 2];
+
+    private final byte[] steps;
     private final int[] weightOffsets;
     private final char[] weights;
 
@@ -50,7 +50,7 @@ private final byte[] steps;
             }
             weightOffsets[i + 1] = offset;
         }
-Arrays.setAll(blockRuns, block -> searchRuns(block << BLOCK_BITS, 0, runs.size()));
+        Arrays.setAll(blockRuns, block -> searchRuns(block << BLOCK_BITS, 0, runs.size()));
     }
 
     static WeightTable loadResource(Collation collation) {
@@ -73,11 +73,11 @@ Arrays.setAll(blockRuns, block -> searchRuns(block << BLOCK_BITS, 0, runs.size()
 
     int findRun(int codePoint) {
         int block = codePoint >> BLOCK_BITS;
-return searchRuns(codePoint, blockRuns[block], blockRuns[block + 1] + 1);
-}
+        return searchRuns(codePoint, blockRuns[block], blockRuns[block + 1] + 1);
+    }
 
-private int searchRuns(int codePoint, int firstRun, int endRun) {
-int index = Arrays.binarySearch(firstCodePoints, firstRun, endRun, codePoint);
+    private int searchRuns(int codePoint, int firstRun, int endRun) {
+        int index = Arrays.binarySearch(firstCodePoints, firstRun, endRun, codePoint);
         return index >= 0 ? index : -index - 2;
     }
 

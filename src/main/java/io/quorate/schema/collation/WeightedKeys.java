@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 final class WeightedKeys extends CollationKeys {
     private static final int ASCII_LIMIT = 0x80;
     private static final int TWO_BYTE_LIMIT = 0x800;
-private static final int WEIGHTS_PER_LEAD_BYTE = 1 << Short.SIZE;
+    private static final int WEIGHTS_PER_LEAD_BYTE = 1 << Short.SIZE;
     private static final int NO_PAD_TERMINATOR = 1;
     private static final int NO_WEIGHT = -1;
 
@@ -34,9 +34,9 @@ private static final int WEIGHTS_PER_LEAD_BYTE = 1 << Short.SIZE;
     private final byte[] asciiCodes = new byte[256];
 
     /** The {@linkplain #findCode code} of each character of up to two UTF-8 bytes that has one context-free code, otherwise 0. */
-private final int[] characterCodes = new int[TWO_BYTE_LIMIT];
+    private final int[] characterCodes = new int[TWO_BYTE_LIMIT];
 
-WeightedKeys(WeightTable table, boolean padSpace) {
+    WeightedKeys(WeightTable table, boolean padSpace) {
         this.table = table;
         int[] asciiWeights = IntStream.range(0, ASCII_LIMIT)
                 .map(codePoint -> getSingleWeight(table, codePoint))
@@ -55,10 +55,12 @@ WeightedKeys(WeightTable table, boolean padSpace) {
         assignLeadBytes();
         terminator = padSpace ? rangeLeadBytes[findRange(padWeight)] : NO_PAD_TERMINATOR;
         for (int codePoint = 0; codePoint < TWO_BYTE_LIMIT; codePoint++) {
-int weight = getSingleWeight(table, codePoint);
-characterCodes[codePoint] = weight == NO_WEIGHT || weight == padWeight ? 0 : findCode(weight);
-}
-for (int codePoint = 0; codePoint < ASCII_LIMIT; codePoint++) { asciiCodes[codePoint] = (byte) characterCodes[codePoint]; }
+            int weight = getSingleWeight(table, codePoint);
+            characterCodes[codePoint] = weight == NO_WEIGHT || weight == padWeight ? 0 : findCode(weight);
+        }
+        for (int codePoint = 0; codePoint < ASCII_LIMIT; codePoint++) {
+            asciiCodes[codePoint] = (byte) characterCodes[codePoint];
+        }
     }
 
     private static int getSingleWeight(WeightTable table, int codePoint) {
@@ -83,17 +85,17 @@ for (int codePoint = 0; codePoint < ASCII_LIMIT; codePoint++) { asciiCodes[codeP
     }
 
     /** Returns the one or three bytes of the code of {@code weight} as a number. */
-private int findCode(int weight) {
-int range = findRange(weight);
-int leadByte = rangeLeadBytes[range];
-return isLongCode[leadByte] ? (leadByte << Short.SIZE) | (weight - rangeStarts[range]) : leadByte;
-}
+    private int findCode(int weight) {
+        int range = findRange(weight);
+        int leadByte = rangeLeadBytes[range];
+        return isLongCode[leadByte] ? (leadByte << Short.SIZE) | (weight - rangeStarts[range]) : leadByte;
+    }
 
-private static void appendCode(int code, ByteWriter output) {
-output.writeLowBytes(code, code < WEIGHTS_PER_LEAD_BYTE ? 1 : 1 + Short.BYTES);
-}
+    private static void appendCode(int code, ByteWriter output) {
+        output.writeLowBytes(code, code < WEIGHTS_PER_LEAD_BYTE ? 1 : 1 + Short.BYTES);
+    }
 
-@Override
+    @Override
     public void appendKey(byte[] string, int offset, int length, ByteWriter output) {
         int keyOffset = output.reserve(length);
         byte[] key = output.array();
@@ -123,13 +125,17 @@ output.writeLowBytes(code, code < WEIGHTS_PER_LEAD_BYTE ? 1 : 1 + Short.BYTES);
         int pendingSpaceCount = 0;
         int position = start;
         while (position < end && weightCount < maxWeightCount) {
-            
+
             int decoded = Utf8.decodeCodePoint(string, position, end);
             int codePoint = decoded == Utf8.MALFORMED ? '?' : decoded;
             position += Utf8.getEncodedLength(codePoint);
             int code = codePoint < TWO_BYTE_LIMIT && pendingSpaceCount == 0 ? characterCodes[codePoint] : 0;
-if (code != 0) { appendCode(code, output); weightCount++; continue; }
-int run = table.findRun(codePoint);
+            if (code != 0) {
+                appendCode(code, output);
+                weightCount++;
+                continue;
+            }
+            int run = table.findRun(codePoint);
             for (int i = 0; i < table.getWeightCount(run) && weightCount < maxWeightCount; i++) {
                 weightCount++;
                 int weight = table.getWeight(run, codePoint, i);

@@ -1,13 +1,15 @@
 package io.quorate.schema.value;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import io.quorate.schema.SqlException;
-import java.time.ZoneOffset;
+
 import io.quorate.schema.ByteWriter;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import java.math.BigDecimal;
-import io.quorate.schema.ColumnType;
 import java.math.BigInteger;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 
 /** The input and output forms of BIT and YEAR values, which are otherwise unsigned integers. */
 public final class BitAndYearValues {
@@ -32,6 +34,10 @@ public final class BitAndYearValues {
         BigInteger bits = switch (value) {
             case Long number -> new BigInteger(Long.toUnsignedString(number));
             case BigInteger number -> number;
+            // MySQL takes the bytes of such a literal, but the number in such a parameter.
+            case Text text
+            when NumericText.parse(text.toString()).status() != NumericText.Status.INVALID ->
+                throw SqlException.unsupported("a numeric string as a BIT value; use a number or a bit literal");
             case Text _, Binary _ -> new BigInteger(1, ValueFormat.toBytes(value, 0, ZoneOffset.UTC));
             default -> BigInteger.valueOf(requireSmallInteger(value, type));
         };
@@ -50,7 +56,8 @@ public final class BitAndYearValues {
             errors.reportIncorrectValue("integer", value);
             return 0L;
         }
-        long number = value instanceof Long integer ? integer
+        long number = value instanceof Long integer
+                ? integer
                 : requireSmallInteger(text.matches("\\d{1,9}") ? Long.valueOf(text) : value, ColumnType.YEAR);
         if (number == 0 && (!isString || text.length() == YEAR_DIGITS)) {
             return 0L;
@@ -64,9 +71,12 @@ public final class BitAndYearValues {
     }
 
     private static int requireSmallInteger(Object value, ColumnType type) {
-        if (value instanceof Number number && number.intValue() >= 0 && Numbers.toDecimal(number).compareTo(BigDecimal.valueOf(number.intValue())) == 0) {
+        if (value instanceof Number number
+                && number.intValue() >= 0
+                && Numbers.toDecimal(number).compareTo(BigDecimal.valueOf(number.intValue())) == 0) {
             return number.intValue();
         }
-        throw SqlException.unsupported("converting %s to %s".formatted(ValueFormat.describeValue(value, 0), type.toSql()));
+        throw SqlException.unsupported(
+                "converting %s to %s".formatted(ValueFormat.describeValue(value, 0), type.toSql()));
     }
 }

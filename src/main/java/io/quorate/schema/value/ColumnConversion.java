@@ -57,8 +57,8 @@ public final class ColumnConversion {
             case DECIMAL, FLOAT, DOUBLE -> !kind.isTemporal() && kind != TypeKind.JSON;
             case JSON -> kind == TypeKind.JSON || kind.isString();
             case BIT -> kind.isInteger() && kind != TypeKind.YEAR;
-case YEAR -> kind.isInteger() && kind != TypeKind.BIT;
-default -> true;
+            case YEAR -> kind.isInteger() && kind != TypeKind.BIT;
+            default -> true;
         };
         if (!isSupported || (kind.isBitOrYear() && !source.kind().isInteger())) {
             throw SqlException.unsupported("converting a column from " + source.toSql() + " to " + target.toSql());

@@ -18,9 +18,11 @@ final class NumberCoercion {
 
     static Number coerceNumber(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
         if (type.kind().isBitOrYear()) {
-return type.kind() == TypeKind.BIT ? BitAndYearValues.coerceBits(value, type, errors) : BitAndYearValues.coerceYear(value, zone, errors);
-}
-if (value instanceof Number number) {
+            return type.kind() == TypeKind.BIT
+                    ? BitAndYearValues.coerceBits(value, type, errors)
+                    : BitAndYearValues.coerceYear(value, zone, errors);
+        }
+        if (value instanceof Number number) {
             return fitNumber(number, type, errors::reportOutOfRange);
         }
         if (value instanceof Text || value instanceof Binary) {

@@ -109,8 +109,10 @@ final class StringCoercion {
         int index = switch (value) {
             case Number number -> (int) number.doubleValue();
             // MySQL reads such a literal in the column's character set, but a parameter in the connection's.
-case Binary binary when !new Text(binary.bytes()).isAscii() -> throw SqlException.unsupported("a binary string with non-ASCII bytes as an ENUM value");
-case EnumValue member when member.index() == 0 -> 0;
+            case Binary binary
+            when !new Text(binary.bytes()).isAscii() ->
+                throw SqlException.unsupported("a binary string with non-ASCII bytes as an ENUM value");
+            case EnumValue member when member.index() == 0 -> 0;
             default -> findEnumIndex(toText(value, type, zone).stripTrailingSpaces(), type);
         };
         // The string '0' selects the empty value, but the number 0 does not.

@@ -104,9 +104,11 @@ public final class Temporals {
     }
 
     /** Returns the year from 1970 to 2069 that ends with {@code twoDigitYear}. */
-static int addCentury(int twoDigitYear) { return twoDigitYear + (twoDigitYear < 70 ? 2000 : 1900); }
+    static int addCentury(int twoDigitYear) {
+        return twoDigitYear + (twoDigitYear < 70 ? 2000 : 1900);
+    }
 
-private static @Nullable LocalDateTime buildDateTime(Matcher fields) {
+    private static @Nullable LocalDateTime buildDateTime(Matcher fields) {
         int year = parseField(fields, 1);
         if (fields.group(1).length() == 2) {
             year = addCentury(year);

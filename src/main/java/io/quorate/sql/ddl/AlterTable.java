@@ -34,7 +34,10 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         indexEditor.inheritIndexes(source);
         TableValidator.validateColumns(columns);
         TableName name = clauses.resolveName(new TableName(source.database(), source.name()));
-TableDefinition edited = new TableDefinition(source.id(), name.database(), name.name(),
+        TableDefinition edited = new TableDefinition(
+                source.id(),
+                name.database(),
+                name.name(),
                 columns,
                 indexEditor.addIndexes(),
                 source.nextColumnId(),

@@ -1,5 +1,4 @@
 package io.quorate.sql.ddl;
-import io.quorate.schema.value.ValueFormat;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
@@ -7,6 +6,7 @@ import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.value.ValueFormat;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,7 @@ final class ColumnListEditor {
         this.tableCollation = tableCollation;
         this.zone = zone;
         columns = new ArrayList<>(source.columns());
-columns.replaceAll(this::roundFloatDefault);
+        columns.replaceAll(this::roundFloatDefault);
     }
 
     static SqlException createDropError(String name) {
@@ -62,12 +62,13 @@ columns.replaceAll(this::roundFloatDefault);
     }
 
     /** MySQL carries a default over as text, in which a FLOAT has six digits. */
-private Column roundFloatDefault(Column column) {
-return column.defaultValue() instanceof ColumnDefault.Constant(Float value)
-? column.withDefault(new ColumnDefault.Constant(Float.valueOf(ValueFormat.format(value, 0, zone)))) : column;
-}
+    private Column roundFloatDefault(Column column) {
+        return column.defaultValue() instanceof ColumnDefault.Constant(Float value)
+                ? column.withDefault(new ColumnDefault.Constant(Float.valueOf(ValueFormat.format(value, 0, zone))))
+                : column;
+    }
 
-private Column editColumn(Column column, TableClause.ColumnEdit edit) {
+    private Column editColumn(Column column, TableClause.ColumnEdit edit) {
         return switch (edit) {
             case TableClause.ChangeColumn change -> change.column().buildColumn(column.id(), tableCollation, zone);
             case TableClause.RenameColumn rename -> column.withName(rename.newName());

@@ -156,7 +156,10 @@ final class ColumnParser {
         if (!hasValidCount || arguments.stream().anyMatch(argument -> argument >>> Integer.SIZE != 0)) {
             throw cursor.createSyntaxError(first);
         }
-        boolean unsigned = kind.isNumeric() && kind != TypeKind.BIT && !cursor.acceptKeywords("SIGNED") && cursor.acceptKeywords("UNSIGNED");
+        boolean unsigned = kind.isNumeric()
+                && kind != TypeKind.BIT
+                && !cursor.acceptKeywords("SIGNED")
+                && cursor.acceptKeywords("UNSIGNED");
         return new TypeSpecification(
                 kind,
                 arguments.isEmpty() ? TypeSpecification.OMITTED : arguments.getFirst(),

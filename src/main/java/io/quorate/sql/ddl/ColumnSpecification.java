@@ -31,7 +31,8 @@ public record ColumnSpecification(
         if (onUpdate != null && !onUpdate.isValidFor(columnType)) {
             throw new SqlException(ErrorCode.INVALID_ON_UPDATE, "Invalid ON UPDATE clause for '" + name + "' column");
         }
-        if (autoIncrement && (!columnType.kind().isInteger() || columnType.kind().isBitOrYear())) {
+        if (autoIncrement
+                && (!columnType.kind().isInteger() || columnType.kind().isBitOrYear())) {
             throw TypeSpecification.createSpecifierError(name);
         }
         ColumnDefault implicitDefault = autoIncrement ? new ColumnDefault.AutoIncrement() : new ColumnDefault.None();

@@ -161,10 +161,12 @@ public final class DdlParser {
         DdlTokens.refuseFeatures(cursor, Map.of("PARTITION", "partitioning"));
         TableClauses clauses = clauseParser.getClauses();
         List<TableClause.RenameTable> renames = clauses.listAll(TableClause.RenameTable.class);
-        if (renames.isEmpty() || renames.getLast().target().equals(table) || clauses.clauses().size() > 1) {
+        if (renames.isEmpty()
+                || renames.getLast().target().equals(table)
+                || clauses.clauses().size() > 1) {
             return new AlterTable(table, clauses);
         }
-        
+
         return new DdlStatement.RenameTables(
                 List.of(new DdlStatement.Rename(table, renames.getLast().target())));
     }

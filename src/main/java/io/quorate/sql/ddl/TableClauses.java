@@ -22,10 +22,12 @@ public record TableClauses(List<TableClause> clauses) {
     }
 
     TableName resolveName(TableName inherited) {
-return findLast(TableClause.RenameTable.class).map(TableClause.RenameTable::target).orElse(inherited);
-}
+        return findLast(TableClause.RenameTable.class)
+                .map(TableClause.RenameTable::target)
+                .orElse(inherited);
+    }
 
-String resolveComment(String inherited) {
+    String resolveComment(String inherited) {
         return findLast(TableClause.SetComment.class)
                 .map(TableClause.SetComment::comment)
                 .orElse(inherited);

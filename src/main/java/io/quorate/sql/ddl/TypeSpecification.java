@@ -62,17 +62,22 @@ public record TypeSpecification(TypeKind kind, long length, long scale, boolean 
     }
 
     private ColumnType resolveInteger(String columnName) {
-        if (kind.isBitOrYear() && (length == 0 || (kind == TypeKind.YEAR && length != OMITTED && length != ColumnType.YEAR.getPrecision()))) {
-throw SqlException.unsupported("data type " + kind + "(" + length + ")");
-}
-int maxLength = kind == TypeKind.BIT ? Long.SIZE : MAX_DISPLAY_WIDTH;
-if (length > maxLength) {
+        if (kind.isBitOrYear()
+                && (length == 0
+                        || (kind == TypeKind.YEAR && length != OMITTED && length != ColumnType.YEAR.getPrecision()))) {
+            throw SqlException.unsupported("data type " + kind + "(" + length + ")");
+        }
+        int maxLength = kind == TypeKind.BIT ? Long.SIZE : MAX_DISPLAY_WIDTH;
+        if (length > maxLength) {
             throw new SqlException(
                     ErrorCode.DISPLAY_WIDTH_TOO_BIG,
-                    "Display width out of range for column '%s' (max = %d)".formatted(columnName, maxLength)); }
-if (kind.isBitOrYear()) {
-return kind == TypeKind.YEAR ? ColumnType.YEAR : ColumnType.of(kind, (int) Math.max(length, 1), 0).withUnsigned(true);
-}
+                    "Display width out of range for column '%s' (max = %d)".formatted(columnName, maxLength));
+        }
+        if (kind.isBitOrYear()) {
+            return kind == TypeKind.YEAR
+                    ? ColumnType.YEAR
+                    : ColumnType.of(kind, (int) Math.max(length, 1), 0).withUnsigned(true);
+        }
         return kind == TypeKind.TINYINT && length == 1 && !unsigned
                 ? ColumnType.BOOLEAN
                 : ColumnType.of(kind).withUnsigned(unsigned);

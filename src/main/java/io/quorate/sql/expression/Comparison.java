@@ -24,7 +24,10 @@ public record Comparison(Domain domain, Collation collation) {
         EXACT,
         DOUBLE,
         STRING,
-        DATETIME, TIME, YEAR }
+        DATETIME,
+        TIME,
+        YEAR
+    }
 
     public static Comparison of(List<Expression> allOperands, String operation) {
         List<Expression> operands =
@@ -50,8 +53,10 @@ public record Comparison(Domain domain, Collation collation) {
     }
 
     private static Domain findDomain(List<Expression> operands) {
-        if (operands.stream().anyMatch(operand -> operand.getKind().isBitOrYear())) { return findBitOrYearDomain(operands); }
-List<Expression> temporals = operands.stream()
+        if (operands.stream().anyMatch(operand -> operand.getKind().isBitOrYear())) {
+            return findBitOrYearDomain(operands);
+        }
+        List<Expression> temporals = operands.stream()
                 .filter(operand -> operand.getKind().isTemporal())
                 .toList();
         List<Expression> numbers = operands.stream()
@@ -77,18 +82,23 @@ List<Expression> temporals = operands.stream()
     }
 
     private static Domain findBitOrYearDomain(List<Expression> operands) {
-boolean hasYear = operands.stream().anyMatch(operand -> operand.getKind() == TypeKind.YEAR);
-for (Expression operand : operands) {
-boolean isYearString = hasYear && operand.constant() && operand.getKind().isString();
-if (!operand.getKind().isNumeric() && operand.coercibility() != Coercibility.HEXADECIMAL && !isYearString) {
-throw SqlException.unsupported("comparing a BIT or YEAR value with " + operand.getKind());
-}
-}
-if (hasYear) { return Domain.YEAR; }
-return operands.stream().anyMatch(operand -> operand.getKind().isFloatingPoint()) ? Domain.DOUBLE : Domain.EXACT;
-}
+        boolean hasYear = operands.stream().anyMatch(operand -> operand.getKind() == TypeKind.YEAR);
+        for (Expression operand : operands) {
+            boolean isYearString =
+                    hasYear && operand.constant() && operand.getKind().isString();
+            if (!operand.getKind().isNumeric() && operand.coercibility() != Coercibility.HEXADECIMAL && !isYearString) {
+                throw SqlException.unsupported("comparing a BIT or YEAR value with " + operand.getKind());
+            }
+        }
+        if (hasYear) {
+            return Domain.YEAR;
+        }
+        return operands.stream().anyMatch(operand -> operand.getKind().isFloatingPoint())
+                ? Domain.DOUBLE
+                : Domain.EXACT;
+    }
 
-/** Returns whether this comparison orders the values of {@code type} as its index does. */
+    /** Returns whether this comparison orders the values of {@code type} as its index does. */
     public boolean matchesIndexOrder(ColumnType type) {
         return switch (domain) {
             case EXACT, DOUBLE, YEAR -> type.kind().isNumeric();
@@ -102,7 +112,9 @@ return operands.stream().anyMatch(operand -> operand.getKind().isFloatingPoint()
         return switch (domain) {
             case EXACT -> operand.getKind().isString() ? Conversions.toDecimal(operand) : Conversions.toNumber(operand);
             case DOUBLE -> Conversions.toDouble(operand);
-case YEAR -> Conversions.toDouble(operand.constant() ? operand.mapValue(operand.type(), Comparison::checkYearConstant) : operand);
+            case YEAR ->
+                Conversions.toDouble(
+                        operand.constant() ? operand.mapValue(operand.type(), Comparison::checkYearConstant) : operand);
             case STRING -> Conversions.toStringOf(operand, collation);
             case DATETIME ->
                 operand.constant() && !operand.getKind().isTemporal()
@@ -123,15 +135,15 @@ case YEAR -> Conversions.toDouble(operand.constant() ? operand.mapValue(operand.
     }
 
     /** Whether MySQL adds a century to such a constant, or rounds it, depends on the operator. */
-private static Object checkYearConstant(Object value, EvaluationContext context) {
-String text = ValueFormat.format(value, 0, context.getTimeZone());
-if (!text.matches(value instanceof Number ? "0|-\\d+|\\d{3,}" : "\\d{4}") || text.matches("00(?!00)..")) {
-throw SqlException.unsupported("comparing a YEAR with " + text + ", which is not a four-digit year");
-}
-return value;
-}
+    private static Object checkYearConstant(Object value, EvaluationContext context) {
+        String text = ValueFormat.format(value, 0, context.getTimeZone());
+        if (!text.matches(value instanceof Number ? "0|-\\d+|\\d{3,}" : "\\d{4}") || text.matches("00(?!00)..")) {
+            throw SqlException.unsupported("comparing a YEAR with " + text + ", which is not a four-digit year");
+        }
+        return value;
+    }
 
-private static Object checkTimeConstant(Object number, EvaluationContext context) {
+    private static Object checkTimeConstant(Object number, EvaluationContext context) {
         Duration time = Temporals.toTime(number, context.getTimeZone());
         if (time == null || time.toNanosPart() != 0 || time.abs().compareTo(Temporals.MAX_TIME) > 0) {
             throw SqlException.unsupported(

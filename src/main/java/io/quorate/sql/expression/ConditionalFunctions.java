@@ -150,8 +150,8 @@ final class ConditionalFunctions {
 
     private static Expression bindNullIf(FunctionCall call) {
         Expression operand = call.getArgument(0);
-        Conversions.refuseBitOrYear(operand, "a result of NULLIF");
-EqualityTest test = EqualityTest.of(operand, call.getArgument(1), call.getName());
+        call.arguments().forEach(argument -> Conversions.refuseBitOrYear(argument, "an argument of NULLIF"));
+        EqualityTest test = EqualityTest.of(operand, call.getArgument(1), call.getName());
         Expression result = call.createResult(operand.type(), (row, context) -> {
                     Object value = operand.evaluate(row, context);
                     return test.matches(value, row, context) ? null : value;

@@ -1,5 +1,4 @@
 package io.quorate.sql.expression;
-import io.quorate.schema.value.BitAndYearValues;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,6 +10,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.BitAndYearValues;
 import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.NumericText;
@@ -179,10 +179,12 @@ public final class Conversions {
     /** Like {@link #toStringOf}, but without checking that the characters exist in the character set of {@code collation}. */
     static Expression toUncheckedString(Expression operand, Collation collation) {
         ColumnType type = Types.createStringType(Types.getTextLength(operand.type()), collation);
-if (operand.getKind() == TypeKind.YEAR) {
-return operand.mapValue(type, (value, _) -> createString(BitAndYearValues.toBytes((Number) value, operand.type()), collation));
-}
-refuseBitOrYear(operand, "a string");
+        if (operand.getKind() == TypeKind.YEAR) {
+            return operand.mapValue(
+                    type,
+                    (value, _) -> createString(BitAndYearValues.toBytes((Number) value, operand.type()), collation));
+        }
+        refuseBitOrYear(operand, "a string");
         if (operand.getKind().getFamily() == type.kind().getFamily()) {
             return Expression.deriveFrom(List.of(operand), type, operand.evaluator())
                     .withNullable(operand.nullable());
@@ -244,7 +246,7 @@ refuseBitOrYear(operand, "a string");
     private static Expression toTemporal(
             Expression operand, TypeKind kind, BiFunction<Object, EvaluationContext, @Nullable Object> converter) {
         refuseBitOrYear(operand, "a date or time");
-return operand.getKind() == kind
+        return operand.getKind() == kind
                 ? operand
                 : operand.mapValue(ColumnType.of(kind, 0, Types.getTemporalScale(operand.type())), (value, context) -> {
                             Object converted = converter.apply(value, context);
@@ -306,13 +308,14 @@ return operand.getKind() == kind
     }
 
     /** Throws error 1235 if {@code operand} is a BIT or a YEAR, which MySQL does not treat as an integer in {@code role}. */
-public static void refuseBitOrYear(Expression operand, String role) {
-if (operand.getKind().isBitOrYear()) {
-throw SqlException.unsupported("a " + operand.getKind() + " value as " + role + "; add 0 to make it a number");
-}
-}
+    public static void refuseBitOrYear(Expression operand, String role) {
+        if (operand.getKind().isBitOrYear()) {
+            throw SqlException.unsupported(
+                    "a " + operand.getKind() + " value as " + role + "; add 0 to make it a number");
+        }
+    }
 
-static void refuseJson(Expression operand, String feature) {
+    static void refuseJson(Expression operand, String feature) {
         if (operand.getKind() == TypeKind.JSON) {
             throw SqlException.unsupported(feature);
         }

@@ -114,7 +114,7 @@ public final class Types {
     public static ColumnType findCommonType(
             List<Expression> alternatives, Collation connectionCollation, String operation) {
         alternatives.forEach(operand -> Conversions.refuseBitOrYear(operand, "a result of " + operation));
-List<ColumnType> types = alternatives.stream()
+        List<ColumnType> types = alternatives.stream()
                 .filter(operand -> !operand.isNullLiteral())
                 .map(Expression::type)
                 .distinct()

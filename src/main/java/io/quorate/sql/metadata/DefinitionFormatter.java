@@ -1,7 +1,6 @@
 package io.quorate.sql.metadata;
-import io.quorate.schema.value.BitAndYearValues;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import io.quorate.schema.Collation;
@@ -15,6 +14,7 @@ import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.BitAndYearValues;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import java.time.ZoneId;
@@ -101,16 +101,18 @@ public final class DefinitionFormatter {
     }
 
     /** Returns a constant default as {@code information_schema.COLUMNS} shows it. */
-static String formatDefaultValue(Object value, ColumnType type, ZoneId zone) {
-return switch (type.kind()) {
-case BIT -> "b'" + Long.toBinaryString(((Number) value).longValue()) + "'";
-case YEAR -> new String(BitAndYearValues.toBytes((Number) value, type), ISO_8859_1);
-default -> ValueFormat.toText(value, type.scale(), zone, true).toString();
-};
-}
+    static String formatDefaultValue(Object value, ColumnType type, ZoneId zone) {
+        return switch (type.kind()) {
+            case BIT -> "b'" + Long.toBinaryString(((Number) value).longValue()) + "'";
+            case YEAR -> new String(BitAndYearValues.toBytes((Number) value, type), ISO_8859_1);
+            default -> ValueFormat.toText(value, type.scale(), zone, true).toString();
+        };
+    }
 
-private static String formatLiteral(Object value, ColumnType type, ZoneId zone) {
-if (type.kind() == TypeKind.BIT) { return formatDefaultValue(value, type, zone); }
+    private static String formatLiteral(Object value, ColumnType type, ZoneId zone) {
+        if (type.kind() == TypeKind.BIT) {
+            return formatDefaultValue(value, type, zone);
+        }
         return value instanceof Binary binary && !new Text(binary.bytes()).isAscii()
                 ? binary.toString()
                 : SqlQuoting.quoteString(formatDefaultValue(value, type, zone));

@@ -10,7 +10,6 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
-import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.Role;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;

@@ -15,6 +15,7 @@ import io.quorate.sql.expression.Types;
 import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
@@ -153,14 +154,18 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
 
     private static AggregateFunction bindExtremum(Expression argument, int direction) {
         record Candidate(@Nullable Object key, Object value) {}
-        if (argument.getKind() == TypeKind.BIT) { Conversions.refuseBitOrYear(argument, "an argument of MIN or MAX"); }
-// MIN and MAX compare ENUM values by label, unlike ORDER BY.
+
+        // MIN and MAX compare ENUM values by label, unlike ORDER BY.
         Expression operand = argument.getKind() == TypeKind.ENUM
                 ? Conversions.toStringOf(argument, argument.type().collation())
                 : argument;
         Expression key = SortKeys.createKey(Expression.ofColumn(operand.type(), true, 0));
         Expression candidates = operand.withEvaluator((row, context) -> {
             Object value = operand.evaluate(row, context);
+            // MySQL shows such a result as a plain number.
+            if (operand.getKind() == TypeKind.BIT || Objects.equals(value, 0L)) {
+                Conversions.refuseBitOrYear(operand, "an argument of MIN or MAX");
+            }
             return value == null ? null : new Candidate(key.evaluate(new Object[] {value}, context), value);
         });
         return createReduction(

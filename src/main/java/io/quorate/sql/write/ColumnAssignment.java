@@ -84,7 +84,8 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
         if (target.kind().isNumeric() && source.coercibility() == Coercibility.HEXADECIMAL) {
             return Conversions.toNumber(source);
         }
-        return (target.kind().isString() && source.getKind().isTemporal()) || (source.getKind().isBitOrYear() && !target.kind().isNumeric())
+        return (target.kind().isString() && source.getKind().isTemporal())
+                        || (source.getKind().isBitOrYear() && !target.kind().isNumeric())
                 ? Conversions.toStringOf(source, target.collation())
                 : source;
     }

@@ -34,16 +34,16 @@ final class ListTable {
     private static final int ROWS_PER_INSERT = 1000;
 
     /** Successive migrations also make these changes in turn. None of them changes a result. */
-private static final List<String> ADDITIONAL_CHANGES = List.of(
-"COMMENT 'rewritten'",
-"DROP PRIMARY KEY, ADD PRIMARY KEY (id DESC)",
-"DROP KEY by_token, ADD UNIQUE KEY by_token (last_token, id)",
-"CONVERT TO CHARACTER SET latin1",
-"DROP PRIMARY KEY, ADD PRIMARY KEY (id), MODIFY id BIGINT UNSIGNED NOT NULL",
-"DROP KEY by_token, ADD KEY by_token (last_token DESC, tokens(8))",
-"MODIFY tokens VARCHAR(4000) CHARACTER SET utf8mb4 NOT NULL, MODIFY id BIGINT NOT NULL");
+    private static final List<String> ADDITIONAL_CHANGES = List.of(
+            "COMMENT 'rewritten'",
+            "DROP PRIMARY KEY, ADD PRIMARY KEY (id DESC)",
+            "DROP KEY by_token, ADD UNIQUE KEY by_token (last_token, id)",
+            "CONVERT TO CHARACTER SET latin1",
+            "DROP PRIMARY KEY, ADD PRIMARY KEY (id), MODIFY id BIGINT UNSIGNED NOT NULL",
+            "DROP KEY by_token, ADD KEY by_token (last_token DESC, tokens(8))",
+            "MODIFY tokens VARCHAR(4000) CHARACTER SET utf8mb4 NOT NULL, MODIFY id BIGINT NOT NULL");
 
-/** The result of one SELECT. */
+    /** The result of one SELECT. */
     record Rows(int generation, long rowCount, Map<Long, List<Long>> lists) {}
 
     private ListTable() {}
@@ -69,7 +69,8 @@ private static final List<String> ADDITIONAL_CHANGES = List.of(
                         TABLE,
                         GENERATION_PREFIX + generation,
                         formatGenerationColumn(generation + 1),
-                        formatLastTokenColumn(generation + 1), ADDITIONAL_CHANGES.get(generation % ADDITIONAL_CHANGES.size()));
+                        formatLastTokenColumn(generation + 1),
+                        ADDITIONAL_CHANGES.get(generation % ADDITIONAL_CHANGES.size()));
     }
 
     /** Appends {@code token} to each row, creating those that are absent, and returns the affected row count. */

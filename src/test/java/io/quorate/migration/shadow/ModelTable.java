@@ -1,14 +1,13 @@
 package io.quorate.migration.shadow;
-import io.quorate.schema.IndexPart;
-import io.quorate.schema.value.EnumValue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.IndexPart;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Text;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -32,7 +31,9 @@ record ModelTable(TableDefinition definition) {
     Optional<Map<Integer, String>> convertRow(ModelTable source, Map<Integer, String> row) {
         Map<Integer, String> converted = new HashMap<>();
         for (Column column : definition.columns()) {
-            String value = source.definition.findColumnById(column.id()).isEmpty() ? String.valueOf(ADDED_COLUMN_VALUE) : source.formatValue(row, column);
+            String value = source.definition.findColumnById(column.id()).isEmpty()
+                    ? String.valueOf(ADDED_COLUMN_VALUE)
+                    : source.formatValue(row, column);
             if (!acceptsValue(column, value)) {
                 return Optional.empty();
             }
@@ -44,20 +45,20 @@ record ModelTable(TableDefinition definition) {
     }
 
     /** Returns the text of a value of {@code row} for {@code target}. Only a string shows the fraction of a decimal. */
-private String formatValue(Map<Integer, String> row, Column target) {
-String value = row.get(target.id());
-int scale = definition.findColumnById(target.id()).orElseThrow().type().scale();
-return value != null && scale > 0 && target.type().kind().isText() ? value + "." + "0".repeat(scale) : value;
-}
+    private String formatValue(Map<Integer, String> row, Column target) {
+        String value = row.get(target.id());
+        int scale = definition.findColumnById(target.id()).orElseThrow().type().scale();
+        return value != null && scale > 0 && target.type().kind().isText() ? value + "." + "0".repeat(scale) : value;
+    }
 
-static boolean acceptsValue(Column column, String value) {
+    static boolean acceptsValue(Column column, String value) {
         if (value == null) {
             return column.nullable();
         }
         boolean isNumber = value.matches(column.type().unsigned() ? "\\d+" : "-?\\d+");
         return switch (column.type().kind()) {
             case ENUM -> column.type().enumValues().contains(value);
-case CHAR, VARCHAR -> value.length() <= column.type().length();
+            case CHAR, VARCHAR -> value.length() <= column.type().length();
             case SMALLINT -> isNumber && Long.parseLong(value) == (short) Long.parseLong(value);
             default -> isNumber;
         };
@@ -70,9 +71,15 @@ case CHAR, VARCHAR -> value.length() <= column.type().length();
             if (index.unique() && row.keySet().containsAll(index.columnIds())) {
                 List<String> key = new ArrayList<>(List.of(index.name()));
                 for (IndexPart part : index.parts()) {
-boolean ignoresCase = definition.findColumnById(part.columnId()).orElseThrow().type().collation().isCaseInsensitive();
-String text = row.get(part.columnId());
-String value = part.isPrefix() ? text.substring(0, Math.min(text.length(), part.prefixLength())) : text;
+                    boolean ignoresCase = definition
+                            .findColumnById(part.columnId())
+                            .orElseThrow()
+                            .type()
+                            .collation()
+                            .isCaseInsensitive();
+                    String text = row.get(part.columnId());
+                    String value =
+                            part.isPrefix() ? text.substring(0, Math.min(text.length(), part.prefixLength())) : text;
                     key.add(ignoresCase ? value.toLowerCase(Locale.ROOT) : value);
                 }
                 keys.add(key);
@@ -112,7 +119,7 @@ String value = part.isPrefix() ? text.substring(0, Math.min(text.length(), part.
         }
         return switch (column.type().kind()) {
             case ENUM -> EnumValue.of(column.type(), column.type().enumValues().indexOf(text) + 1);
-case CHAR, VARCHAR -> new Text(text.getBytes(UTF_8));
+            case CHAR, VARCHAR -> new Text(text.getBytes(UTF_8));
             case DECIMAL -> new BigDecimal(text).setScale(column.type().scale());
             default -> Long.valueOf(text);
         };

@@ -1,10 +1,10 @@
 package io.quorate.migration.shadow;
-import io.quorate.schema.IndexPart;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.IndexPart;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -19,16 +19,18 @@ import java.util.stream.IntStream;
 final class RandomLayouts {
     private static final int COLUMN_COUNT = 5;
     private static final long FIRST_TARGET_KEYSPACE_ID = 100;
-    
-/** Omits the last digit of the longest values that {@link RandomWriter} writes. */
-private static final int PREFIX_LENGTH = 27;
 
-private static final List<ColumnType> TYPES = List.of(
+    /** Omits the last digit of the longest values that {@link RandomWriter} writes. */
+    private static final int PREFIX_LENGTH = 27;
+
+    private static final List<ColumnType> TYPES = List.of(
             ColumnType.of(TypeKind.SMALLINT),
             ColumnType.INT,
             ColumnType.BIGINT,
-            ColumnType.INT.withUnsigned(true), ColumnType.ofDecimal(12, 0), ColumnType.ofDecimal(14, 2),
-ColumnType.of(TypeKind.CHAR, 40, 0).withCollation(Collation.LATIN1_SWEDISH_CI),
+            ColumnType.INT.withUnsigned(true),
+            ColumnType.ofDecimal(12, 0),
+            ColumnType.ofDecimal(14, 2),
+            ColumnType.of(TypeKind.CHAR, 40, 0).withCollation(Collation.LATIN1_SWEDISH_CI),
             ColumnType.ofVarchar(4, Collation.UTF8MB4_BIN),
             ColumnType.ofVarchar(40, Collation.UTF8MB4_BIN),
             ColumnType.ofVarchar(40, Collation.UTF8MB4_0900_AI_CI));
@@ -41,7 +43,8 @@ ColumnType.of(TypeKind.CHAR, 40, 0).withCollation(Collation.LATIN1_SWEDISH_CI),
 
     TableDefinition generateSource() {
         List<Column> columns = IntStream.range(0, COLUMN_COUNT)
-                .mapToObj(id -> Column.of(id, "c" + id, random.nextInt(8) == 0 ? generateEnumType() : generateType(), id >= 3))
+                .mapToObj(id ->
+                        Column.of(id, "c" + id, random.nextInt(8) == 0 ? generateEnumType() : generateType(), id >= 3))
                 .toList();
         List<IndexDefinition> indexes = new ArrayList<>(List.of(generatePrimaryKey(columns)));
         for (int remaining = random.nextInt(3); remaining > 0; remaining--) {
@@ -56,7 +59,8 @@ ColumnType.of(TypeKind.CHAR, 40, 0).withCollation(Collation.LATIN1_SWEDISH_CI),
         List<IndexDefinition> indexes = new ArrayList<>(source.indexes());
         boolean rewrites = random.nextInt(5) > 0;
         if (rewrites) {
-            columns.replaceAll(column -> random.nextInt(3) == 0 ? column.withType(generateTargetType(column.type())) : column);
+            columns.replaceAll(
+                    column -> random.nextInt(3) == 0 ? column.withType(generateTargetType(column.type())) : column);
             columns.replaceAll(column -> random.nextInt(6) == 0 ? column.withNullable(false) : column);
             if (random.nextInt(3) == 0) {
                 indexes.set(0, generatePrimaryKey(columns));
@@ -75,7 +79,7 @@ ColumnType.of(TypeKind.CHAR, 40, 0).withCollation(Collation.LATIN1_SWEDISH_CI),
             indexes.add(generateIndex("new", random.nextBoolean(), columns));
         }
         indexes.replaceAll(index -> removeInvalidPrefixes(index, columns));
-TableDefinition target = new TableChange(
+        TableDefinition target = new TableChange(
                         source,
                         source.withIndexes(List.of(source.primaryKey()))
                                 .withColumns(columns)
@@ -91,19 +95,20 @@ TableDefinition target = new TableChange(
     }
 
     /** The model does not convert between ENUM indexes and numbers. */
-private ColumnType generateTargetType(ColumnType source) {
-ColumnType type = generateType();
-return source.kind() == TypeKind.ENUM && type.kind().isNumeric() ? generateEnumType() : type;
-}
+    private ColumnType generateTargetType(ColumnType source) {
+        ColumnType type = generateType();
+        return source.kind() == TypeKind.ENUM && type.kind().isNumeric() ? generateEnumType() : type;
+    }
 
-/** Returns an ENUM of most of the labels that {@link RandomWriter} writes, in a random order. */
-private ColumnType generateEnumType() {
-List<String> labels = new ArrayList<>(IntStream.range(0, 1000).mapToObj(number -> "k" + number).toList());
-Collections.shuffle(labels, random);
-return ColumnType.ofEnum(labels.subList(0, 990), Collation.UTF8MB4_BIN);
-}
+    /** Returns an ENUM of most of the labels that {@link RandomWriter} writes, in a random order. */
+    private ColumnType generateEnumType() {
+        List<String> labels = new ArrayList<>(
+                IntStream.range(0, 1000).mapToObj(number -> "k" + number).toList());
+        Collections.shuffle(labels, random);
+        return ColumnType.ofEnum(labels.subList(0, 990), Collation.UTF8MB4_BIN);
+    }
 
-private IndexDefinition generatePrimaryKey(List<Column> columns) {
+    private IndexDefinition generatePrimaryKey(List<Column> columns) {
         return generateIndex(IndexDefinition.PRIMARY_NAME, true, columns.subList(0, 3));
     }
 
@@ -111,12 +116,21 @@ private IndexDefinition generatePrimaryKey(List<Column> columns) {
         List<Integer> ids = new ArrayList<>(columns.stream().map(Column::id).toList());
         Collections.shuffle(ids, random);
         List<IndexPart> parts = ids.subList(0, 1 + random.nextInt(2)).stream()
-.map(id -> new IndexPart(id, random.nextInt(4) == 0 ? PREFIX_LENGTH : 0, random.nextInt(4) == 0)).toList();
-return removeInvalidPrefixes(new IndexDefinition(IndexDefinition.UNASSIGNED, name, unique, parts, true, ""), columns);
-}
+                .map(id -> new IndexPart(id, random.nextInt(4) == 0 ? PREFIX_LENGTH : 0, random.nextInt(4) == 0))
+                .toList();
+        return removeInvalidPrefixes(
+                new IndexDefinition(IndexDefinition.UNASSIGNED, name, unique, parts, true, ""), columns);
+    }
 
-private static IndexDefinition removeInvalidPrefixes(IndexDefinition index, List<Column> columns) {
-List<Integer> longTextIds = columns.stream().filter(column -> column.type().kind().isText() && column.type().length() > PREFIX_LENGTH).map(Column::id).toList();
-return index.withParts(index.parts().stream().map(part -> longTextIds.contains(part.columnId()) ? part : new IndexPart(part.columnId(), 0, part.descending())).toList());
-}
+    private static IndexDefinition removeInvalidPrefixes(IndexDefinition index, List<Column> columns) {
+        List<Integer> longTextIds = columns.stream()
+                .filter(column -> column.type().kind().isText() && column.type().length() > PREFIX_LENGTH)
+                .map(Column::id)
+                .toList();
+        return index.withParts(index.parts().stream()
+                .map(part -> longTextIds.contains(part.columnId())
+                        ? part
+                        : new IndexPart(part.columnId(), 0, part.descending()))
+                .toList());
+    }
 }

@@ -1,7 +1,7 @@
 package io.quorate.migration.shadow;
-import io.quorate.schema.TypeKind;
 
 import io.quorate.schema.Column;
+import io.quorate.schema.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,9 +77,10 @@ final class RandomWriter {
     /** Inserts a row that can collide with {@code original} in the target, and sometimes ends the collision at once. */
     private void insertSimilarRow(Map<Integer, String> original, Column column) {
         String value = original.get(column.id());
-        boolean keepsCase = value == null || random.nextBoolean() || column.type().kind() == TypeKind.ENUM;
-Map<Integer, String> similar = replaceValue(
-                generateRow(), column, keepsCase ? value : value.toUpperCase(Locale.ROOT));
+        boolean keepsCase =
+                value == null || random.nextBoolean() || column.type().kind() == TypeKind.ENUM;
+        Map<Integer, String> similar =
+                replaceValue(generateRow(), column, keepsCase ? value : value.toUpperCase(Locale.ROOT));
         if (changeRow(null, similar) && random.nextBoolean()) {
             changeRow(random.nextBoolean() ? similar : original, null);
         }

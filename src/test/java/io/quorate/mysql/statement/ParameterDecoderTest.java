@@ -70,4 +70,10 @@ class ParameterDecoderTest {
         decoder.appendLongData(0, new byte[] {'b'});
         assertThat(decodeParameters(decoder, "00 00 08")).containsExactly(Text.of("ab"), 8L);
     }
+
+    @Test
+    void decodesNullWithoutTypes() {
+        assertThat(decodeParameters(new ParameterDecoder(1, new byte[0]), "01 00"))
+                .containsOnlyNulls();
+    }
 }
