@@ -23,14 +23,20 @@ final class CacheShard {
 
     private static final long POSITION_MASK = -1L >>> Byte.SIZE;
     private static final long NO_SLOT = -1;
+    private static final int PREFAULT_STEP_BYTES = 1 << 20;
 
     private final StampedLock lock = new StampedLock();
+    private final MemorySegment memory;
+    private final Prefaulter prefaulter;
     private final long bucketCount;
     private final MemorySegment buckets;
     private final EntryRing entries;
+    private long prefaultedBytes;
 
     /** {@code memory} must be zeroed. */
-    CacheShard(MemorySegment memory) {
+    CacheShard(MemorySegment memory, Prefaulter prefaulter) {
+        this.memory = memory;
+        this.prefaulter = prefaulter;
         bucketCount = memory.byteSize() / SHARD_BYTES_PER_BUCKET;
         buckets = memory.asSlice(0, bucketCount * BUCKET_BYTES);
         entries = new EntryRing(memory.asSlice(buckets.byteSize()));
@@ -78,6 +84,16 @@ final class CacheShard {
         }
         if (row != null && EntryRing.canHold(key, row.length)) {
             buckets.set(JAVA_LONG, findOldestSlot(key), (key.hash & ~POSITION_MASK) | entries.appendEntry(key, row));
+            prefaultAhead();
+        }
+    }
+
+    private void prefaultAhead() {
+        long usedBytes = buckets.byteSize() + entries.getAppendedBytes();
+        long targetBytes = Math.min(memory.byteSize(), (usedBytes / PREFAULT_STEP_BYTES + 2) * PREFAULT_STEP_BYTES);
+        if (targetBytes > prefaultedBytes) {
+            prefaulter.prefaultMemory(memory.asSlice(prefaultedBytes, targetBytes - prefaultedBytes));
+            prefaultedBytes = targetBytes;
         }
     }
 

@@ -34,6 +34,10 @@ final class EntryRing {
         return HEADER_BYTES + key.bytes.length + rowLength <= MAX_ENTRY_BYTES;
     }
 
+    long getAppendedBytes() {
+        return endPosition - 2 * capacity;
+    }
+
     /** Returns the position of the new entry, which must satisfy {@link #canHold}. */
     long appendEntry(RowKey key, byte[] row) {
         long position = endPosition;

@@ -15,12 +15,15 @@ public final class RowCache implements AutoCloseable {
     private static final int SHARD_COUNT = 16;
 
     private final NativeMemory memory;
+    private final Prefaulter prefaulter = new Prefaulter();
     private final CacheShard[] shards = new CacheShard[SHARD_COUNT];
 
     public RowCache(long capacityBytes) {
         memory = new NativeMemory(capacityBytes);
         long shardBytes = capacityBytes / SHARD_COUNT / NativeMemory.CACHE_LINE_BYTES * NativeMemory.CACHE_LINE_BYTES;
-        Arrays.setAll(shards, index -> new CacheShard(memory.getSegment().asSlice(index * shardBytes, shardBytes)));
+        Arrays.setAll(
+                shards,
+                index -> new CacheShard(memory.getSegment().asSlice(index * shardBytes, shardBytes), prefaulter));
     }
 
     /** Returns the row in the snapshot at {@code snapshotSequence}, or null if the cache does not know it. */
@@ -44,6 +47,7 @@ public final class RowCache implements AutoCloseable {
 
     @Override
     public void close() {
+        prefaulter.close();
         memory.close();
     }
 }
