@@ -9,19 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Changes that become visible, and later durable, atomically and in order. Only the apply thread uses it.
- *
- * <p>The changes are collected in the serialized form of a RocksDB {@code WriteBatch}, so a batch crosses JNI once
- * and accepts array ranges. RocksDB keeps that form stable, because it is also its write-ahead log format.
- */
+/** Changes that become visible, and later durable, atomically and in order. Only the apply thread uses it. */
 public final class Batch {
-    private static final int COUNT_OFFSET = Long.BYTES;
-    private static final int HEADER_BYTES = COUNT_OFFSET + Integer.BYTES;
-    private static final int DELETE_TAG = 0x4;
-    private static final int PUT_TAG = 0x5;
-    private static final int METADATA_COLUMN_FAMILY_ID = 0;
-    private static final int MAX_RETAINED_BYTES = 4 << 20;
 
     /** A change that the row cache must see; {@code row} is null for a deletion. */
     record RowWrite(RowKey key, byte @Nullable [] row) {}
@@ -29,12 +18,9 @@ public final class Batch {
     private final List<RowWrite> rowWrites = new ArrayList<>();
     private final List<Keyspace> droppedKeyspaces = new ArrayList<>();
     private final List<Runnable> afterWriteActions = new ArrayList<>();
-    private ByteWriter records = new ByteWriter();
-    private int recordCount;
+    private final BatchRecords records = new BatchRecords();
 
-    Batch() {
-        clearRecords();
-    }
+Batch() {}
 
     public void put(Keyspace keyspace, byte[] key, byte[] value) {
         put(keyspace, key, 0, key.length, value, 0, value.length);
@@ -48,9 +34,7 @@ public final class Batch {
             byte[] value,
             int valueOffset,
             int valueLength) {
-        startRecord(PUT_TAG, keyspace.getColumnFamilyId());
-        records.writeSizedBytes(key, keyOffset, keyLength);
-        records.writeSizedBytes(value, valueOffset, valueLength);
+        records.startPut(keyspace.getColumnFamilyId(), key, keyOffset, keyLength).writeSizedBytes(value, valueOffset, valueLength);
         if (keyspace.isRowCacheEnabled()) {
             addRowWrite(
                     keyspace,
@@ -66,8 +50,7 @@ public final class Batch {
     }
 
     public void delete(Keyspace keyspace, byte[] key, int keyOffset, int keyLength) {
-        startRecord(DELETE_TAG, keyspace.getColumnFamilyId());
-        records.writeSizedBytes(key, keyOffset, keyLength);
+        records.addDeletion(keyspace.getColumnFamilyId(), key, keyOffset, keyLength);
         if (keyspace.isRowCacheEnabled()) {
             addRowWrite(keyspace, key, keyOffset, keyLength, null);
         }
@@ -80,9 +63,7 @@ public final class Batch {
 
     /** Writes a replicated record, which snapshots include. Each owner uses a key prefix of its own. */
     public void putMetadata(String key, byte[] value) {
-        startRecord(PUT_TAG, METADATA_COLUMN_FAMILY_ID);
-        records.writeSizedBytes(key.getBytes(UTF_8));
-        records.writeSizedBytes(value);
+        records.putMetadata(key, value);
     }
 
     void putMetadata(String key, long value) {
@@ -92,8 +73,7 @@ public final class Batch {
     }
 
     public void deleteMetadata(String key) {
-        startRecord(DELETE_TAG, METADATA_COLUMN_FAMILY_ID);
-        records.writeSizedBytes(key.getBytes(UTF_8));
+        records.deleteMetadata(key);
     }
 
     /** Writes a node-local record. Installing a snapshot removes all of them. */
@@ -116,16 +96,10 @@ public final class Batch {
     }
 
     public int getSizeBytes() {
-        return records.length() - HEADER_BYTES;
+        return records.getSizeBytes();
     }
 
-    /** Returns the serialized records and clears them. */
-    byte[] serialize() {
-        records.setInt(COUNT_OFFSET, Integer.reverseBytes(recordCount));
-        byte[] serialized = records.toByteArray();
-        clearRecords();
-        return serialized;
-    }
+BatchRecords getRecords() { return records; }
 
     List<RowWrite> drainRowWrites() {
         return drainList(rowWrites);
@@ -143,21 +117,5 @@ public final class Batch {
         List<T> drained = List.copyOf(list);
         list.clear();
         return drained;
-    }
-
-    private void startRecord(int tag, int columnFamilyId) {
-        recordCount++;
-        records.writeByte(tag);
-        records.writeVarInt(columnFamilyId);
-    }
-
-    private void clearRecords() {
-        if (records.length() > MAX_RETAINED_BYTES) {
-            records = new ByteWriter();
-        }
-        recordCount = 0;
-        records.reset();
-        records.writeLong(0);
-        records.writeInt(0);
     }
 }

@@ -44,13 +44,11 @@ final class Database extends ReferenceCounted {
 
     static final String APPLIED_INDEX_KEY = "applied-index";
 
-    private static final Logger LOG = LoggerFactory.getLogger(Database.class);
-    private static final Duration SPACE_POLL_INTERVAL = Duration.ofMillis(100);
-    private static final Duration SPACE_TIMEOUT = Duration.ofMinutes(1);
 
     private final Path directory;
     private final RocksOptions options;
     private final RocksDB rocksDb;
+private final BatchWriter writer;
     private final RowCache rowCache;
     // Read without a lock. Changed under the monitor, which is held during manifest writes.
     private final Map<KeyspaceName, Keyspace> keyspaces = new ConcurrentHashMap<>();
@@ -62,6 +60,7 @@ final class Database extends ReferenceCounted {
         this.directory = directory;
         this.options = options;
         this.rocksDb = rocksDb;
+writer = new BatchWriter(rocksDb, options.getWriteOptions());
         this.rowCache = rowCache;
     }
 
@@ -111,6 +110,8 @@ final class Database extends ReferenceCounted {
             keyspaces.put(names.get(i), new Keyspace(this, names.get(i), handles.get(i)));
         }
     }
+
+    BatchWriter getWriter() { return writer; }
 
     RocksDB getRocksDb() {
         return rocksDb;
@@ -184,43 +185,13 @@ final class Database extends ReferenceCounted {
     }
 
     void write(Batch batch) {
-        try (WriteBatch writeBatch = new WriteBatch(batch.serialize())) {
-            writeWhenSpaceAllows(writeBatch);
-        } catch (RocksDBException e) {
-            throw new StoreException("cannot write to " + this, e);
-        }
+writer.writeRecords(batch.getRecords());
         long sequence = rocksDb.getLatestSequenceNumber();
         for (Batch.RowWrite write : batch.drainRowWrites()) {
             rowCache.recordWrite(write.key(), write.row(), sequence);
         }
     }
 
-    /** After a flush runs out of space, RocksDB rejects whole batches until it has found space and flushed again. */
-    private void writeWhenSpaceAllows(WriteBatch writeBatch) throws RocksDBException {
-        for (Duration waited = Duration.ZERO; ; waited = waited.plus(SPACE_POLL_INTERVAL)) {
-            try {
-                rocksDb.write(options.getWriteOptions(), writeBatch);
-                return;
-            } catch (RocksDBException e) {
-                if (e.getStatus() == null
-                        || e.getStatus().getSubCode() != Status.SubCode.NoSpace
-                        || waited.compareTo(SPACE_TIMEOUT) >= 0) {
-                    throw e;
-                }
-                if (waited.isZero()) {
-                    LOG.warn("apply waits up to {} s for disk space: {}", SPACE_TIMEOUT.toSeconds(), e.getMessage());
-                }
-                sleepUninterruptibly(SPACE_POLL_INTERVAL);
-            }
-        }
-    }
-
-    /** Parking is not enough, because every queued batch unparks the apply thread. */
-    private static void sleepUninterruptibly(Duration duration) {
-        new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, duration.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
-    }
 
     /**
      * Makes every batch that was written before this call durable. {@code RocksDB.flush} is atomic only for the column

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.Optional;
 import io.quorate.schema.ByteReader;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,7 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
         Database database = Database.open(directory, options, cache);
         try {
             checkFormatVersion(database);
+Optional.ofNullable(database.readMetadata(BatchWriter.REDO_KEY)).ifPresent(database.getWriter()::completeInterruptedBatch);
             SessionResults sessions = new SessionResults(database);
             return new Generation(database, new Tables(database), sessions);
         } catch (RuntimeException e) {

@@ -140,14 +140,12 @@ public final class Store implements AutoCloseable {
 
     /** Flushes, and hard-links the files into {@code target}, which must not exist. Blocks the caller, but not apply. */
     public StoreCheckpoint createCheckpoint(Path target) {
-        return callDatabase(database -> {
+        return callDatabase(database -> database.getWriter().callWithAtomicWrites(() -> {
             try (Checkpoint checkpoint = Checkpoint.create(database.getRocksDb())) {
                 checkpoint.createCheckpoint(target.toString());
                 return new StoreCheckpoint(target);
             } catch (RocksDBException e) {
-                throw new StoreException("cannot create a checkpoint in " + target, e);
-            }
-        });
+                throw new StoreException("cannot create a checkpoint in " + target, e); } }));
     }
 
     /** Checks and prepares {@code source}, a durable copy of a checkpoint on the store's file system. Blocks. */

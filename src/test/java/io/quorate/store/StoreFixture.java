@@ -91,7 +91,11 @@ public final class StoreFixture implements AutoCloseable {
     /** Loses everything that is not flushed. */
     public void crashAndReopen() {
         store.close();
-        store = Store.open(directory, StoreOptions.SMALL);
+reopenStore();
+}
+
+void reopenStore() {
+store = Store.open(directory, StoreOptions.SMALL);
     }
 
     public void replayLog() {

@@ -174,7 +174,7 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         for (CommittedBatch batch = oldest;
                 batch != null
                         && byteCount < MAX_WRITE_BYTES
-                        && outcomes.size() < MAX_COMMITS_PER_WRITE
+                        && (outcomes.size() < MAX_COMMITS_PER_WRITE || outcomes.getLast().commit().acknowledged())
                         && isDue(batch, dueNanos);
                 batch = batches.peek()) {
             index = applyBatch(batch, index);

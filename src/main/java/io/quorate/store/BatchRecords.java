@@ -1,0 +1,100 @@
+package io.quorate.store;
+
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/**
+ * Changes in the serialized form of a RocksDB {@code WriteBatch}, so that they cross JNI once and can be array ranges.
+ * RocksDB keeps that form stable, because it is also its write-ahead log format. Not thread-safe.
+ */
+final class BatchRecords {
+    private static final int METADATA_COLUMN_FAMILY_ID = 0;
+    private static final int COUNT_OFFSET = Long.BYTES;
+    private static final int HEADER_BYTES = COUNT_OFFSET + Integer.BYTES;
+    private static final int DELETE_TAG = 0x4;
+    private static final int PUT_TAG = 0x5;
+    private static final int MAX_RETAINED_BYTES = 4 << 20;
+
+    private ByteWriter records = new ByteWriter();
+    private int recordCount;
+
+    BatchRecords() {
+        clearRecords();
+    }
+
+    /** Returns the writer to which the caller must append the value with its size. */
+    ByteWriter startPut(int columnFamilyId, byte[] key, int keyOffset, int keyLength) {
+        startRecord(PUT_TAG, columnFamilyId, key, keyOffset, keyLength);
+        return records;
+    }
+
+    void addDeletion(int columnFamilyId, byte[] key, int keyOffset, int keyLength) {
+        startRecord(DELETE_TAG, columnFamilyId, key, keyOffset, keyLength);
+    }
+
+    void putMetadata(String key, byte[] value) {
+        byte[] encodedKey = key.getBytes(UTF_8);
+        startPut(METADATA_COLUMN_FAMILY_ID, encodedKey, 0, encodedKey.length).writeSizedBytes(value);
+    }
+
+    void deleteMetadata(String key) {
+        byte[] encodedKey = key.getBytes(UTF_8);
+        addDeletion(METADATA_COLUMN_FAMILY_ID, encodedKey, 0, encodedKey.length);
+    }
+
+    int getRecordCount() {
+        return recordCount;
+    }
+
+    int getSizeBytes() {
+        return records.length() - HEADER_BYTES;
+    }
+
+    /**
+     * Appends each record to one of {@code targets}, chosen by its key, so that the changes of a key stay in order. The
+     * last byte of the key is ignored, which keeps consecutive keys together.
+     */
+    void distributeRecords(List<BatchRecords> targets) {
+        byte[] array = records.array();
+        for (ByteReader reader = new ByteReader(array, HEADER_BYTES, getSizeBytes()); reader.hasRemaining(); ) {
+            int start = reader.position();
+            int tag = reader.readByte();
+            reader.readVarInt();
+            int keyLength = reader.readVarInt();
+            int hash = Hashing.komihash5_0().hashBytesToInt(array, reader.skip(keyLength), Math.max(0, keyLength - 1));
+            if (tag == PUT_TAG) {
+                reader.skip(reader.readVarInt());
+            }
+            BatchRecords target = targets.get(Math.floorMod(hash, targets.size()));
+            target.records.writeBytes(array, start, reader.position() - start);
+            target.recordCount++;
+        }
+    }
+
+    /** Returns the serialized records and clears them. */
+    byte[] drainBytes() {
+        records.setInt(COUNT_OFFSET, Integer.reverseBytes(recordCount));
+        byte[] serialized = records.toByteArray();
+        clearRecords();
+        return serialized;
+    }
+
+    private void startRecord(int tag, int columnFamilyId, byte[] key, int keyOffset, int keyLength) {
+        recordCount++;
+        records.writeByte(tag);
+        records.writeVarInt(columnFamilyId);
+        records.writeSizedBytes(key, keyOffset, keyLength);
+    }
+
+    private void clearRecords() {
+        if (records.length() > MAX_RETAINED_BYTES) {
+            records = new ByteWriter();
+        }
+        recordCount = 0;
+        records.reset();
+        records.writeLong(0);
+        records.writeInt(0);
+    }
+}

@@ -1,0 +1,157 @@
+package io.quorate.store;
+
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDB;
+import java.util.concurrent.ExecutorService;
+import java.util.Collections;
+import java.util.concurrent.Executors;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import java.util.function.Supplier;
+import org.rocksdb.WriteOptions;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.RocksDBException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+/**
+ * Writes batches to the memtables, large ones with several threads (journal/parallel-apply.md). One thread at a time
+ * may write.
+ *
+ * <p>RocksDB can start a flush between the partitions of a batch. A redo record with the whole batch therefore exists
+ * while they are written, and {@link #completeInterruptedBatch} writes it again if a flush has made it durable.
+ */
+final class BatchWriter {
+    static final String REDO_KEY = "redo-batch";
+static final int WRITER_COUNT = 3;
+
+    private static final Logger LOG = LoggerFactory.getLogger(BatchWriter.class);
+    private static final Duration SPACE_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration SPACE_TIMEOUT = Duration.ofMinutes(1);
+
+    /** About a millisecond of work, so that only a backlog pays for waking other threads. */
+    private static final int MIN_PARALLEL_RECORD_COUNT = 384;
+
+    private static final int MAX_PARALLEL_BYTES = 8 << 20;
+    private static final int MAX_PARALLEL_BYTES_PER_RECORD = 1 << 10;
+private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+
+    /** The caller's small partition occupies RocksDB while the other writers wake, so that theirs form one write group. */
+    private static final int SHARES_PER_WRITER = 4;
+
+    private static final ExecutorService WRITERS = Executors.newCachedThreadPool(Thread.ofPlatform().name("apply-writer").daemon().factory());
+
+    private final RocksDB rocksDb;
+    private final WriteOptions options;
+    private final BatchRecords ownPartition = new BatchRecords();
+    private final List<BatchRecords> writerPartitions = Stream.generate(BatchRecords::new).limit(WRITER_COUNT).toList();
+    private final List<BatchRecords> shares = Stream.concat(Stream.of(ownPartition), Collections.nCopies(SHARES_PER_WRITER, writerPartitions).stream().flatMap(List::stream)).toList();
+    private final ReadWriteLock atomicityLock = new ReentrantReadWriteLock();
+
+    BatchWriter(RocksDB rocksDb, WriteOptions options) {
+        this.rocksDb = rocksDb;
+        this.options = options;
+    }
+
+    /** Writes the value of the redo record that a database has when it is opened. Must precede other reads. */
+    void completeInterruptedBatch(byte[] serialized) {
+        // A drop is durable at once, so the batch can name keyspaces that no longer exist.
+        try (WriteBatch batch = new WriteBatch(serialized);
+                WriteOptions redoOptions = new WriteOptions(options).setIgnoreMissingColumnFamilies(true)) {
+            batch.delete(REDO_KEY.getBytes(UTF_8));
+            rocksDb.write(redoOptions, batch);
+} catch (RocksDBException e) { throw createFailure(e); }
+    }
+
+    /** Runs {@code action} while every batch is one write, so that what it flushes needs no redo. Thread-safe. */
+    <T> T callWithAtomicWrites(Supplier<T> action) {
+        atomicityLock.readLock().lock();
+        try {
+            return action.get();
+        } finally {
+            atomicityLock.readLock().unlock();
+        }
+    }
+
+    /** Writes and clears {@code records}. A snapshot must not be taken during the call. */
+    void writeRecords(BatchRecords records) {
+        boolean isWorthPartitioning = records.getRecordCount() >= MIN_PARALLEL_RECORD_COUNT
+                && records.getSizeBytes() <= Math.min(MAX_PARALLEL_BYTES, (long) records.getRecordCount() * MAX_PARALLEL_BYTES_PER_RECORD)
+                && PROCESSOR_COUNT > WRITER_COUNT;
+        if (!isWorthPartitioning || !atomicityLock.writeLock().tryLock()) {
+            writeAtomically(records);
+            return;
+        }
+        try {
+            writePartitions(records);
+        } finally {
+            atomicityLock.writeLock().unlock();
+        }
+    }
+
+    private void writePartitions(BatchRecords records) {
+        records.distributeRecords(shares);
+        records.putMetadata(REDO_KEY, records.drainBytes());
+        writeAtomically(records);
+        CompletableFuture<?> concurrentWrites = CompletableFuture.allOf(writerPartitions.stream()
+                .map(partition -> CompletableFuture.runAsync(() -> writeAtomically(partition), WRITERS))
+                .toArray(CompletableFuture<?>[]::new));
+        try {
+            writeAtomically(ownPartition);
+        } finally {
+            awaitWrites(concurrentWrites);
+        }
+        records.deleteMetadata(REDO_KEY);
+        writeAtomically(records);
+    }
+
+    private static void awaitWrites(CompletableFuture<?> writes) {
+        try {
+            writes.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof StoreException cause ? cause : e;
+        }
+    }
+
+    private void writeAtomically(BatchRecords records) {
+        try (WriteBatch batch = new WriteBatch(records.drainBytes())) {
+            writeWhenSpaceAllows(batch);
+        } catch (RocksDBException e) {
+            throw createFailure(e); } }
+
+private StoreException createFailure(RocksDBException cause) { return new StoreException("cannot write to the store in " + rocksDb.getName(), cause); }
+
+    /** After a flush runs out of space, RocksDB rejects whole batches until it has found space and flushed again. */
+    private void writeWhenSpaceAllows(WriteBatch writeBatch) throws RocksDBException {
+        for (Duration waited = Duration.ZERO; ; waited = waited.plus(SPACE_POLL_INTERVAL)) {
+            try {
+                rocksDb.write(options, writeBatch);
+                return;
+            } catch (RocksDBException e) {
+                if (e.getStatus() == null
+                        || e.getStatus().getSubCode() != Status.SubCode.NoSpace
+                        || waited.compareTo(SPACE_TIMEOUT) >= 0) {
+                    throw e;
+                }
+                if (waited.isZero()) {
+                    LOG.warn("apply waits up to {} s for disk space: {}", SPACE_TIMEOUT.toSeconds(), e.getMessage());
+                }
+                sleepUninterruptibly(SPACE_POLL_INTERVAL);
+            }
+        }
+    }
+
+    /** Parking is not enough, because every queued batch unparks the apply thread. */
+    private static void sleepUninterruptibly(Duration duration) {
+        new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, duration.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+}
