@@ -29,7 +29,7 @@ import io.quorate.node.replica.ReplicationDriver;
 import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.node.snapshot.SnapshotServer;
 import io.quorate.node.sql.SqlListener;
-import io.quorate.node.warmup.WritePathWarmUp;
+import io.quorate.node.warmup.WarmUp;
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.OperationResult;
@@ -145,21 +145,21 @@ public final class Node implements AutoCloseable {
                     "schedule threads",
                     BackgroundScheduler.ADJUSTMENT_INTERVAL,
                     new BackgroundScheduler()::adjustThreads));
-            startWarmUp();
+            startWarmUp(!migrations.hasUnfinishedMigration());
         } else {
             store.lowerCompactionPriority();
         }
     }
 
-    private void startWarmUp() {
+    private void startWarmUp(boolean includesMigrations) {
         Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
-                WritePathWarmUp.runWarmUp(options.getDataDirectory().getWarmUpDirectory());
+                WarmUp.runWarmUp(options.getDataDirectory().getWarmUpDirectory(), includesMigrations);
                 Authenticator.runWarmUp();
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             } catch (SqlException | StoreException e) {
-                LOG.warn("cannot warm up the write path: {}", e.getMessage());
+                LOG.warn("cannot complete the warm-up: {}", e.getMessage());
             }
         });
         resources.register(() -> {

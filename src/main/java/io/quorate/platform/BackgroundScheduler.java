@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +35,12 @@ public final class BackgroundScheduler {
             "warm-up",
             SchedulingClass.BATCH,
             "rocksdb:high",
-            SchedulingClass.NORMAL,
+            SchedulingClass.BULK,
             "C2 CompilerThre",
-            SchedulingClass.NORMAL);
+            SchedulingClass.BULK);
+
+    private static final Set<String> BULK_THREAD_NAMES =
+            Set.of("apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre");
 
     private static final double MIN_SPARE_SHARE = 0.12;
     private static final int SPARE_INTERVALS_BEFORE_IDLE_CLASS = 3;
@@ -46,6 +50,7 @@ public final class BackgroundScheduler {
 
     private static volatile boolean usesIdleClass;
 
+    private final boolean hasOperatorPriority = SchedulingClass.readNiceValue() != 0;
     private final boolean canLeaveIdleClass = probePermission();
     private Map<Path, Integer> classificationCounts = Map.of();
     private SpareTime lastSpareTime = new SpareTime(0, 0);
@@ -59,6 +64,11 @@ public final class BackgroundScheduler {
         });
     }
 
+    /** Returns whether the background threads currently get spare processor time only. */
+    public static boolean usesIdleClass() {
+        return usesIdleClass;
+    }
+
     /** Linux sometimes runs a thread of the idle class ahead of a waiting one, and then until the next tick. */
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
     public static void yieldIfIdleClass() {
@@ -67,8 +77,11 @@ public final class BackgroundScheduler {
         }
     }
 
-    /** Must be called every {@link #ADJUSTMENT_INTERVAL}. */
+    /** Must be called every {@link #ADJUSTMENT_INTERVAL}. Does nothing in a process that was started with a nice value. */
     public void adjustThreads() {
+        if (hasOperatorPriority) {
+            return;
+        }
 
         try {
             boolean hasSpareTime = canLeaveIdleClass && measureSpareTime();
@@ -116,10 +129,15 @@ public final class BackgroundScheduler {
 
     /** Also resets the other threads, because a thread inherits the class of its creator. */
     private static void classifyThread(Path thread) throws IOException {
-        SchedulingClass saturatedClass =
-                SATURATED_CLASSES.get(Files.readString(thread.resolve("comm")).strip());
-        SchedulingClass selected =
-                saturatedClass == null ? SchedulingClass.NORMAL : usesIdleClass ? SchedulingClass.IDLE : saturatedClass;
-        selected.applyTo(Long.parseLong(thread.toFile().getName()));
+        selectClass(Files.readString(thread.resolve("comm")).strip())
+                .applyTo(Long.parseLong(thread.toFile().getName()));
+    }
+
+    private static SchedulingClass selectClass(String threadName) {
+        SchedulingClass saturatedClass = SATURATED_CLASSES.get(threadName);
+        if (saturatedClass == null) {
+            return BULK_THREAD_NAMES.contains(threadName) ? SchedulingClass.BULK : SchedulingClass.NORMAL;
+        }
+        return usesIdleClass ? SchedulingClass.IDLE : saturatedClass;
     }
 }

@@ -11,12 +11,13 @@ import java.util.Map;
 
 /** The scheduling attributes of a thread. The JVM does not pass its own priorities to Linux. */
 enum SchedulingClass {
-    NORMAL(0, 0, 0),
+    /** From Linux 6.12 on, a waking thread preempts those with a longer time slice. */
+    NORMAL(0, 0, 500_000),
 
-    /**
-     * A small share of a contended processor. From Linux 6.12 on, the long time slice also lets ordinary threads
-     * preempt the thread as soon as they wake.
-     */
+    /** A full share of the processor, in long bursts that other threads may interrupt. */
+    BULK(0, 0, 10_000_000),
+
+    /** A small share of a contended processor. */
     BATCH(3, 10, 20_000_000),
 
     /** Only the time that no other thread needs. The nice value makes {@link SpareTime} count that time as spare. */
@@ -46,6 +47,11 @@ enum SchedulingClass {
         this.policy = policy;
         this.nice = nice;
         this.timeSliceNanos = timeSliceNanos;
+    }
+
+    /** Returns the nice value of the current thread, or -1 on another operating system. */
+    static int readNiceValue() {
+        return new LinuxFunction("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT)).call(0);
     }
 
     /** Returns false if the system has no such class or the process lacks the permission. */

@@ -1,7 +1,5 @@
 package io.quorate.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.quorate.schema.ByteWriter;
 import io.quorate.store.cache.RowKey;
 import java.util.ArrayList;
@@ -20,7 +18,7 @@ public final class Batch {
     private final List<Runnable> afterWriteActions = new ArrayList<>();
     private final BatchRecords records = new BatchRecords();
 
-Batch() {}
+    Batch() {}
 
     public void put(Keyspace keyspace, byte[] key, byte[] value) {
         put(keyspace, key, 0, key.length, value, 0, value.length);
@@ -34,7 +32,8 @@ Batch() {}
             byte[] value,
             int valueOffset,
             int valueLength) {
-        records.startPut(keyspace.getColumnFamilyId(), key, keyOffset, keyLength).writeSizedBytes(value, valueOffset, valueLength);
+        records.startPut(keyspace.getColumnFamilyId(), key, keyOffset, keyLength)
+                .writeSizedBytes(value, valueOffset, valueLength);
         if (keyspace.isRowCacheEnabled()) {
             addRowWrite(
                     keyspace,
@@ -99,7 +98,9 @@ Batch() {}
         return records.getSizeBytes();
     }
 
-BatchRecords getRecords() { return records; }
+    BatchRecords getRecords() {
+        return records;
+    }
 
     List<RowWrite> drainRowWrites() {
         return drainList(rowWrites);

@@ -1,10 +1,12 @@
 package io.quorate.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * Changes in the serialized form of a RocksDB {@code WriteBatch}, so that they cross JNI once and can be array ranges.
  * RocksDB keeps that form stable, because it is also its write-ahead log format. Not thread-safe.

@@ -1,25 +1,27 @@
 package io.quorate.store;
 
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.stream.Stream;
-import org.rocksdb.RocksDB;
-import java.util.concurrent.ExecutorService;
-import java.util.Collections;
-import java.util.concurrent.Executors;
-import org.rocksdb.Status;
-import org.slf4j.Logger;
-import java.util.function.Supplier;
-import org.rocksdb.WriteOptions;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.RocksDBException;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Writes batches to the memtables, large ones with several threads (journal/parallel-apply.md). One thread at a time
  * may write.
@@ -29,7 +31,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
  */
 final class BatchWriter {
     static final String REDO_KEY = "redo-batch";
-static final int WRITER_COUNT = 3;
+    static final int WRITER_COUNT = 3;
 
     private static final Logger LOG = LoggerFactory.getLogger(BatchWriter.class);
     private static final Duration SPACE_POLL_INTERVAL = Duration.ofMillis(100);
@@ -40,18 +42,24 @@ static final int WRITER_COUNT = 3;
 
     private static final int MAX_PARALLEL_BYTES = 8 << 20;
     private static final int MAX_PARALLEL_BYTES_PER_RECORD = 1 << 10;
-private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+    private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
     /** The caller's small partition occupies RocksDB while the other writers wake, so that theirs form one write group. */
     private static final int SHARES_PER_WRITER = 4;
 
-    private static final ExecutorService WRITERS = Executors.newCachedThreadPool(Thread.ofPlatform().name("apply-writer").daemon().factory());
+    private static final ExecutorService WRITERS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("apply-writer").daemon().factory());
 
     private final RocksDB rocksDb;
     private final WriteOptions options;
     private final BatchRecords ownPartition = new BatchRecords();
-    private final List<BatchRecords> writerPartitions = Stream.generate(BatchRecords::new).limit(WRITER_COUNT).toList();
-    private final List<BatchRecords> shares = Stream.concat(Stream.of(ownPartition), Collections.nCopies(SHARES_PER_WRITER, writerPartitions).stream().flatMap(List::stream)).toList();
+    private final List<BatchRecords> writerPartitions =
+            Stream.generate(BatchRecords::new).limit(WRITER_COUNT).toList();
+    private final List<BatchRecords> shares = Stream.concat(
+                    Stream.of(ownPartition),
+                    Collections.nCopies(SHARES_PER_WRITER, writerPartitions).stream()
+                            .flatMap(List::stream))
+            .toList();
     private final ReadWriteLock atomicityLock = new ReentrantReadWriteLock();
 
     BatchWriter(RocksDB rocksDb, WriteOptions options) {
@@ -66,7 +74,9 @@ private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcess
                 WriteOptions redoOptions = new WriteOptions(options).setIgnoreMissingColumnFamilies(true)) {
             batch.delete(REDO_KEY.getBytes(UTF_8));
             rocksDb.write(redoOptions, batch);
-} catch (RocksDBException e) { throw createFailure(e); }
+        } catch (RocksDBException e) {
+            throw createFailure(e);
+        }
     }
 
     /** Runs {@code action} while every batch is one write, so that what it flushes needs no redo. Thread-safe. */
@@ -82,7 +92,8 @@ private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcess
     /** Writes and clears {@code records}. A snapshot must not be taken during the call. */
     void writeRecords(BatchRecords records) {
         boolean isWorthPartitioning = records.getRecordCount() >= MIN_PARALLEL_RECORD_COUNT
-                && records.getSizeBytes() <= Math.min(MAX_PARALLEL_BYTES, (long) records.getRecordCount() * MAX_PARALLEL_BYTES_PER_RECORD)
+                && records.getSizeBytes()
+                        <= Math.min(MAX_PARALLEL_BYTES, (long) records.getRecordCount() * MAX_PARALLEL_BYTES_PER_RECORD)
                 && PROCESSOR_COUNT > WRITER_COUNT;
         if (!isWorthPartitioning || !atomicityLock.writeLock().tryLock()) {
             writeAtomically(records);
@@ -123,9 +134,13 @@ private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcess
         try (WriteBatch batch = new WriteBatch(records.drainBytes())) {
             writeWhenSpaceAllows(batch);
         } catch (RocksDBException e) {
-            throw createFailure(e); } }
+            throw createFailure(e);
+        }
+    }
 
-private StoreException createFailure(RocksDBException cause) { return new StoreException("cannot write to the store in " + rocksDb.getName(), cause); }
+    private StoreException createFailure(RocksDBException cause) {
+        return new StoreException("cannot write to the store in " + rocksDb.getName(), cause);
+    }
 
     /** After a flush runs out of space, RocksDB rejects whole batches until it has found space and flushed again. */
     private void writeWhenSpaceAllows(WriteBatch writeBatch) throws RocksDBException {
@@ -153,5 +168,4 @@ private StoreException createFailure(RocksDBException cause) { return new StoreE
                 .completeOnTimeout(true, duration.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }
-
 }

@@ -8,17 +8,14 @@ import io.quorate.schema.ByteReader;
 import io.quorate.store.cache.RowCache;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -30,9 +27,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One open RocksDB directory. Its default column family holds the metadata records. Thread-safe for callers that hold
@@ -44,11 +38,10 @@ final class Database extends ReferenceCounted {
 
     static final String APPLIED_INDEX_KEY = "applied-index";
 
-
     private final Path directory;
     private final RocksOptions options;
     private final RocksDB rocksDb;
-private final BatchWriter writer;
+    private final BatchWriter writer;
     private final RowCache rowCache;
     // Read without a lock. Changed under the monitor, which is held during manifest writes.
     private final Map<KeyspaceName, Keyspace> keyspaces = new ConcurrentHashMap<>();
@@ -60,7 +53,7 @@ private final BatchWriter writer;
         this.directory = directory;
         this.options = options;
         this.rocksDb = rocksDb;
-writer = new BatchWriter(rocksDb, options.getWriteOptions());
+        writer = new BatchWriter(rocksDb, options.getWriteOptions());
         this.rowCache = rowCache;
     }
 
@@ -111,7 +104,9 @@ writer = new BatchWriter(rocksDb, options.getWriteOptions());
         }
     }
 
-    BatchWriter getWriter() { return writer; }
+    BatchWriter getWriter() {
+        return writer;
+    }
 
     RocksDB getRocksDb() {
         return rocksDb;
@@ -185,13 +180,12 @@ writer = new BatchWriter(rocksDb, options.getWriteOptions());
     }
 
     void write(Batch batch) {
-writer.writeRecords(batch.getRecords());
+        writer.writeRecords(batch.getRecords());
         long sequence = rocksDb.getLatestSequenceNumber();
         for (Batch.RowWrite write : batch.drainRowWrites()) {
             rowCache.recordWrite(write.key(), write.row(), sequence);
         }
     }
-
 
     /**
      * Makes every batch that was written before this call durable. {@code RocksDB.flush} is atomic only for the column

@@ -1,9 +1,9 @@
 package io.quorate.store;
 
-import java.util.Optional;
 import io.quorate.schema.ByteReader;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
@@ -19,7 +19,8 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
         Database database = Database.open(directory, options, cache);
         try {
             checkFormatVersion(database);
-Optional.ofNullable(database.readMetadata(BatchWriter.REDO_KEY)).ifPresent(database.getWriter()::completeInterruptedBatch);
+            Optional.ofNullable(database.readMetadata(BatchWriter.REDO_KEY))
+                    .ifPresent(database.getWriter()::completeInterruptedBatch);
             SessionResults sessions = new SessionResults(database);
             return new Generation(database, new Tables(database), sessions);
         } catch (RuntimeException e) {

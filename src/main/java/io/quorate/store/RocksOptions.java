@@ -28,7 +28,8 @@ final class RocksOptions implements AutoCloseable {
     private static final int MAX_MEMTABLE_FILTER_COUNT = 128;
 
     private final BloomFilter bloomFilter = new BloomFilter(10);
-    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+    private final WriteOptions writeOptions =
+            new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
     private final WriteBufferManager writeBufferManager;
     private final SstFileManager fileManager = createFileManager();
     private final DBOptions databaseOptions;
@@ -44,7 +45,8 @@ final class RocksOptions implements AutoCloseable {
         keyspaceOptions = createKeyspaceOptions(options)
                 .setTableFormatConfig(createTableConfig(cache).setFilterPolicy(bloomFilter));
         writeOptimizedOptions = new ColumnFamilyOptions(keyspaceOptions)
-                .setMemTableConfig(new VectorMemTableConfig()).setBottommostCompressionType(CompressionType.NO_COMPRESSION)
+                .setMemTableConfig(new VectorMemTableConfig())
+                .setBottommostCompressionType(CompressionType.NO_COMPRESSION)
                 .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(cache))
                 .setLevel0FileNumCompactionTrigger(16);
         // About 8 bits for each row of 200 bytes.
@@ -76,12 +78,14 @@ final class RocksOptions implements AutoCloseable {
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
                 // The partitions of a batch wait for each other for too long to spin.
-.setEnableWriteThreadAdaptiveYield(false)
-.setMaxWriteBatchGroupSizeBytes(64 * MIB)
+                .setEnableWriteThreadAdaptiveYield(false)
+                .setMaxWriteBatchGroupSizeBytes(64 * MIB)
                 // Otherwise the reader that releases an obsolete file last also deletes it.
                 .setAvoidUnnecessaryBlockingIO(true)
                 // Incremental writeback bounds the dirty data that an fsync of the log can queue behind.
-                .setBytesPerSync(MIB / 4).setStrictBytesPerSync(true).setWritableFileMaxBufferSize(MIB / 4)
+                .setBytesPerSync(MIB / 4)
+                .setStrictBytesPerSync(true)
+                .setWritableFileMaxBufferSize(MIB / 4)
                 .setMaxBackgroundJobs(options.backgroundThreadCount())
                 .setMaxFileOpeningThreads(options.backgroundThreadCount())
                 .setAllowFAllocate(false)
@@ -99,7 +103,8 @@ final class RocksOptions implements AutoCloseable {
                 .setArenaBlockSize(memtableBytes / 256)
                 .setMaxWriteBufferNumber(8)
                 // The last level holds nine tenths of the data, and the others are soon rewritten.
-.setCompressionType(CompressionType.NO_COMPRESSION).setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setOptimizeFiltersForHits(true)
                 .setLevel0SlowdownWritesTrigger(40)
                 .setLevel0StopWritesTrigger(60);

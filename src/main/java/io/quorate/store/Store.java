@@ -145,7 +145,9 @@ public final class Store implements AutoCloseable {
                 checkpoint.createCheckpoint(target.toString());
                 return new StoreCheckpoint(target);
             } catch (RocksDBException e) {
-                throw new StoreException("cannot create a checkpoint in " + target, e); } }));
+                throw new StoreException("cannot create a checkpoint in " + target, e);
+            }
+        }));
     }
 
     /** Checks and prepares {@code source}, a durable copy of a checkpoint on the store's file system. Blocks. */

@@ -1,18 +1,19 @@
 package io.quorate.store;
 
-import org.junit.jupiter.api.Timeout;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.Arrays;
-import java.nio.file.Path;
-import io.quorate.schema.value.Text;
-import io.quorate.schema.codec.RowCodec;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.value.Text;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Every batch here is large enough to be partitioned, and rewrites all rows with its log index as the category. */
 class ParallelWriteTest {
@@ -26,7 +27,8 @@ class ParallelWriteTest {
     void recoversWholeBatchesFromFlushesThatStartDuringWrites() {
         assumeTrue(Runtime.getRuntime().availableProcessors() > BatchWriter.WRITER_COUNT, "too few processors");
         try (StoreFixture fixture = new StoreFixture(directory.resolve("store"))) {
-            StoreCheckpoint files = new StoreCheckpoint(Path.of(fixture.getStore().getGeneration().database().getRocksDb().getName()));
+            StoreCheckpoint files = new StoreCheckpoint(Path.of(
+                    fixture.getStore().getGeneration().database().getRocksDb().getName()));
             for (int redoCount = 0; redoCount < 3; ) {
                 writeDuring(fixture, fixture.getStore()::flush);
                 fixture.getStore().close();
@@ -49,14 +51,16 @@ class ParallelWriteTest {
 
                 writeDuring(fixture, () -> fixture.getStore().createCheckpoint(target));
 
-                assertThat(new StoreCheckpoint(target).readMetadata(BatchWriter.REDO_KEY)).isNull();
+                assertThat(new StoreCheckpoint(target).readMetadata(BatchWriter.REDO_KEY))
+                        .isNull();
             }
         }
     }
 
     private static void writeDuring(StoreFixture fixture, Runnable action) {
         rewriteRows(fixture);
-        CompletableFuture<?> running = CompletableFuture.runAsync(action, CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS));
+        CompletableFuture<?> running =
+                CompletableFuture.runAsync(action, CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS));
         while (!running.isDone()) {
             rewriteRows(fixture);
         }
@@ -69,14 +73,17 @@ class ParallelWriteTest {
         WriteEntryBuilder entry = fixture.startWrite(0);
         for (int row = 0; row < ROW_COUNT; row++) {
             byte[] intermediate = codec.encodeRow(createRow(row, -1));
-            entry.addRowChange(previousIndex == 1 ? null : codec.encodeRow(createRow(row, previousIndex)), intermediate);
+            entry.addRowChange(
+                    previousIndex == 1 ? null : codec.encodeRow(createRow(row, previousIndex)), intermediate);
             entry.addRowChange(intermediate, codec.encodeRow(createRow(row, previousIndex + 1)));
         }
         assertThat(fixture.applyPayload(entry.build(null))).isEqualTo(ApplyResult.APPLIED);
     }
 
     private static List<String> listRows(long logIndex) {
-        return IntStream.range(0, ROW_COUNT).mapToObj(row -> Arrays.toString(createRow(row, logIndex))).toList();
+        return IntStream.range(0, ROW_COUNT)
+                .mapToObj(row -> Arrays.toString(createRow(row, logIndex)))
+                .toList();
     }
 
     private static Object[] createRow(int row, long category) {

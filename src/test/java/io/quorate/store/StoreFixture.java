@@ -91,11 +91,11 @@ public final class StoreFixture implements AutoCloseable {
     /** Loses everything that is not flushed. */
     public void crashAndReopen() {
         store.close();
-reopenStore();
-}
+        reopenStore();
+    }
 
-void reopenStore() {
-store = Store.open(directory, StoreOptions.SMALL);
+    void reopenStore() {
+        store = Store.open(directory, StoreOptions.SMALL);
     }
 
     public void replayLog() {

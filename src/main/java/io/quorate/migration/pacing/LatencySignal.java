@@ -14,7 +14,7 @@ import org.HdrHistogram.Histogram;
 final class LatencySignal {
     private static final long WINDOW_NANOS = SECONDS.toNanos(2);
     private static final int BASELINE_WINDOW_COUNT = 4;
-    private static final double TOLERATED_RATIO = 1.4;
+    private static final double TOLERATED_RATIO = 1.5;
 
     private final long minLimitNanos;
     private final Deque<Histogram> baselineWindows = new ArrayDeque<>();

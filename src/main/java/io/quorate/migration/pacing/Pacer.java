@@ -2,6 +2,7 @@ package io.quorate.migration.pacing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.quorate.platform.BackgroundScheduler;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Gives the builds of one node the worker time that its foreground latencies leave free. Thread-safe.
  *
  * <p>The budget, in workers that may run at once, grows while every signal stays near its value from before the
- * builds, and shrinks otherwise. It has a floor, so that a build always finishes. Every node's build affects the commit latency but only the primary can measure it, so the primary shares its readings.
+ * builds, and shrinks otherwise. It has a floor, so that a build always finishes. Every node's build affects the write latency but only the primary can measure it, so the primary shares its readings.
  */
 public final class Pacer {
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
@@ -25,7 +26,7 @@ public final class Pacer {
 
     private static final double GAIN = 4;
 
-    private final LatencySignal commitLatency = new LatencySignal(MILLISECONDS.toNanos(2));
+    private final LatencySignal writeLatency = new LatencySignal(MILLISECONDS.toNanos(2));
     private final LatencySignal syncLatency = new LatencySignal(MILLISECONDS.toNanos(10));
     private final LatencySignal readLatency = new LatencySignal(MILLISECONDS.toNanos(5));
     private final LatencySignal applyLag = new LatencySignal(MILLISECONDS.toNanos(250));
@@ -34,10 +35,9 @@ public final class Pacer {
     private final Map<String, LatencyReading> unusedReadings = new HashMap<>();
     private final RateLimiter workerTime = new RateLimiter();
     private final int workerCount;
-    private final double minBudget;
     private double budget;
     private long adjustmentNanos = System.nanoTime();
-    private long commitReadingNanos = adjustmentNanos;
+    private long writeReadingNanos = adjustmentNanos;
     private volatile @Nullable String throttleReason;
 
     public Pacer() {
@@ -46,28 +46,32 @@ public final class Pacer {
 
     public Pacer(int workerCount) {
         this.workerCount = workerCount;
-        minBudget = Math.max(0.5, workerCount / 8.0);
-        budget = Math.max(minBudget, workerCount / 4.0);
+        budget = Math.max(getMinBudget(), workerCount / 4.0);
     }
 
-    /** Records the time from submission to acknowledgement of a write. */
-    public void recordCommitLatency(long nanos, long nowNanos) {
-        commitLatency.recordSample(nanos, nowNanos);
+    /** A worker of the idle class gets about a third of a processor under load, and delays requests little. */
+    private double getMinBudget() {
+        return Math.max(0.5, workerCount * (BackgroundScheduler.usesIdleClass() ? 3 : 1) / 8.0);
+    }
+
+    /** Records the time from the arrival of a write statement to its reply. A sample of the writes is enough. */
+    public void recordWriteLatency(long nanos, long nowNanos) {
+        writeLatency.recordSample(nanos, nowNanos);
     }
 
     /** On the primary, during migrations: returns the reading to pass to every node's pacer, if one is due. */
-    public synchronized Optional<LatencyReading> pollCommitReading(long nowNanos) {
-        if (nowNanos - commitReadingNanos < ADJUSTMENT_INTERVAL_NANOS) {
+    public synchronized Optional<LatencyReading> pollWriteReading(long nowNanos) {
+        if (nowNanos - writeReadingNanos < ADJUSTMENT_INTERVAL_NANOS) {
             return Optional.empty();
         }
-        commitReadingNanos = nowNanos;
-        return Optional.of(commitLatency.takeReading());
+        writeReadingNanos = nowNanos;
+        return Optional.of(writeLatency.takeReading());
     }
 
     /** Uses a reading of the primary, and keeps its limit in case this node is promoted. */
-    public synchronized void acceptCommitReading(LatencyReading reading) {
-        commitLatency.setLimit(reading.limitNanos());
-        unusedReadings.put("commit_latency", reading);
+    public synchronized void acceptWriteReading(LatencyReading reading) {
+        writeLatency.setLimit(reading.limitNanos());
+        unusedReadings.put("write_latency", reading);
     }
 
     /** Records the time to write and fsync one log batch. */
@@ -115,7 +119,7 @@ public final class Pacer {
                 unusedReadings.entrySet(),
                 Comparator.comparingDouble(entry -> entry.getValue().excessFraction()));
         double excess = Math.min(MAX_COUNTED_EXCESS, worst.getValue().excessFraction());
-        budget = Math.clamp(budget * Math.exp(GAIN * (TARGET_EXCESS - excess)), minBudget, workerCount);
+        budget = Math.clamp(budget * Math.exp(GAIN * (TARGET_EXCESS - excess)), getMinBudget(), workerCount);
         if (excess > TARGET_EXCESS) {
             throttleReason = String.format(
                     Locale.ROOT,

@@ -3,13 +3,9 @@ package io.quorate.migration.shadow;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
 import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Accumulates the progress of one attempt. Thread-safe. */
 final class ProgressTracker {
-    private static final Logger LOG = LoggerFactory.getLogger(ProgressTracker.class);
-
     // The share of the build time before each phase, as measured on the benchmark table.
     private static final double MERGE_START = 0.42;
     private static final double CATCH_UP_START = 0.62;
@@ -18,7 +14,6 @@ final class ProgressTracker {
     private final BuildEnvironment environment;
     private final LongSummaryStatistics completedRanges = new LongSummaryStatistics();
     private Phase phase = Phase.BACKFILL;
-    private long phaseStartNanos = System.nanoTime();
     private double phaseFraction;
     private long copiedRowCount;
     private long estimatedRowCount;
@@ -50,14 +45,7 @@ final class ProgressTracker {
 
     void startPhase(Phase nextPhase) {
         synchronized (this) {
-            long nowNanos = System.nanoTime();
-            LOG.info(
-                    "migration {}: phase {} took {} ms",
-                    environment.plan().migrationId(),
-                    phase,
-                    (nowNanos - phaseStartNanos) / 1_000_000);
             phase = nextPhase;
-            phaseStartNanos = nowNanos;
             phaseFraction = 0;
             estimatedRowCount = copiedRowCount;
         }

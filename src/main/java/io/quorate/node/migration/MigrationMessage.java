@@ -15,10 +15,10 @@ sealed interface MigrationMessage {
     int FORMAT_VERSION = 1;
     int RECONFIRM_TAG = 0;
     int REPORT_TAG = 1;
-    int COMMIT_LATENCY_TAG = 2;
+    int WRITE_LATENCY_TAG = 2;
 
     /** From the primary, for pacing. */
-    record CommitLatency(long epoch, LatencyReading reading) implements MigrationMessage {}
+    record WriteLatency(long epoch, LatencyReading reading) implements MigrationMessage {}
 
     /** From the primary: asks for an immediate report. */
     record Reconfirm(long epoch, long round) implements MigrationMessage {}
@@ -54,8 +54,8 @@ sealed interface MigrationMessage {
                 writer.writeByte(RECONFIRM_TAG);
                 writer.writeVarLong(reconfirm.round());
             }
-            case CommitLatency(long _, LatencyReading reading) -> {
-                writer.writeByte(COMMIT_LATENCY_TAG);
+            case WriteLatency(long _, LatencyReading reading) -> {
+                writer.writeByte(WRITE_LATENCY_TAG);
                 writer.writeVarLong(reading.limitNanos());
                 writer.writeLong(Double.doubleToLongBits(reading.excessFraction()));
             }
@@ -79,8 +79,8 @@ sealed interface MigrationMessage {
         int tag = reader.readByte();
         return switch (tag) {
             case RECONFIRM_TAG -> new Reconfirm(epoch, reader.readVarLong());
-            case COMMIT_LATENCY_TAG ->
-                new CommitLatency(
+            case WRITE_LATENCY_TAG ->
+                new WriteLatency(
                         epoch, new LatencyReading(reader.readVarLong(), Double.longBitsToDouble(reader.readLong())));
             case REPORT_TAG ->
                 new Report(

@@ -52,6 +52,7 @@ public final class MigrationService implements AutoCloseable {
     private final LocalResources local;
     private final StepScheduler scheduler = new StepScheduler("migration-control", this::runStep);
     private final MigrationWaiters waiters = new MigrationWaiters();
+    private final PhaseLog phaseLog = new PhaseLog();
     private final LeftOutRecovery leftOutRecovery = new LeftOutRecovery();
     private final Queue<Migration> changes = new ConcurrentLinkedQueue<>();
     private final LocalBuilds builds;
@@ -92,6 +93,10 @@ public final class MigrationService implements AutoCloseable {
         return alerts.listAlerts();
     }
 
+    public boolean hasUnfinishedMigration() {
+        return !storedMigrations.getMigrations().listUnfinished().isEmpty();
+    }
+
     public void registerEndpoints(HttpRoutes routes) {
         endpoints.registerEndpoints(routes, dryRunner);
     }
@@ -116,6 +121,7 @@ public final class MigrationService implements AutoCloseable {
             handleChange(changed);
         }
         waiters.failEndedEpochs(group.commitService()::getWritableEpoch);
+        phaseLog.logEndedPhases(builds.listReports());
         builds.adaptToDiskSpace(availableDiskBytes);
         builds.findBlockedCutOver().ifPresent(this::requestSnapshotIfFaster);
         return migrations.listUnfinished().isEmpty() ? ReportExchange.IDLE_INTERVAL : ReportExchange.ACTIVE_INTERVAL;

@@ -3,16 +3,18 @@ package io.quorate.node.migration;
 import io.quorate.migration.BuildReport;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.cutover.VoterState;
+import io.quorate.migration.pacing.LatencyReading;
 import io.quorate.migration.pacing.Pacer;
-import io.quorate.node.migration.MigrationMessage.CommitLatency;
 import io.quorate.node.migration.MigrationMessage.Reconfirm;
 import io.quorate.node.migration.MigrationMessage.Report;
+import io.quorate.node.migration.MigrationMessage.WriteLatency;
 import io.quorate.node.peer.PeerMessenger;
 import io.quorate.node.replica.Replica;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.RoleState;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +31,8 @@ final class ReportExchange {
 
     private static final Duration ACTIVE_TIMEOUT = Duration.ofMillis(500);
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final double MAX_FRACTION_DEFICIT = 0.03;
 
     private record ReceivedReport(Report report, long timeNanos) {
         boolean isRecent() {
@@ -55,7 +59,7 @@ final class ReportExchange {
         try {
             switch (MigrationMessage.decode(bytes)) {
                 case Reconfirm reconfirm -> lastReconfirm = reconfirm;
-                case CommitLatency latency -> pacer.acceptCommitReading(latency.reading());
+                case WriteLatency latency -> pacer.acceptWriteReading(latency.reading());
                 case Report report -> reports.put(sender, new ReceivedReport(report, System.nanoTime()));
             }
         } catch (RuntimeException e) {
@@ -85,7 +89,7 @@ final class ReportExchange {
         reports.put(self.id(), new ReceivedReport(report, System.nanoTime()));
         if (primary.equals(self.id())) {
             if (!buildReports.isEmpty()) {
-                shareCommitLatency(role.epoch());
+                shareWriteLatency(role.epoch());
             }
         } else {
             messenger.sendMessage(primary, report.encode());
@@ -96,11 +100,30 @@ final class ReportExchange {
         broadcastMessage(new Reconfirm(epoch, round).encode());
     }
 
-    private void shareCommitLatency(long epoch) {
-        pacer.pollCommitReading(System.nanoTime()).ifPresent(reading -> {
-            pacer.acceptCommitReading(reading);
-            broadcastMessage(new CommitLatency(epoch, reading).encode());
+    private void shareWriteLatency(long epoch) {
+        pacer.pollWriteReading(System.nanoTime()).ifPresent(reading -> {
+            Map<NodeId, Double> fractions = new HashMap<>();
+            listVoters()
+                    .forEach(voter ->
+                            findReport(voter).ifPresent(report -> fractions.put(voter.id(), sumFractions(report))));
+            double ownFraction = fractions.getOrDefault(replica.getNodeId(), 0.0);
+            fractions.forEach((node, fraction) -> {
+                // A node that has lost time, as in a restart, may be needed for the majority. The others make way.
+                boolean isBehind = fraction < ownFraction - MAX_FRACTION_DEFICIT;
+                LatencyReading assigned = isBehind ? new LatencyReading(reading.limitNanos(), 0) : reading;
+                if (node.equals(replica.getNodeId())) {
+                    pacer.acceptWriteReading(assigned);
+                } else {
+                    messenger.sendMessage(node, new WriteLatency(epoch, assigned).encode());
+                }
+            });
         });
+    }
+
+    private static double sumFractions(Report report) {
+        return report.builds().stream()
+                .mapToDouble(build -> build.progress().fraction())
+                .sum();
     }
 
     private void broadcastMessage(byte[] message) {

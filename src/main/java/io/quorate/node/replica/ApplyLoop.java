@@ -54,6 +54,7 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private Runnable progressListener = () -> {};
     private volatile long delayNanos;
+    private volatile boolean reportsLag;
     private volatile boolean blocked;
     private volatile boolean closed;
 
@@ -109,6 +110,11 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     /** Returns whether the next entry is a cut-over for which this node is not ready. */
     boolean isBlocked() {
         return blocked;
+    }
+
+    /** Lets apply lag slow the builds from now on. The backlog of a restart is no reason to do so. */
+    void startReportingLag() {
+        reportsLag = true;
     }
 
     void setDelayNanos(long nanos) {
@@ -174,7 +180,8 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         for (CommittedBatch batch = oldest;
                 batch != null
                         && byteCount < MAX_WRITE_BYTES
-                        && (outcomes.size() < MAX_COMMITS_PER_WRITE || outcomes.getLast().commit().acknowledged())
+                        && (outcomes.size() < MAX_COMMITS_PER_WRITE
+                                || outcomes.getLast().commit().acknowledged())
                         && isDue(batch, dueNanos);
                 batch = batches.peek()) {
             index = applyBatch(batch, index);
@@ -187,7 +194,7 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         applier.writeBatch();
         queuedBytes.addAndGet(-byteCount);
         completeCommits();
-        if (index > previousIndex) {
+        if (index > previousIndex && reportsLag) {
             pacer.recordApplyLag(Math.max(0, dueNanos - oldest.commitNanos()));
         }
         progressListener.run();
@@ -243,9 +250,7 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
 
     /** Thread-safe. */
     void recordCommitLatency(PendingCommit commit, long nowNanos) {
-        long latencyNanos = nowNanos - commit.appendNanos();
-        latencyRecorder.accept(latencyNanos);
-        pacer.recordCommitLatency(latencyNanos, nowNanos);
+        latencyRecorder.accept(nowNanos - commit.appendNanos());
     }
 
     private void cancelTasks() {

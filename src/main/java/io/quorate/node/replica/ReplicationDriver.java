@@ -146,8 +146,9 @@ public final class ReplicationDriver implements AutoCloseable {
         boolean paused = tableRepair.isApplyPaused() && !feeder.hasPendingCommits() && !commits.hasReadsAwaitingApply();
         feeder.queueEntries(paused ? Long.MAX_VALUE : snapshotIndex);
         commits.completePoll(appliedIndex);
-        if (appliedIndex >= readBarrierIndex && (state.isServingReads() || role != Role.REPLICA || hasCaughtUp())) {
+        if (appliedIndex >= readBarrierIndex && !state.isServingReads() && (role != Role.REPLICA || hasCaughtUp())) {
             state.startServingReads();
+            applyLoop.startReportingLag();
         }
         awaitingApply = role == Role.STARTING
                 || !state.isServingReads()

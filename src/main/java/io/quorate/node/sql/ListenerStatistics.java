@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 /** The counters of the SQL listener, for Prometheus and COM_STATISTICS. Thread-safe. */
 final class ListenerStatistics {
     private static final int READS_PER_PACER_SAMPLE = 16;
+    private static final int WRITES_PER_PACER_SAMPLE = 4;
 
     private final long startNanos = System.nanoTime();
     private final SqlListener.Backend backend;
@@ -46,6 +47,13 @@ final class ListenerStatistics {
         backend.traffic().recordRead(latencyNanos);
         if (inline && ThreadLocalRandom.current().nextInt(READS_PER_PACER_SAMPLE) == 0) {
             backend.pacer().recordReadLatency(latencyNanos);
+        }
+    }
+
+    void recordWrite(long startNanos) {
+        if (ThreadLocalRandom.current().nextInt(WRITES_PER_PACER_SAMPLE) == 0) {
+            long nowNanos = System.nanoTime();
+            backend.pacer().recordWriteLatency(nowNanos - startNanos, nowNanos);
         }
     }
 

@@ -188,6 +188,7 @@ final class ResponseWriter {
 
         @Override
         public void completeUpdate(UpdateResult result) {
+            statistics.recordWrite(commandStartNanos);
             closeCursor();
             sendOk(result);
         }

@@ -8,7 +8,9 @@ import io.quorate.sql.DdlService;
 import io.quorate.sql.RowSet;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.store.ApplyExecutor;
 import io.quorate.store.ApplyResult;
+import io.quorate.store.Batch;
 import io.quorate.store.CatalogChange;
 import io.quorate.store.CatalogEntry;
 import io.quorate.store.SessionResult;
@@ -16,11 +18,12 @@ import io.quorate.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Commits entries directly to a scratch store, with no log and no peers. Thread-safe. */
-final class ScratchLog implements CommitService, DdlService {
+final class ScratchLog implements CommitService, DdlService, ApplyExecutor {
     private static final long EPOCH = 1;
 
     private final Store store;
@@ -58,10 +61,22 @@ final class ScratchLog implements CommitService, DdlService {
     @Override
     public void submit(long epoch, byte[] payload, Callback callback) {
         applyExecutor.execute(() -> {
-            ApplyResult result = store.getApplier().apply(store.getAppliedIndex() + 1, payload);
-            store.getApplier().writeBatch();
-            callback.complete(result instanceof ApplyResult.Rejected(SqlException error) ? error : null);
+            callback.acknowledgeEarly();
+            applyExecutor.execute(() -> callback.complete(applyPayload(payload)));
         });
+    }
+
+    @Override
+    public <T extends @Nullable Object> CompletableFuture<T> submit(Function<Batch, T> task) {
+        return CompletableFuture.supplyAsync(() -> store.getApplier().runTask(task), applyExecutor);
+    }
+
+    /** Returns the error with which apply rejects the entry, if any. Only the apply thread may call it. */
+    @Nullable
+    SqlException applyPayload(byte[] payload) {
+        ApplyResult result = store.getApplier().apply(store.getAppliedIndex() + 1, payload);
+        store.getApplier().writeBatch();
+        return result instanceof ApplyResult.Rejected(SqlException error) ? error : null;
     }
 
     @Override

@@ -26,14 +26,25 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs typical writes through a SQL engine on a scratch store. A replica executes no writes, so without this a new
- * primary would interpret that code while it owes its clients the backlog of the failover (journal/commit-path.md).
+ * Runs typical writes and migrations on a scratch store, so that their code is compiled before it is needed. A new
+ * primary would otherwise interpret it while it owes its clients the backlog of the failover, and a first migration
+ * while it holds their writes (journal/commit-path.md).
  *
  * <p>The calling thread is the sessions' event loop and the scratch store's apply thread.
  */
-public final class WritePathWarmUp {
+public final class WarmUp {
     /** Enough executions for the optimizing compiler to compile every method on the path. */
     private static final int ROUND_COUNT = 8_000;
+
+    private static final List<String> MIGRATIONS = List.of(
+            "ALTER TABLE items MODIFY price DECIMAL(15,3) NOT NULL, ADD KEY (kind, price), ALGORITHM=COPY",
+            "ALTER TABLE items ADD COLUMN flags INT NOT NULL DEFAULT 0, ADD KEY (changed_at, code), ALGORITHM=COPY",
+            "ALTER TABLE items MODIFY price DECIMAL(18,5) NOT NULL, ALGORITHM=COPY");
+
+    /** Enough writes during a build to need catch-up rounds. */
+    private static final int ROUNDS_PER_MIGRATION = 1_500;
+
+    private static final Duration BUILD_POLL_INTERVAL = Duration.ofMillis(10);
 
     private static final String CREATE_TABLE = """
             CREATE TABLE scratch.items (
@@ -46,41 +57,50 @@ public final class WritePathWarmUp {
     private final SqlEngine engine;
     private final BlockingQueue<Runnable> tasks;
     private final ResultSink sink = new CountingSink();
+    private long lastRound;
     private int runningCount;
     private long lastConnectionId;
 
-    private WritePathWarmUp(SqlEngine engine, BlockingQueue<Runnable> tasks) {
+    private WarmUp(SqlEngine engine, BlockingQueue<Runnable> tasks) {
         this.engine = engine;
         this.tasks = tasks;
     }
 
     /** Keeps the scratch store in {@code directory}, which it deletes before and afterwards. */
-    public static void runWarmUp(Path directory) throws InterruptedException {
+    public static void runWarmUp(Path directory, boolean includesMigrations) throws InterruptedException {
         BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
         Directories.deleteRecursively(directory);
-        try (Store store = Store.open(directory, StoreOptions.SMALL)) {
+        try (Store store = Store.open(directory.resolve("tables"), StoreOptions.SMALL)) {
             ScratchLog log = new ScratchLog(store, tasks::add);
-            try (SqlEngine engine = new SqlEngine(store, log, log)) {
-                new WritePathWarmUp(engine, tasks).runStatements();
+            try (SqlEngine engine = new SqlEngine(store, log, log);
+                    ScratchMigration migration = new ScratchMigration(store, log, directory.resolve("migrations"))) {
+                WarmUp warmUp = new WarmUp(engine, tasks);
+                List<Client> clients = warmUp.createTableAndClients();
+                warmUp.runRounds(clients, ROUND_COUNT);
+                for (String statement : includesMigrations ? MIGRATIONS : List.<String>of()) {
+                    warmUp.runMigration(migration, statement, clients);
+                }
             }
         } finally {
             Directories.deleteRecursively(directory);
         }
     }
 
-    private void runStatements() throws InterruptedException {
+    private List<Client> createTableAndClients() throws InterruptedException {
         for (String sql : List.of("CREATE DATABASE scratch", CREATE_TABLE)) {
-            runRound(List.of(openClient(sql, _ -> new Object[0])), 0);
+            runRounds(List.of(openClient(sql, _ -> new Object[0])), 1);
         }
-        List<Client> clients = List.of(
-                openClient("INSERT INTO scratch.items VALUES (NULL, ?, ?, ?, 0, ?, ?, ?)", round -> new Object[] {
-                    round * round,
-                    round % 5,
-                    createPrice(round),
-                    createTime(round),
-                    Text.of("Code-" + round),
-                    createContent(round)
-                }),
+        return List.of(
+                openClient(
+                        "INSERT INTO scratch.items (owner_id, kind, price, version, changed_at, code, content) VALUES (?, ?, ?, 0, ?, ?, ?)",
+                        round -> new Object[] {
+                            round * round,
+                            round % 5,
+                            createPrice(round),
+                            createTime(round),
+                            Text.of("Code-" + round),
+                            createContent(round)
+                        }),
                 openClient(
                         "UPDATE scratch.items SET price = ?, content = ?, version = version + 1 WHERE id = ?",
                         round -> new Object[] {createPrice(round), createContent(round), selectId(round)}),
@@ -89,9 +109,17 @@ public final class WritePathWarmUp {
                         round -> new Object[] {round, createTime(-round), Text.of("New-" + round), selectId(round)}),
                 openClient("SELECT * FROM scratch.items WHERE id = ?", round -> new Object[] {selectId(round)}),
                 openClient("DELETE FROM scratch.items WHERE id = ?", round -> new Object[] {round / 2}));
-        for (long round = 1; round <= ROUND_COUNT; round++) {
-            runRound(clients, round);
+    }
+
+    private void runMigration(ScratchMigration migration, String statement, List<Client> clients)
+            throws InterruptedException {
+        migration.startMigration("scratch", statement);
+        runRounds(clients, ROUNDS_PER_MIGRATION);
+        while (migration.isBuilding()) {
+            Thread.sleep(BUILD_POLL_INTERVAL);
+            runRounds(clients, 1);
         }
+        migration.cutOver();
     }
 
     /** Picks among few rows, so that some statements find the pending image of another. */
@@ -118,12 +146,15 @@ public final class WritePathWarmUp {
         return new Client(session, session.prepare(text, 0, text.length), parameters);
     }
 
-    private void runRound(List<Client> clients, long round) throws InterruptedException {
-        runningCount = clients.size();
-        clients.forEach(client ->
-                client.session().execute(client.statement(), client.parameters().apply(round), sink));
-        while (runningCount > 0) {
-            tasks.take().run();
+    private void runRounds(List<Client> clients, int roundCount) throws InterruptedException {
+        for (int remaining = roundCount; remaining > 0; remaining--) {
+            long round = ++lastRound;
+            runningCount = clients.size();
+            clients.forEach(client -> client.session()
+                    .execute(client.statement(), client.parameters().apply(round), sink));
+            while (runningCount > 0 || !tasks.isEmpty()) {
+                tasks.take().run();
+            }
         }
     }
 

@@ -22,13 +22,13 @@ class PacerTest {
     }
 
     @Test
-    void slowsEveryNodeToTheFloorWhenCommitLatencyRises() {
+    void slowsEveryNodeToTheFloorWhenWriteLatencyRises() {
         simulateCommits(primary, 20, false);
         simulateCommits(primary, 40, true);
 
         assertThat(primary.getBudget()).isEqualTo(1);
         assertThat(replica.getBudget()).isEqualTo(1);
-        assertThat(replica.getThrottleReason()).startsWith("commit_latency(p99>28.");
+        assertThat(replica.getThrottleReason()).startsWith("write_latency(p99>30.");
     }
 
     @Test
@@ -43,11 +43,11 @@ class PacerTest {
     private void simulateCommits(Pacer committer, long latencyMillis, boolean isBuilding) {
         for (int step = 0; step < 10_000; step++) {
             nowNanos += MILLISECOND;
-            committer.recordCommitLatency(latencyMillis * MILLISECOND, nowNanos);
+            committer.recordWriteLatency(latencyMillis * MILLISECOND, nowNanos);
             if (isBuilding) {
-                committer.pollCommitReading(nowNanos).ifPresent(reading -> {
-                    primary.acceptCommitReading(reading);
-                    replica.acceptCommitReading(reading);
+                committer.pollWriteReading(nowNanos).ifPresent(reading -> {
+                    primary.acceptWriteReading(reading);
+                    replica.acceptWriteReading(reading);
                 });
                 primary.chargeWork(MILLISECOND, nowNanos);
                 replica.chargeWork(MILLISECOND, nowNanos);

@@ -11,6 +11,7 @@ import io.quorate.cluster.Address;
 import io.quorate.cluster.NettyTransport;
 import io.quorate.cluster.local.PortReservation;
 import io.quorate.cluster.security.Credentials;
+import io.quorate.migration.pacing.Pacer;
 import io.quorate.mysql.Capabilities;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.Responses;
@@ -69,8 +70,8 @@ class RelaySessionTest {
         PrometheusRegistry registry = new PrometheusRegistry();
         AccountRegistry accounts = AccountRegistry.open(
                 engine.getStore(), new Credentials(directory, UUID.randomUUID(), "token", PASSWORD));
-        SqlListener.Backend backend =
-                new SqlListener.Backend(engine.getEngine(), log, null, engine.getStore(), accounts, null, null, null);
+        SqlListener.Backend backend = new SqlListener.Backend(
+                engine.getEngine(), log, null, engine.getStore(), accounts, new Pacer(), null, null);
         authenticator = new Authenticator(accounts::findAccount, System::nanoTime);
         ListenerLimits limits = ListenerLimits.fromHeapSize();
         ListenerContext context = new ListenerContext(

@@ -6,10 +6,11 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class WritePathWarmUpTest {
+class WarmUpTest {
     @Test
-    void runsEveryStatementWithoutErrorAndDeletesItsStore(@TempDir Path directory) throws InterruptedException {
-        WritePathWarmUp.runWarmUp(directory.resolve("warm-up"));
+    void runsEveryStatementAndMigrationWithoutErrorAndDeletesItsStore(@TempDir Path directory)
+            throws InterruptedException {
+        WarmUp.runWarmUp(directory.resolve("warm-up"), true);
         assertThat(directory).isEmptyDirectory();
     }
 }
