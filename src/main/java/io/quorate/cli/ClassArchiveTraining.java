@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Runs a temporary one-node group and a few commands in one JVM. {@code bin/quorate} records the loaded classes in a
+ * Runs a temporary two-node group and a few commands in one JVM. {@code bin/quorate} records the loaded classes in a
  * class-data archive, which later processes map instead of parsing and verifying them (journal/process-start.md).
  */
 public final class ClassArchiveTraining {
@@ -46,18 +46,23 @@ public final class ClassArchiveTraining {
         try (PortReservation ports = PortReservation.reservePorts(1)) {
             ClusterConfig generated =
                     new LocalTopology(1, 0, 0, MemoryProfile.SMALL, ports.getLayout()).createConfig(directory);
-            NodeConfig node = generated.listNodes().getFirst();
-            ClusterFile.write(generated.withGroups(List.of(new GroupConfig(node.group(), List.of(node)))));
+            List<NodeConfig> nodes = generated.listNodes().subList(0, 2);
+            ClusterFile.write(generated.withGroups(List.of(new GroupConfig(nodes.getFirst().group(), nodes))));
             LocalCluster cluster = LocalCluster.open(directory, LaunchOptions.forTemporaryCluster());
-            try (Node _ = Node.start(new NodeOptions(node, cluster.getCredentials(), MemoryProfile.SMALL, false))) {
+            try (Node _ = startNode(cluster, nodes.getFirst()); Node _ = startNode(cluster, nodes.getLast())) {
                 runCommand(cluster, "group create all");
-                executeStatements(node.sqlAddress(), cluster.getCredentials());
+                GroupConfig group = cluster.getConfig().groups().getFirst();
+executeStatements(cluster.getClient().readGroup(group).findPrimary().orElseThrow().sqlAddress(), cluster.getCredentials());
                 List.of("status", "events --format=json", "migration list")
                         .forEach(command -> runCommand(cluster, command));
             } finally {
                 cluster.destroy();
             }
         }
+    }
+
+    private static Node startNode(LocalCluster cluster, NodeConfig node) {
+        return Node.start(new NodeOptions(node, cluster.getCredentials(), MemoryProfile.SMALL, false));
     }
 
     private static void runCommand(LocalCluster cluster, String command) {

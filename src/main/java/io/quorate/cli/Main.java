@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import io.quorate.cluster.admin.LibraryPreloader;
 import io.quorate.cli.bench.BenchCommand;
 import io.quorate.cli.bench.DemoCommand;
 import io.quorate.cli.migration.MigrationCommand;
@@ -76,6 +77,9 @@ public final class Main implements IVersionProvider {
     boolean versionRequested;
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals("status")) {
+            LibraryPreloader.startPreloading();
+        }
         System.exit(createCommandLine(arguments).execute(arguments));
     }
 

@@ -79,6 +79,19 @@ class RolloutIT {
     }
 
     @Test
+    void listsBlockedMigrationAsProblem() throws SQLException {
+        CLUSTER.executeSql("g2", "INSERT INTO shop.items VALUES (0, 100000)");
+        String expectedCommand = "quorate migration show blocked --groups g2";
+
+        startRollout("blocked", "--on-conflict=wait").assertExitCode(0);
+        ClusterFixture.waitUntil("status lists the migration", () -> readProblems().contains(expectedCommand));
+
+        CLUSTER.executeSql("g2", "DELETE FROM shop.items WHERE id = 0");
+        CLUSTER.runJsonCommand("migration", "show", "blocked", "--wait", "--timeout=2m");
+        assertThat(readProblems()).doesNotContain(expectedCommand);
+    }
+
+    @Test
     void reportsSchemaDriftInDryRun() throws SQLException {
         assertThat(startRollout("dry", "--dry-run")
                         .assertExitCode(0)
@@ -112,6 +125,10 @@ class RolloutIT {
         assertThat(SampleTable.readQuantityType(CLUSTER, added.name())).isEqualTo("SMALLINT");
         added.nodes().forEach(node -> CLUSTER.getProcess(node.id()).kill());
         CLUSTER.replaceGroups(original);
+    }
+
+    private static String readProblems() {
+        return CLUSTER.runJsonCommand("status").get("problems").toString();
     }
 
     private static CommandResult startRollout(String id, String... options) {

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "Show the state of each group, or with one group the phase, progress and wait reason of each node.")
 class ShowCommand extends ReportingCommand {
-    @Parameters(index = "0", paramLabel = "ID")
+    @Parameters(index = "0", paramLabel = "ID", description = "The migration id.")
     private String id = "";
 
     @Option(

@@ -1,5 +1,7 @@
 package io.quorate.cli.migration;
 
+import io.quorate.cluster.admin.migration.MigrationReport;
+import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
@@ -87,7 +89,11 @@ final class StartCommand extends ReportingCommand {
             }
         } else {
             MigrationClient client = createMigrationClient();
-            reportMigration(client, client.startMigration(request));
+            MigrationReport report = client.startMigration(request);
+            if (report.state() == GroupMigration.State.ROLLED_BACK) {
+                setFailure(OperationException.Kind.FAILED);
+            }
+            reportMigration(client, report);
         }
     }
 

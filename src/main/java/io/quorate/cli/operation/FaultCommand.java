@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 public final class FaultCommand {
     @Command(name = "delay-apply", description = "Make a replica apply each entry late.")
     static final class DelayApply extends ClusterCommand {
-        @Parameters(index = "0", paramLabel = "NODE")
+        @Parameters(index = "0", paramLabel = "NODE", description = "The node that gets the fault.")
         private String id = "";
 
         @Parameters(index = "1", paramLabel = "DURATION", description = "The delay; 0s clears the fault.")
@@ -34,7 +34,7 @@ public final class FaultCommand {
 
     @Command(name = "block-peers", description = "Make a node discard the messages that it receives from some peers.")
     static final class BlockPeers extends ClusterCommand {
-        @Parameters(index = "0", paramLabel = "NODE")
+        @Parameters(index = "0", paramLabel = "NODE", description = "The node that gets the fault.")
         private String id = "";
 
         @Parameters(index = "1..*", paramLabel = "PEER", description = "The blocked peers; none clears the fault.")

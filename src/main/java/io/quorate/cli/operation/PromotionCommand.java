@@ -18,7 +18,7 @@ abstract class PromotionCommand extends ClusterCommand {
 
     record Result(String group, String primary, long epoch, GroupReport before, GroupReport after) {}
 
-    @Parameters(paramLabel = "GROUP")
+    @Parameters(paramLabel = "GROUP", description = "The group whose primary changes.")
     private String groupName = "";
 
     @Mixin

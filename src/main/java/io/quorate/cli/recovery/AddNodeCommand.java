@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
         name = "add",
         description = "Add running, empty nodes of one group to that group. Each catches up before it gets a vote.")
 public final class AddNodeCommand extends MembershipCommand {
-    @Parameters(paramLabel = "NODE", arity = "1..*")
+    @Parameters(paramLabel = "NODE", arity = "1..*", description = "Running, empty nodes of the cluster file.")
     private List<String> ids = new ArrayList<>();
 
     @Override

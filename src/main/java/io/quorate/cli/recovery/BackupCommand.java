@@ -56,10 +56,10 @@ public final class BackupCommand {
             name = "create",
             description = "Copy a replica's tables, with every write acknowledged so far, into a new local directory.")
     static final class Create extends ClusterCommand {
-        @Parameters(index = "0", paramLabel = "GROUP")
+        @Parameters(index = "0", paramLabel = "GROUP", description = "The group to back up.")
         private String groupName = "";
 
-        @Parameters(index = "1", paramLabel = "DIRECTORY")
+        @Parameters(index = "1", paramLabel = "DIRECTORY", description = "Where to write the backup, on this machine.")
         private Path directory = Path.of("");
 
         @Option(names = "--from", paramLabel = "NODE", description = "The source (default: the most current replica).")
@@ -113,7 +113,7 @@ public final class BackupCommand {
 
     @Command(name = "verify", description = "Check every file of a backup against its manifest. Needs no cluster.")
     static final class Verify extends BaseCommand implements Callable<Integer> {
-        @Parameters(paramLabel = "DIRECTORY")
+        @Parameters(paramLabel = "DIRECTORY", description = "The backup.")
         private Path directory = Path.of("");
 
         @Override
@@ -129,7 +129,7 @@ public final class BackupCommand {
             description =
                     "On the host of a stopped, empty node: make it the only member of a group with the backup's data.")
     static final class Restore extends ClusterCommand {
-        @Parameters(paramLabel = "DIRECTORY")
+        @Parameters(paramLabel = "DIRECTORY", description = "The backup.")
         private Path directory = Path.of("");
 
         @Option(

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 public final class RecoverGroupCommand extends ClusterCommand {
     record Result(String group, String primary, long epoch, long logIndex) {}
 
-    @Parameters(paramLabel = "GROUP")
+    @Parameters(paramLabel = "GROUP", description = "The group that has lost its majority.")
     private String groupName = "";
 
     @Option(names = "--from", paramLabel = "NODE", required = true, description = "The member whose data is kept.")

@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
         name = "remove",
         description = "Remove a member without a replacement. The group may then tolerate fewer failures.")
 public final class RemoveNodeCommand extends MembershipCommand {
-    @Parameters(paramLabel = "NODE")
+    @Parameters(paramLabel = "NODE", description = "The member to remove.")
     private String id = "";
 
     @Mixin

@@ -35,7 +35,7 @@ public final class GroupCommand {
                 OperationException.@Nullable Kind kind,
                 @Nullable String error) {}
 
-        @Parameters(paramLabel = "GROUP|all")
+        @Parameters(paramLabel = "GROUP|all", description = "One or more groups, comma-separated, or all.")
         private String groups = "";
 
         @Override

@@ -42,7 +42,7 @@ public final class LocalCommand {
     static final class StartNode extends DirectoryCommand {
         record StartResult(String id, long pid) {}
 
-        @Parameters(paramLabel = "NODE")
+        @Parameters(paramLabel = "NODE", description = "A node id, such as g1-n1.")
         private String id = "";
 
         @Override

@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
 public final class NodeCommand {
     @Command(name = "run", description = "Run a node in the foreground.")
     static final class Run extends ServerCommand<NodeConfig> {
-        @Parameters(paramLabel = "NODE")
+        @Parameters(paramLabel = "NODE", description = "A node id of the cluster file.")
         private String id = "";
 
         @Option(
@@ -55,7 +55,7 @@ public final class NodeCommand {
             description =
                     "Assert that a rebooted node's disk was not restored from an older copy. If it was, acknowledged writes can be lost.")
     static final class TrustDisk extends ClusterCommand {
-        @Parameters(paramLabel = "NODE")
+        @Parameters(paramLabel = "NODE", description = "The rebooted node.")
         private String id = "";
 
         @Override

@@ -50,7 +50,7 @@ public final class UserCommand {
     }
 
     private abstract static class ChangeCommand extends GroupsCommand {
-        @Parameters(paramLabel = "USER")
+        @Parameters(paramLabel = "USER", description = "The account name.")
         String user = "";
 
         /** Calls the primary of each group, and returns the failures by group name. */

@@ -23,6 +23,7 @@ public final class AdminClient implements AutoCloseable {
 
     public AdminClient(Credentials credentials) {
         authorization = "Bearer " + credentials.adminToken();
+        LibraryPreloader.waitForNetty();
         transport = new HttpTransport(credentials.getAuthorityFile());
     }
 

@@ -11,7 +11,7 @@ import java.time.Duration;
  * any request of the batch makes progress, so that a request in the client's own backlog is not reported as a timeout.
  */
 final class BatchDeadline {
-    private static final Duration EXTENSION = Duration.ofMillis(300);
+    private static final Duration EXTENSION = Duration.ofMillis(200);
 
     private final Duration timeout;
     private Deadline deadline;

@@ -18,7 +18,6 @@ public final class GroupCreator {
 
     /** Creates {@code group} and returns its first primary. */
     public static GroupMember createGroup(ClusterClient client, GroupConfig group, Duration timeout) {
-        validateZones(group);
         Deadline deadline = Deadline.after(timeout);
         AdminClient adminClient = client.getAdminClient();
         List<GroupMember> members =
@@ -33,6 +32,9 @@ public final class GroupCreator {
                                         .findStatus(member.httpAddress(), deadline.limitTimeout(Duration.ofSeconds(10)))
                                         .orElse(null),
                                 null)));
+        view.describeZoneImbalance().ifPresent(imbalance -> {
+            throw OperationException.ofRefusal("cannot create group %s: %s; use three zones, such as 2 + 2 + 1".formatted(group.name(), imbalance));
+        });
         if (!view.nodes().stream().allMatch(node -> node.hasState(NodeStatus.State.EMPTY))) {
             throw OperationException.ofRefusal(
                     "cannot create group %s: %s, expected every node to be running with state=empty"
@@ -51,22 +53,5 @@ public final class GroupCreator {
                     "creation of group %s started but is not confirmed: %s".formatted(group.name(), e.getMessage()),
                     e);
         }
-    }
-
-    /** A group in one zone makes no claim about zone loss; a group in several must survive the loss of any one. */
-    private static void validateZones(GroupConfig group) {
-        Map<String, Long> nodeCounts = group.nodes().stream()
-                .collect(Collectors.groupingBy(NodeConfig::zone, TreeMap::new, Collectors.counting()));
-        nodeCounts.forEach((zone, nodeCount) -> {
-            if (nodeCounts.size() > 1 && 2 * nodeCount >= group.nodes().size()) {
-                throw OperationException.ofRefusal(
-                        "cannot create group %s: zone %s holds %d of %d nodes, so its loss would leave no majority; use three zones, such as 2 + 2 + 1"
-                                .formatted(
-                                        group.name(),
-                                        zone,
-                                        nodeCount,
-                                        group.nodes().size()));
-            }
-        });
     }
 }

@@ -1,5 +1,7 @@
 package io.quorate.cluster.admin;
 
+import java.util.Map;
+import java.util.TreeMap;
 import io.quorate.cluster.Names;
 import java.util.List;
 import java.util.Objects;
@@ -7,8 +9,16 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The members of a group and what each reported at about the same time. */
-public record GroupView(String name, List<NodeView> nodes) {
+/**
+ * The members of a group and what each reported at about the same time.
+ *
+ * @param missingMembers the nodes of the cluster file that are not members, if the group is smaller than the file says
+ */
+public record GroupView(String name, List<NodeView> nodes, List<String> missingMembers) {
+    public GroupView(String name, List<NodeView> nodes) {
+        this(name, nodes, List.of());
+    }
+
     /** A member with either its {@code status} or the {@code error} that prevented reading it. */
     public record NodeView(
             GroupMember member,
@@ -78,6 +88,17 @@ public record GroupView(String name, List<NodeView> nodes) {
 
     public int getMajoritySize() {
         return listVoters().size() / 2 + 1;
+    }
+
+    /** Describes a zone whose loss would leave no majority. A group in one zone makes no claim about zone loss. */
+    public Optional<String> describeZoneImbalance() {
+        Map<String, Long> voterCounts = listVoters().stream()
+                .collect(Collectors.groupingBy(node -> node.member().zone(), TreeMap::new, Collectors.counting()));
+        return voterCounts.entrySet().stream()
+                .filter(zone -> voterCounts.size() > 1 && 2 * zone.getValue() >= listVoters().size())
+                .findFirst()
+                .map(zone -> "zone %s holds %d of %d nodes, so its loss would leave no majority"
+                        .formatted(zone.getKey(), zone.getValue(), listVoters().size()));
     }
 
     public int countReachableVoters() {

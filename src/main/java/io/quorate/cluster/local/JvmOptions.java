@@ -24,6 +24,7 @@ public final class JvmOptions {
             "-Djava.library.path=" + Installation.getNativeLibraryDirectory(),
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+PerfDisableSharedMem",
+            "-Dio.netty.jfr.enabled=false",
             "-Dio.netty.leakDetection.level=disabled");
 
     /**

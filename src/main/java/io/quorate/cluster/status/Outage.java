@@ -46,7 +46,7 @@ record Outage(String subject, List<GroupView> groups, List<NodeView> nodes) {
     boolean covers(Problem problem) {
         return problem.node() != null
                 ? nodes.stream().anyMatch(node -> node.id().equals(problem.node()))
-                : groups.stream()
+                : problem.severity() == Problem.Severity.CRITICAL && groups.stream()
                         .anyMatch(group -> group.name().equals(problem.group())
                                 && group.findPrimary().isPresent());
     }

@@ -33,6 +33,7 @@ final class ProblemFinder {
     static List<Problem> findProblems(GroupView view) {
         ProblemFinder finder = new ProblemFinder(view);
         finder.checkGroup();
+        finder.checkMembership();
         view.nodes().forEach(finder::checkNode);
         return finder.problems;
     }
@@ -40,19 +41,29 @@ final class ProblemFinder {
     private void checkGroup() {
         if (view.findPrimary().isPresent()) {
             if (view.countFailuresTolerated() == 0 && view.listVoters().size() > view.getMajoritySize()) {
-                addGroupProblem("the next node failure stops writes: failures_tolerated=0", null);
+                addCriticalProblem("the next node failure stops writes: failures_tolerated=0", null);
             }
         } else if (view.nodes().stream().allMatch(node -> node.hasState(State.EMPTY))) {
-            addGroupProblem(
+            addCriticalProblem(
                     "the group has not been created: every node is empty", "quorate group create " + view.name());
         } else if (!view.hasReachableMajority()) {
-            addGroupProblem(
+            addCriticalProblem(
                     "no majority, writes are refused: reachable=%d, majority=%d; start the unreachable nodes%s"
                             .formatted(view.countReachableVoters(), view.getMajoritySize(), describeLastResort()),
                     null);
         } else {
             checkTrust();
         }
+    }
+
+    private void checkMembership() {
+        if (!view.missingMembers().isEmpty()) {
+            addGroupWarning(
+                    "has fewer members than the cluster file lists: members=%d, failures_tolerated=%d; start the others empty and add them"
+                            .formatted(view.nodes().size(), view.countFailuresTolerated()),
+                    "quorate node add " + String.join(" ", view.missingMembers()));
+        }
+        view.describeZoneImbalance().ifPresent(imbalance -> addGroupWarning(imbalance, null));
     }
 
     /** Explains a group that has a reachable majority and no primary. */
@@ -64,18 +75,18 @@ final class ProblemFinder {
         if (verifiedCount >= majority
                 || intactCount > majority
                 || intactCount == view.listVoters().size()) {
-            addGroupProblem(
+            addCriticalProblem(
                     "no primary, writes are refused; a promotion should be in progress",
                     "quorate failover " + view.name());
         } else if (intactCount == majority) {
-            addGroupProblem(
+            addCriticalProblem(
                     "writes are refused: %d of the %d nodes with data are unverified after a reboot; start another node, or trust their disks if none was restored from an older copy"
                             .formatted(unverified.size(), intactCount),
                     unverified.stream()
                             .map(status -> "quorate node trust-disk " + status.id())
                             .collect(Collectors.joining(" && ")));
         } else {
-            addGroupProblem(
+            addCriticalProblem(
                     "writes are refused: nodes_with_intact_disks=%d, majority=%d; start the other nodes on their original disks%s"
                             .formatted(intactCount, majority, describeLastResort()),
                     null);
@@ -154,8 +165,12 @@ final class ProblemFinder {
         }
     }
 
-    private void addGroupProblem(String description, @Nullable String command) {
+    private void addCriticalProblem(String description, @Nullable String command) {
         problems.add(new Problem(Severity.CRITICAL, view.name(), view.name(), null, description, command));
+    }
+
+    private void addGroupWarning(String description, @Nullable String command) {
+        problems.add(new Problem(Severity.WARNING, view.name(), view.name(), null, description, command));
     }
 
     private void addNodeProblem(String id, String description, @Nullable String command) {

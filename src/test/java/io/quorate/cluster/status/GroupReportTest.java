@@ -1,5 +1,6 @@
 package io.quorate.cluster.status;
 
+import io.quorate.cluster.admin.GroupView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.admin.GroupViewBuilder;
@@ -72,5 +73,21 @@ class GroupReportTest {
         assertThat(buildReport().problems().getFirst().description())
                 .contains("no majority", "quorate group recover g1 --from n4");
         assertThat(buildReport().problems().getFirst().command()).isNull();
+    }
+
+    @Test
+    void namesCommandThatAddsMissingMembersAfterRecovery() {
+        GroupView recovered = new GroupView("g1", new GroupViewBuilder("g1").build().nodes().subList(0, 1), List.of("n2", "n3"));
+
+        assertThat(GroupReport.fromView(recovered).problems()).extracting(Problem::command).containsExactly("quorate node add n2 n3");
+    }
+
+    @Test
+    void warnsOfZoneWithHalfOfTheVoters() {
+        GroupView twoZones = new GroupView("g1", new GroupViewBuilder("g1").build().nodes().subList(0, 4));
+
+        assertThat(GroupReport.fromView(twoZones).problems())
+                .extracting(Problem::description)
+                .containsExactly("zone a holds 2 of 4 nodes, so its loss would leave no majority");
     }
 }
