@@ -63,14 +63,17 @@ public final class TableVerifier {
     private Result verifyNodes(List<SqlEndpoint> nodes) {
         SqlEndpoint reference = nodes.getFirst();
         List<Callable<Long>> scans = new ArrayList<>();
-        for (SqlEndpoint node : nodes) {
-            for (TableLayout.Index index : layout.indexes()) {
+        // Consecutive scans go to different nodes, so that all nodes work at once.
+        for (TableLayout.Index index : layout.indexes()) {
+            for (SqlEndpoint node : nodes) {
                 scans.add(() -> digestIndex(
                         new NodeIndex(node, index.name()),
                         layout.formatIndexScan(index),
                         layout.getEntryColumns(index)));
             }
-            for (String query : listRangeQueries()) {
+        }
+        for (String query : listRangeQueries()) {
+            for (SqlEndpoint node : nodes) {
                 scans.add(
                         node.equals(reference)
                                 ? () -> checkRows(node, query)
