@@ -47,12 +47,20 @@ public final class ClassArchiveTraining {
             ClusterConfig generated =
                     new LocalTopology(1, 0, 0, MemoryProfile.SMALL, ports.getLayout()).createConfig(directory);
             List<NodeConfig> nodes = generated.listNodes().subList(0, 2);
-            ClusterFile.write(generated.withGroups(List.of(new GroupConfig(nodes.getFirst().group(), nodes))));
+            ClusterFile.write(generated.withGroups(
+                    List.of(new GroupConfig(nodes.getFirst().group(), nodes))));
             LocalCluster cluster = LocalCluster.open(directory, LaunchOptions.forTemporaryCluster());
-            try (Node _ = startNode(cluster, nodes.getFirst()); Node _ = startNode(cluster, nodes.getLast())) {
+            try (Node _ = startNode(cluster, nodes.getFirst());
+                    Node _ = startNode(cluster, nodes.getLast())) {
                 runCommand(cluster, "group create all");
                 GroupConfig group = cluster.getConfig().groups().getFirst();
-executeStatements(cluster.getClient().readGroup(group).findPrimary().orElseThrow().sqlAddress(), cluster.getCredentials());
+                executeStatements(
+                        cluster.getClient()
+                                .readGroup(group)
+                                .findPrimary()
+                                .orElseThrow()
+                                .sqlAddress(),
+                        cluster.getCredentials());
                 List.of("status", "events --format=json", "migration list")
                         .forEach(command -> runCommand(cluster, command));
             } finally {

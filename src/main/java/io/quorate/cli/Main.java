@@ -1,6 +1,5 @@
 package io.quorate.cli;
 
-import io.quorate.cluster.admin.LibraryPreloader;
 import io.quorate.cli.bench.BenchCommand;
 import io.quorate.cli.bench.DemoCommand;
 import io.quorate.cli.migration.MigrationCommand;
@@ -24,6 +23,7 @@ import io.quorate.cli.setup.UserCommand;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.ErrorResponse;
 import io.quorate.cluster.admin.Json;
+import io.quorate.cluster.admin.LibraryPreloader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -84,7 +84,8 @@ class RolloutIT {
         String expectedCommand = "quorate migration show blocked --groups g2";
 
         startRollout("blocked", "--on-conflict=wait").assertExitCode(0);
-        ClusterFixture.waitUntil("status lists the migration", () -> readProblems().contains(expectedCommand));
+        ClusterFixture.waitUntil(
+                "status lists the migration", () -> readProblems().contains(expectedCommand));
 
         CLUSTER.executeSql("g2", "DELETE FROM shop.items WHERE id = 0");
         CLUSTER.runJsonCommand("migration", "show", "blocked", "--wait", "--timeout=2m");

@@ -1,11 +1,11 @@
 package io.quorate.cli.migration;
 
-import io.quorate.cluster.admin.migration.MigrationReport;
-import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationReport;
 import io.quorate.cluster.admin.migration.MigrationRequest;
 import io.quorate.cluster.admin.migration.RolloutApi;
 import io.quorate.cluster.security.Credentials;

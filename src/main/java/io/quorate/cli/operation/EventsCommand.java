@@ -16,7 +16,10 @@ import picocli.CommandLine.Parameters;
 /** {@code quorate events}. */
 @Command(name = "events", description = "List promotions, cut-overs and rollbacks, with their cause and duration.")
 public final class EventsCommand extends ClusterCommand {
-    @Parameters(arity = "0..1", paramLabel = "GROUP", description = "One or more groups, comma-separated (default: all).")
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "GROUP",
+            description = "One or more groups, comma-separated (default: all).")
     private @Nullable String groupNames;
 
     @Override

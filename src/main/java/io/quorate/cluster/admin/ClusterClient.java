@@ -93,14 +93,18 @@ public final class ClusterClient implements AutoCloseable {
                             NodeView reply = Objects.requireNonNull(replies.get(toReplyKey(member)));
                             return new NodeView(member, reply.status(), reply.error());
                         })
-                        .toList(), findMissingMembers(configured, members));
+                        .toList(),
+                findMissingMembers(configured, members));
     }
 
     private static List<String> findMissingMembers(List<GroupMember> configured, List<GroupMember> members) {
         List<String> memberIds = members.stream().map(GroupMember::id).toList();
         return members.size() >= configured.size()
                 ? List.of()
-                : configured.stream().map(GroupMember::id).filter(id -> !memberIds.contains(id)).toList();
+                : configured.stream()
+                        .map(GroupMember::id)
+                        .filter(id -> !memberIds.contains(id))
+                        .toList();
     }
 
     /** Returns the primary of {@code group}, or refuses if there is none by {@code deadline} or no majority is reachable. */

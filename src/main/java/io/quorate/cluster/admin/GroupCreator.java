@@ -2,15 +2,11 @@ package io.quorate.cluster.admin;
 
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
-import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.GroupView.NodeView;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /** The one-time creation of a group from nodes that all run and are empty. */
 public final class GroupCreator {
@@ -33,7 +29,8 @@ public final class GroupCreator {
                                         .orElse(null),
                                 null)));
         view.describeZoneImbalance().ifPresent(imbalance -> {
-            throw OperationException.ofRefusal("cannot create group %s: %s; use three zones, such as 2 + 2 + 1".formatted(group.name(), imbalance));
+            throw OperationException.ofRefusal("cannot create group %s: %s; use three zones, such as 2 + 2 + 1"
+                    .formatted(group.name(), imbalance));
         });
         if (!view.nodes().stream().allMatch(node -> node.hasState(NodeStatus.State.EMPTY))) {
             throw OperationException.ofRefusal(

@@ -1,11 +1,11 @@
 package io.quorate.cluster.admin;
 
-import java.util.Map;
-import java.util.TreeMap;
 import io.quorate.cluster.Names;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +95,8 @@ public record GroupView(String name, List<NodeView> nodes, List<String> missingM
         Map<String, Long> voterCounts = listVoters().stream()
                 .collect(Collectors.groupingBy(node -> node.member().zone(), TreeMap::new, Collectors.counting()));
         return voterCounts.entrySet().stream()
-                .filter(zone -> voterCounts.size() > 1 && 2 * zone.getValue() >= listVoters().size())
+                .filter(zone -> voterCounts.size() > 1
+                        && 2 * zone.getValue() >= listVoters().size())
                 .findFirst()
                 .map(zone -> "zone %s holds %d of %d nodes, so its loss would leave no majority"
                         .formatted(zone.getKey(), zone.getValue(), listVoters().size()));

@@ -46,9 +46,10 @@ record Outage(String subject, List<GroupView> groups, List<NodeView> nodes) {
     boolean covers(Problem problem) {
         return problem.node() != null
                 ? nodes.stream().anyMatch(node -> node.id().equals(problem.node()))
-                : problem.severity() == Problem.Severity.CRITICAL && groups.stream()
-                        .anyMatch(group -> group.name().equals(problem.group())
-                                && group.findPrimary().isPresent());
+                : problem.severity() == Problem.Severity.CRITICAL
+                        && groups.stream()
+                                .anyMatch(group -> group.name().equals(problem.group())
+                                        && group.findPrimary().isPresent());
     }
 
     Problem toProblem() {

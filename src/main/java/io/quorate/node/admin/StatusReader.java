@@ -33,7 +33,6 @@ final class StatusReader {
         Duration applyLag = node.replica().getApplyLag();
         State state = classifyState(replication, applyLag);
         NodeId primary = replication.roleState().primary();
-        File disk = node.config().dataDirectory().toFile();
         return new NodeStatus(
                 node.config().id(),
                 node.config().group(),
@@ -53,9 +52,17 @@ final class StatusReader {
                         .map(StatusReader::describeMember)
                         .toList(),
                 node.alerts().get(),
-                new NodeStatus.Resources(
-                        disk.getUsableSpace(), disk.getTotalSpace(), node.tls().getCertificateExpiry()),
+                measureResources(),
                 node.traffic().sampleTraffic());
+    }
+
+    private NodeStatus.Resources measureResources() {
+        File disk = node.config().dataDirectory().toFile();
+        // As in df, blocks that are reserved for other users do not count toward the size.
+        long usableBytes = disk.getUsableSpace();
+        long usedBytes = disk.getTotalSpace() - disk.getFreeSpace();
+        return new NodeStatus.Resources(
+                usableBytes, usedBytes + usableBytes, node.tls().getCertificateExpiry());
     }
 
     private State classifyState(ReplicationStatus replication, Duration applyLag) {

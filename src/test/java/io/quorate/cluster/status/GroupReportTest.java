@@ -1,8 +1,8 @@
 package io.quorate.cluster.status;
 
-import io.quorate.cluster.admin.GroupView;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.GroupViewBuilder;
 import io.quorate.cluster.admin.Json;
 import io.quorate.cluster.admin.NodeStatus.State;
@@ -77,14 +77,18 @@ class GroupReportTest {
 
     @Test
     void namesCommandThatAddsMissingMembersAfterRecovery() {
-        GroupView recovered = new GroupView("g1", new GroupViewBuilder("g1").build().nodes().subList(0, 1), List.of("n2", "n3"));
+        GroupView recovered =
+                new GroupView("g1", new GroupViewBuilder("g1").build().nodes().subList(0, 1), List.of("n2", "n3"));
 
-        assertThat(GroupReport.fromView(recovered).problems()).extracting(Problem::command).containsExactly("quorate node add n2 n3");
+        assertThat(GroupReport.fromView(recovered).problems())
+                .extracting(Problem::command)
+                .containsExactly("quorate node add n2 n3");
     }
 
     @Test
     void warnsOfZoneWithHalfOfTheVoters() {
-        GroupView twoZones = new GroupView("g1", new GroupViewBuilder("g1").build().nodes().subList(0, 4));
+        GroupView twoZones =
+                new GroupView("g1", new GroupViewBuilder("g1").build().nodes().subList(0, 4));
 
         assertThat(GroupReport.fromView(twoZones).problems())
                 .extracting(Problem::description)
