@@ -10,6 +10,12 @@
 | `AVG` of a decimal could differ in its last digit; a time with a fraction became an integer with second 60. | `StatementDifferentialIT` |
 | `REPLACE`, `LOCATE` and `IN` used the wrong collation; `TIME` was compared with a string as a time where MySQL compares strings. | `StatementDifferentialIT` |
 | Error codes of `ALTER` on strings and decimals, numbers converted to `ENUM`, and the text of floating-point numbers in string columns. | `ValueDifferentialIT` |
+| Connector/J got error 1210 if every parameter of a first execution was NULL, because it then sends no types. | Prepared statements in `StatementDifferentialIT` |
+| A zero `TIME` had another length in a binary row; a temporal parameter kept its fraction in a string column; a `FLOAT` default kept its seventh digit through `ALTER`. | The same |
+| `FIELD` used the merged collation, `FIND_IN_SET` ignored trailing spaces, and a number `IN` a list with a `TIME` column was read as a time. | `StatementDifferentialIT`, with 24 more functions |
+| `WHERE json_column IS NULL` gave error 1235, which the differential test accepts. | Django |
+| `DEFAULT (UUID())` was evaluated once for all rows of an `INSERT`. | The `orm` schema script |
+| Revert was allowed from a signed `DECIMAL` to `BIGINT UNSIGNED`, where large values do not convert back. | `TableChangeTest` |
 
 ## Convergence of the statement comparison
 
@@ -23,18 +29,25 @@ Each run followed the fixes for the one before.
 | 201 to 400 | 88,151 | 601 | 25 |
 | 401 to 600 | 88,655 | 545 | 10 |
 
-Three of the last ten were then turned into error 1235. Five have equal values and another type, and in two MySQL's
-index tells `-0e0` from `0e0`; docs/sql.md lists both kinds.
+Three of the last ten were then turned into error 1235. Five had equal values and another type. MySQL derives such
+types from the digits of integer literals and results, so computed integers now carry their digits too. In two, MySQL's
+index told `-0e0` from `0e0`, which its `=` does not. Its answer then depends on its plan, so the reference now runs
+every statement with `NO_INDEX`, while Quorate still uses its indexes.
 
 ## The reference server
 
 The first reference was MySQL 9.6.0. It rounds a quotient before using it (`1 / 3 * 3` is 0.9999), has another error code
-for an invalid `DOUBLE`, and twice lost the connection in one generated `ADD UNIQUE`. Quorate announces 8.4, so 8.4.2
-replaced it.
+for an invalid `DOUBLE`, and twice lost the connection in one generated `ADD UNIQUE`. Quorate announces 8.4 and follows 8.4.2.
+
+CI nevertheless runs 9.6, the version that the benchmarks use, and the tests accept either. `Mysql9Changes` holds the
+differences between the two: the quotient and the error code above, `LOCATE` and `RPAD` results, and `DISTINCT` or
+`GROUP BY` of a nullable `TIME`, for which 9.6.0 returned several NULL groups.
 
 The test avoids these cases, in which MySQL's answer depends on its plan or on leftover bytes:
 
-- `IN` with a `TIME` literal in the list.
+- `IN` with a `TIME` literal or parameter in the list.
+- A negative parameter for an unsigned column under `INSERT IGNORE`, which became the maximum.
+- `IS NULL` of a `NOT NULL` column, which is folded to a constant before result types are derived.
 - An index range over a PAD SPACE column with a bound below the space character. The range optimizer is off.
 - Hash grouping under `utf8mb4_unicode_ci` with ignorable characters. The query asks for a sort.
 - The affected rows of `ON DUPLICATE KEY UPDATE` from NULL to NULL.

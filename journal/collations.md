@@ -11,8 +11,8 @@ must never change, and the main job builds one for every row.
   bytes may change between releases, while MySQL's collations are fixed at Unicode 9.0 and 4.0. `utf8mb4_general_ci` and
   `latin1_swedish_ci` are not Unicode collations, so they would have needed tables anyway.
 - **Weight tables read from MySQL** with `WEIGHT_STRING` for every code point. Chosen. As runs of consecutive weights,
-  the five tables take 69 KB compressed and load on first use. `WeightTableGenerator` wrote them from MySQL 9.6, and
-  `ValueDifferentialIT` checks the resulting order against 8.4.
+  the six tables take 105 KB compressed and load on first use. `WeightTableGenerator` wrote them from MySQL, and
+`ValueDifferentialIT` checks the resulting order.
 
 MySQL's weights have two bytes. A prefix code gives each weight of an ASCII character one byte and any other three, so
 ASCII text costs one table lookup and one byte for each character. A Han character has two weights and costs six bytes.

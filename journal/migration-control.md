@@ -51,8 +51,7 @@ have no node that can serve at once.
 ## Estimates
 
 Disk space is twice the source's size, scaled by the conversion of its first 64 rows. The time of
-`--dry-run` assumes 20 MiB/s for each worker, half of the 6 µs a row that the hardware probes
-predict; it is not calibrated on the machine and ignores pacing.
+[dry-run-estimate.md](dry-run-estimate.md) covers the estimate of the time.
 
 Refusal, suspension and restart were tried on five nodes that shared a 1.5 GiB tmpfs: the start was
 refused with error 1021; filling the file system during the backfill emptied every node's build

@@ -30,3 +30,17 @@ machine at load average 24.
 | Build all four keys | 637 (605 to 801) | 175 (152 to 208) |
 
 The keys take 4 (primary), 29 (`by_reference`), 16 (`by_customer`) and 13 (`by_status`) bytes.
+
+## Prefix and descending parts
+
+InnoDB indexes the first N characters and looks up the first N characters of the operand. Under the Unicode collations,
+which include the default, that can miss rows: `'ß' = 'ss'`, but their first characters differ.
+
+| Option | Outcome |
+|---|---|
+| Characters, as in InnoDB | Results would depend on the plan. Used where each character has one weight. |
+| The first N collation weights | Equal strings have equal keys and the order is never reversed, so every range is one seek. Chosen for non-unique indexes. A unique index would refuse rows that MySQL accepts. |
+| Characters, with a seek for each number of leading weights of the operand | Exact, at one seek for each weight. Chosen for unique indexes, which then serve only equality and `LIKE`. |
+
+A descending part is the complement of the ascending one. NULL would then start with 0xFF, which ends ranges, so a
+marker byte precedes the part.

@@ -58,8 +58,9 @@ final class DataStatementGenerator {
             case 4 ->
                 "SELECT SQL_BIG_RESULT COUNT(*) a%s FROM t GROUP BY %s HAVING a > %d ORDER BY %s"
                         .formatted(generateAggregates(), column, random.nextInt(2), column);
+            // MySQL returns a BIT as an integer if its plan has a temporary table.
             case 5 ->
-                chooseColumn(DataStatementGenerator::hasUniqueRepresentation)
+                chooseColumn(kind -> hasUniqueRepresentation(kind) && kind != TypeKind.BIT)
                         .map(name -> "SELECT DISTINCT " + name + " FROM t ORDER BY 1 DESC")
                         .orElseGet(this::getFullScan);
             default ->

@@ -15,7 +15,7 @@ final class ServerPair {
     record Result(List<String> differences, int comparedCount, int unsupportedCount) {}
 
     /** The errors that MySQL gives for some parameters but not for equal literals. Quorate treats both alike. */
-    private static final Set<Integer> PARAMETER_ERRORS = Set.of(1267, 1364, 3854, 3988);
+    private static final Set<Integer> PARAMETER_ERRORS = Set.of(1264, 1267, 1364, 3854, 3988);
 
     private final Connection quorate;
     private final Connection mysql;

@@ -88,7 +88,7 @@ class StatementDifferentialIT {
         try (Connection quorate = CLUSTER.connectToPrimary("g1");
                 Connection mysql = MYSQL.openConnection()) {
             return new DifferentialRun(quorate, mysql, seed).compareServers();
-        } catch (SQLException e) {
+        } catch (SQLException | AssertionError e) {
             throw new AssertionError("seed " + seed, e);
         }
     }

@@ -78,6 +78,9 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     @Override
     public void afterAll(ExtensionContext context) throws IOException, InterruptedException {
         if (process != null) {
+            if (!process.isAlive()) {
+                System.err.println("mysqld has exited:\n" + readLog());
+            }
             process.destroyForcibly().waitFor();
             ports.close();
             Directories.deleteRecursively(directory);

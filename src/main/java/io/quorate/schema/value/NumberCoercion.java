@@ -9,10 +9,13 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.regex.Pattern;
 
 /** Coercion to the numeric types. */
 final class NumberCoercion {
     private static final int MAX_PARSED_INTEGER_DIGITS = 81;
+
+    private static final Pattern EMPTY_EXPONENT = Pattern.compile("[eE][-+]?\\z");
 
     private NumberCoercion() {}
 
@@ -65,7 +68,7 @@ final class NumberCoercion {
 
     private static Number coerceStringToInteger(Object value, String text, ColumnType type, CoercionErrors errors) {
         // MySQL accepts an exponent without digits here, and only here.
-        NumericText parsed = NumericText.parse(text.endsWith("e") || text.endsWith("E") ? text + "0" : text);
+        NumericText parsed = NumericText.parse(EMPTY_EXPONENT.matcher(text).find() ? text + "0" : text);
         Number result = fitInteger(parsed.value().setScale(0, RoundingMode.HALF_UP), type, errors::reportOutOfRange);
         if (parsed.status() == NumericText.Status.INVALID) {
             errors.reportIncorrectValue("integer", value);

@@ -167,7 +167,7 @@ final class TableValidator {
     }
 
     /** Returns the size of the type's largest value in MySQL. */
-    private static long getValueSize(ColumnType type) {
+    static long getValueSize(ColumnType type) {
         return switch (type.kind().getFamily()) {
             case TEXT, BINARY, JSON -> type.getMaxByteLength();
             case DECIMAL -> getPackedSize(type.length() - type.scale()) + getPackedSize(type.scale());

@@ -1,5 +1,7 @@
 package io.quorate.sql.expression;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
@@ -120,7 +122,7 @@ public record Comparison(Domain domain, Collation collation) {
                 operand.constant() && !operand.getKind().isTemporal()
                         ? operand.mapValue(ColumnType.of(TypeKind.DATETIME), Comparison::convertDateConstant)
                                 .cacheIfConstant()
-                        : Conversions.toDateTime(operand);
+                        : convertDateValue(operand);
             case TIME ->
                 Conversions.toTime(
                         operand.getKind().isNumeric()
@@ -150,6 +152,17 @@ public record Comparison(Domain domain, Collation collation) {
                     "comparing a time with the number " + number + ", which is not a time in whole seconds");
         }
         return number;
+    }
+
+    /** An invalid string is compared as the zero date, with a warning. */
+    private static Expression convertDateValue(Expression operand) {
+        if (!operand.getKind().isString()) {
+            return Conversions.toDateTime(operand);
+        }
+        Expression converter = Conversions.toDateTime(Expression.ofColumn(operand.type(), false, 0));
+        return operand.mapValue(
+                converter.type(),
+                (value, context) -> requireNonNullElse(converter.evaluate(new Object[] {value}, context), ZERO_DATE));
     }
 
     private static Object convertDateConstant(Object value, EvaluationContext context) {
