@@ -15,6 +15,8 @@ Seeds refer to the simulator as it was when the bug was found.
 | A replica could flush tables beyond a divergent log tail whose truncation was not durable. | A recovery from that node after a power loss would apply the tail. | Designing `group recover` | The commit index waits for the truncation's fsync. |
 | The primary stops its stream to a node when it appends that node's removal, so the node never learned of it. A retired node knew, but did not check. | Both answered direct reads with old data until stopped. | Review | The primary answers a non-member's probe with `NotMember`, and both refuse reads. `MembershipIT`, `GroupRecoveryIT` |
 | The log recorded a trim, but not the installation of a snapshot. A node whose tables alone were later emptied or restored seemed to await that snapshot still, so its vote required only its log base. | With two more nodes down, a primary **lacked acknowledged writes**. | Review of `NodeReport.getRequiredPosition`. `promotesNoLogWithTheVoteOfANodeThatLostItsInstalledSnapshot` failed in 8 of 8 seeds, and `old_tables_in_majority` lost writes on processes. | The installation is recorded before any later entry counts, and such a node starts stale. The simulator has the fault and the defect. |
+| A trim saved the new base first and the index of the tables second. | After a crash between the two, lost tables again looked like an awaited snapshot. | Simulator with the new fault, seed 753433: one in a million | Both are one record, `DurableState`. |
+| A removal was allowed if the remaining voters were sufficient only together with unverified ones. | One of those turned out to be stale, and the group needed `trust-disk`. | Simulator, seed 255645 | A change needs a verified majority. |
 | The list of snapshot sources was fixed at the request, when an empty node knows only those that the primary names. | If those died, the node never caught up. | Review of `ReplicaHandle`; the simulator ignores that list | The list is read for each round. `asksSourceThatBecomesKnownAfterTheRequest` |
 | An empty or long-stopped node replayed every migration in the retained log. | Two minutes for 279 small migrations. | Promise check | An empty node takes a snapshot, and so does one that has spent a snapshot's time on a series of cut-overs. |
 | The design keyed the disk witness by a disk id. | Erase a disk, rejoin, restore a copy of the first disk: it matched the witness that it had left behind. | Review of the design, before any code | The witness is keyed by node, and has a random id that changes when trust is lowered. |
@@ -27,3 +29,5 @@ Seeds refer to the simulator as it was when the bug was found.
 | No primary after the faults (seed 288697) | A removal raised the number of verified nodes required, after the one point at which the test applied `trust-disk`. | The test applied the rule every 5 s. That was weaker, and [is reverted](test-change-review.md#restored-checks). |
 | A migration never ended (544 of 20,000) | Two nodes dead and one build failed: no majority can be ready, and the dead nodes may return. This was a gap in P4, not in the test. | The primary now [rolls back after a timeout](test-change-review.md#the-last-exemption). |
 | A replacement never ended (seed 13933) | At a fixed 100 ms retry interval, the test moved the primary away just as often as a migration moved it back. | The interval is random. |
+| No node applied a cut-over (seed 14383) | The simulated node stopped applying once a failed build made it request a snapshot. A real node continues. | The model continues too. |
+| A migration never ended (seed 462602) | With fsyncs of about 550 ms the scaled-down window carried 55 entries a second, and clients that never waited sent 66. The backlog reached 1,060 entries. | In the liveness check, clients wait while two windows of writes are pending, as real sessions do. |

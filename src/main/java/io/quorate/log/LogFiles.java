@@ -57,13 +57,13 @@ public final class LogFiles implements Closeable {
         stateFile = new StateFile(location.opener(), directory);
         saved = Objects.requireNonNullElse(stateFile.loadState(), StateFile.SavedState.INITIAL);
         LogScan scan = new LogScan(segmentOpener, directory, getBaseIndex(), appliedIndex.orElse(0));
-        boolean hasTables = appliedIndex.orElse(-1) >= saved.trimmedIndex();
+        boolean hasTables = appliedIndex.orElse(-1) >= saved.state().flushedIndex();
         condition = classifyDisk(saved, scan, hasTables, location.witnessPath());
 
         // A new id keeps any other copy of this disk from matching the witness, whose counters may now be lower.
         long witnessId = condition == DiskCondition.MATCHES_WITNESS ? saved.witnessId() : new SecureRandom().nextLong();
         DurableState state = saved.state().withTrust(saved.state().trust().lowerFor(condition));
-        writeState(witnessId, saved.trimmedIndex(), state);
+        writeState(witnessId, state);
         chain = new SegmentChain(segmentOpener, directory, settings.segmentBytes(), scan, spaceWaiter);
         witness = DiskWitness.create(location.witnessPath(), saved, chain.getChangeCounter());
         recoveredState =
@@ -106,11 +106,11 @@ public final class LogFiles implements Closeable {
     /** Replaces the state, after making every earlier change durable. */
     public void saveState(DurableState state) throws IOException {
         chain.syncEntries();
-        writeState(saved.witnessId(), saved.trimmedIndex(), state);
+        writeState(saved.witnessId(), state);
     }
 
-    private void writeState(long witnessId, long trimmedIndex, DurableState state) throws IOException {
-        saved = new StateFile.SavedState(saved.changeCounter() + 1, witnessId, trimmedIndex, state);
+    private void writeState(long witnessId, DurableState state) throws IOException {
+        saved = new StateFile.SavedState(saved.changeCounter() + 1, witnessId, state);
         stateFile.saveState(saved);
     }
 
@@ -121,8 +121,7 @@ public final class LogFiles implements Closeable {
     }
 
     /** Entries above the saved base stay, because a restart expects them. */
-    void trimThrough(long index) throws IOException {
-        writeState(saved.witnessId(), index, saved.state());
+    void trimThrough(long index) {
         chain.trimThrough(Math.min(index, getBaseIndex()));
     }
 

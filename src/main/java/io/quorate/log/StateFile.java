@@ -28,10 +28,9 @@ final class StateFile implements Closeable {
      *
      * @param changeCounter the number of saves
      * @param witnessId ties this disk to one disk witness
-     * @param trimmedIndex the log was trimmed through this index, so the tables were durable up to it
      */
-    record SavedState(long changeCounter, long witnessId, long trimmedIndex, DurableState state) {
-        static final SavedState INITIAL = new SavedState(0, 0, 0, DurableState.EMPTY);
+    record SavedState(long changeCounter, long witnessId, DurableState state) {
+        static final SavedState INITIAL = new SavedState(0, 0, DurableState.EMPTY);
     }
 
     private final FileChannel channel;
@@ -69,7 +68,6 @@ final class StateFile implements Closeable {
                 writer -> writer.writeByte(FORMAT_VERSION)
                         .writeLong(saved.changeCounter())
                         .writeLong(saved.witnessId())
-                        .writeLong(saved.trimmedIndex())
                         .writeBytes(saved.state().encode()),
                 record);
         int length = record.position();
@@ -92,10 +90,7 @@ final class StateFile implements Closeable {
                 FORMAT_VERSION,
                 record.slice(PREFIX_BYTES, length - PREFIX_BYTES),
                 reader -> new SavedState(
-                        reader.readCounter(),
-                        reader.readLong(),
-                        reader.readCounter(),
-                        DurableState.decode(reader.readBytes())));
+                        reader.readCounter(), reader.readLong(), DurableState.decode(reader.readBytes())));
     }
 
     @Override

@@ -22,7 +22,7 @@ public interface LogStorage {
     /** Removes the entries above {@code index}. None of them has been reported as committed in this process run. */
     void truncateAfter(long index);
 
-    /** Permits the removal of the entries through {@code index}. A later start treats tables below it as damaged. */
+    /** Permits the removal of the entries up to and including {@code index}. */
     void trimThrough(long index);
 
     /** Removes every entry. The next appended entry has index {@code baseIndex + 1}. */

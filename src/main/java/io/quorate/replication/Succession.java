@@ -15,7 +15,7 @@ public final class Succession {
     /** Returns the state of the first member of the successor of a group that has reached {@code previousEpoch}. */
     public static DurableState createState(long previousEpoch, LogBase base, RandomGenerator random) {
         long epoch = (previousEpoch / EPOCH_RANGE_SIZE + 1) * EPOCH_RANGE_SIZE;
-        return new DurableState(random.nextLong() | 1, epoch, TrustState.VERIFIED, 0, base);
+        return new DurableState(random.nextLong() | 1, epoch, TrustState.VERIFIED, 0, base, 0);
     }
 
     public static Membership createMembership(NodeId soleMember, String descriptor) {

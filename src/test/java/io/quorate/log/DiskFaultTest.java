@@ -133,7 +133,7 @@ class DiskFaultTest {
     @Test
     void detectsTablesOlderThanTrimmedLog() throws Exception {
         try (LogHarness harness = openLog(100)) {
-            harness.log.saveState(LogHarness.createStateWithBase(100));
+            harness.log.saveState(LogHarness.createStateWithBase(100).withFlushedIndex(100));
             harness.log.trimThrough(100);
             assertThat(harness.syncChanges()).isTrue();
         }

@@ -42,7 +42,7 @@ final class GroupCreation {
         Member member = membership.findMember(node.id);
         if (node.getGroupId() == DurableState.NO_GROUP && member != null && member.nonce() == node.trust.getNonce()) {
             LogBase base = new LogBase(LogPosition.ORIGIN, membership);
-            node.log.saveState(new DurableState(groupId, 0, TrustState.VERIFIED, 0, base));
+            node.log.saveState(new DurableState(groupId, 0, TrustState.VERIFIED, 0, base, 0));
             node.log.getOutline().reset(base);
         }
     }

@@ -23,7 +23,6 @@ final class LocalLog {
     private final SyncTracker syncs;
     private DurableState state;
     private long commitIndex;
-    private long trimmedIndex;
 
     LocalLog(RecoveredState recovered, LogStorage storage, ReplicationListener listener) {
         this.storage = storage;
@@ -128,10 +127,9 @@ final class LocalLog {
     void trimThrough(long requestedIndex) {
         long index = Math.min(requestedIndex, Math.min(commitIndex, syncs.getDurableIndex()));
         if (index > outline.getBaseIndex()) {
-            saveState(state.withBase(outline.getBaseAt(index)));
+            saveState(state.withBase(outline.getBaseAt(index)).withFlushedIndex(index));
             outline.trimTo(state.base());
             storage.trimThrough(index);
-            trimmedIndex = index;
         }
     }
 
@@ -140,10 +138,10 @@ final class LocalLog {
      * record, a node that lost its tables would seem to await its snapshot, and its entries would bind no candidate.
      */
     void recordTablesAtBase() {
-        if (trimmedIndex < outline.getBaseIndex()) {
-            trimmedIndex = outline.getBaseIndex();
-            storage.trimThrough(trimmedIndex);
-            syncs.recordTruncation(trimmedIndex);
+        long baseIndex = outline.getBaseIndex();
+        if (state.flushedIndex() < baseIndex) {
+            saveState(state.withFlushedIndex(baseIndex));
+            syncs.recordTruncation(baseIndex);
         }
     }
 

@@ -141,8 +141,9 @@ final class MembershipChanger {
     }
 
     private @Nullable OperationResult appendChange(Membership updated) {
-        if (!replicas.canReachSufficientSet(updated, TrustState.STALE)) {
-            return OperationResult.refused("the change would leave the group without a reachable majority");
+        if (!replicas.canReachVerifiedMajority(updated)) {
+            return OperationResult.refused(
+                    "the change would leave the group without a reachable majority of verified nodes");
         }
         requestIndex = replicas.appendMembership(updated);
         return null;

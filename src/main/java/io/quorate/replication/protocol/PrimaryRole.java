@@ -8,7 +8,6 @@ import io.quorate.replication.Readiness;
 import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
-import io.quorate.replication.TrustState;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message.AppendReply;
 import io.quorate.replication.message.Message.Nominate;
@@ -116,7 +115,7 @@ final class PrimaryRole implements RoleHandler {
                 role = Role.PRIMARY;
             }
         }
-        if (!replicas.canReachSufficientSet(node.getMembership(), TrustState.VERIFIED)) {
+        if (!replicas.canReachSufficientSet()) {
             return ReplicaRole.startProbing(node, "no majority is reachable from " + node.id);
         }
         String failure = findFailure(durableIndex);

@@ -114,16 +114,25 @@ final class ReplicaSet {
         });
     }
 
-    /** A replica counts with {@code trustBeforeReply} until its first reply arrives or is overdue. */
-    boolean canReachSufficientSet(Membership membership, TrustState trustBeforeReply) {
-        return membership.isSufficient(member -> {
-            ReplicaStream stream = streams.get(member.id());
-            if (stream == null) {
-                return node.log.getState().trust();
-            }
-            ReplicaRun run = stream.getRun();
-            TrustState trust = run == null ? trustBeforeReply : run.getTrust(member);
-            return stream.isReachable() ? trust : TrustState.STALE;
-        });
+    /** A replica counts as verified until its first reply arrives or is overdue. */
+    boolean canReachSufficientSet() {
+        return node.getMembership().isSufficient(member -> getReachableTrust(member, TrustState.VERIFIED));
+    }
+
+    /** An unverified node does not count, because it may yet turn out to be stale. */
+    boolean canReachVerifiedMajority(Membership membership) {
+        return membership.isSufficient(member -> getReachableTrust(member, TrustState.STALE) == TrustState.VERIFIED
+                ? TrustState.VERIFIED
+                : TrustState.STALE);
+    }
+
+    private TrustState getReachableTrust(Member member, TrustState trustBeforeReply) {
+        ReplicaStream stream = streams.get(member.id());
+        if (stream == null) {
+            return node.log.getState().trust();
+        }
+        ReplicaRun run = stream.getRun();
+        TrustState trust = run == null ? trustBeforeReply : run.getTrust(member);
+        return stream.isReachable() ? trust : TrustState.STALE;
     }
 }

@@ -35,8 +35,8 @@ final class ClientRequests {
         }
     }
 
-    boolean hasPendingWrites() {
-        return !writes.isEmpty();
+    int countPendingWrites() {
+        return writes.size();
     }
 
     boolean isServingReads() {

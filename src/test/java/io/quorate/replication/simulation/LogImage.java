@@ -10,16 +10,13 @@ import java.util.List;
 final class LogImage {
     DurableState state = DurableState.EMPTY;
 
-    /** The tables were durable through this index. */
-    long trimmedIndex;
-
     private final List<LogEntry> entries = new ArrayList<>();
     private long baseIndex;
 
     LogImage copy() {
         LogImage copy = new LogImage();
         copy.state = state;
-        copy.trimmedIndex = trimmedIndex;
+
         copy.baseIndex = baseIndex;
         copy.entries.addAll(entries);
         return copy;
@@ -51,7 +48,7 @@ final class LogImage {
     }
 
     void trimThrough(long index) {
-        trimmedIndex = index;
+
         entries.subList(0, (int) (index - baseIndex)).clear();
         baseIndex = index;
     }

@@ -99,12 +99,12 @@ final class Machine {
         restoreDisk(new DiskImage(new LogImage(), Tables.EMPTY, SimulatedBuild.NONE), DiskCondition.EMPTY);
     }
 
-    /** Stops the node and replaces its tables only. As on real files, only the trimmed index can reveal that. */
+    /** Stops the node and replaces its tables only. As on real files, only the saved state can reveal that. */
     void restoreTables(DiskImage image) {
         crash();
         durableTables = image.tables();
         build = image.build();
-        if (durableTables.appliedIndex() < durableLog.trimmedIndex) {
+        if (durableTables.appliedIndex() < durableLog.state.flushedIndex()) {
             lowerTrust(DiskCondition.DAMAGED);
         }
     }

@@ -11,6 +11,7 @@ final class SimulatedApplier {
     private final Machine machine;
     private final SimulatedStore store;
     private boolean applyScheduled;
+    private long requestedSnapshotIndex;
     private long requiredSnapshotIndex;
 
     SimulatedApplier(SimulatedGroup group, NodeProcess process) {
@@ -48,7 +49,7 @@ final class SimulatedApplier {
         if (store.isBlocked()) {
             group.checker.countEvent("nodes left out of a cut-over");
             if (machine.build.failed()) {
-                requireSnapshot(getAppliedIndex() + 1);
+                requestSnapshot(getAppliedIndex() + 1);
             }
         }
         if (scheduler.drawChance(FLUSH_PROBABILITY) && machine.getDiskFault() == Machine.DiskFault.NONE) {
@@ -65,11 +66,17 @@ final class SimulatedApplier {
 
     void requireSnapshot(long minimumIndex) {
         requiredSnapshotIndex = Math.max(requiredSnapshotIndex, minimumIndex);
+        requestSnapshot(minimumIndex);
+    }
+
+    /** Apply continues meanwhile, and may reach {@code minimumIndex} first. */
+    private void requestSnapshot(long minimumIndex) {
+        requestedSnapshotIndex = Math.max(requestedSnapshotIndex, minimumIndex);
         process.scheduleMicros(1000 * scheduler.drawLogUniform(2000), () -> installSnapshot(minimumIndex));
     }
 
     private void installSnapshot(long minimumIndex) {
-        if (minimumIndex != requiredSnapshotIndex || getAppliedIndex() >= minimumIndex) {
+        if (minimumIndex != requestedSnapshotIndex || getAppliedIndex() >= minimumIndex) {
             return;
         }
         Machine source = scheduler.drawElement(group.machines);

@@ -64,7 +64,7 @@ final class SimulatedMigrationDriver {
 
     void poll() {
         TableLayout layout = process.store.getTables().layout();
-        if (heldCutOver != null && !process.clients.hasPendingWrites()) {
+        if (heldCutOver != null && process.clients.countPendingWrites() == 0) {
             if (machine.build.isComplete(heldCutOver.buildId()) && !layout.hasConflict()) {
                 process.clients.submitWrite(heldCutOver.encode());
             }
