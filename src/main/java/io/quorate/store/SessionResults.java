@@ -24,8 +24,8 @@ final class SessionResults {
                 .forEachOrdered(entry -> logIndexBySession.put(entry.getKey(), entry.getValue()));
     }
 
-    static @Nullable SessionResult findResult(Database database, long sessionId) {
-        byte[] value = database.readMetadata(KEY_PREFIX + sessionId);
+    static @Nullable SessionResult findResult(StoreVersion version, long sessionId) {
+        byte[] value = version.readMetadata(KEY_PREFIX + sessionId);
         if (value == null) {
             return null;
         }

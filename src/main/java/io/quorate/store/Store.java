@@ -73,8 +73,13 @@ public final class Store implements AutoCloseable {
 
     /** Returns the last applied result of a router session, or null if it has none or it has expired. */
     public @Nullable SessionResult findSessionResult(long sessionId) {
-        return callDatabase(database -> Optional.ofNullable(SessionResults.findResult(database, sessionId)))
-                .orElse(null);
+        // Outside a snapshot, a partitioned batch could show an expiry before it has raised the expired index.
+        StoreVersion current = retainVersion();
+        try {
+            return SessionResults.findResult(current, sessionId);
+        } finally {
+            current.release();
+        }
     }
 
     /** Returns the highest log index of an expired session result, or 0 if none has expired. */

@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import io.quorate.store.cache.RowKey;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -44,6 +45,14 @@ final class StoreVersion extends ReferenceCounted {
             }
         }
         return row;
+    }
+
+    byte @Nullable [] readMetadata(String key) {
+        try {
+            return database.getRocksDb().get(readOptions, key.getBytes(StandardCharsets.UTF_8));
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot read metadata record " + key, e);
+        }
     }
 
     private byte @Nullable [] readStoredValue(Keyspace keyspace, byte[] key) {
