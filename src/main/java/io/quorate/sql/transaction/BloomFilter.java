@@ -1,6 +1,7 @@
 package io.quorate.sql.transaction;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -12,11 +13,17 @@ final class BloomFilter {
     private static final int PROBE_COUNT = 5;
     private static final int BITS_PER_PROBE = Integer.numberOfTrailingZeros(Long.SIZE);
 
-    private final AtomicLongArray words;
+    /** A garbage collection would have to wait for the zeroing of one large array, with all its page faults. */
+    private static final int WORDS_PER_PAGE = 1 << 14;
+
+    private final int wordCount;
+    private final AtomicLongArray[] pages;
     private final AtomicLong keyCount = new AtomicLong();
 
     BloomFilter(long capacity) {
-        words = new AtomicLongArray(Math.toIntExact(Math.ceilDiv(capacity, KEYS_PER_WORD)));
+        wordCount = Math.toIntExact(Math.ceilDiv(capacity, KEYS_PER_WORD));
+        pages = new AtomicLongArray[Math.ceilDiv(wordCount, WORDS_PER_PAGE)];
+        Arrays.setAll(pages, page -> new AtomicLongArray(Math.min(WORDS_PER_PAGE, wordCount - page * WORDS_PER_PAGE)));
     }
 
     /** Returns the number of keys that a filter of {@code byteCount} bytes holds. */
@@ -25,7 +32,7 @@ final class BloomFilter {
     }
 
     long getCapacity() {
-        return (long) words.length() * KEYS_PER_WORD;
+        return (long) wordCount * KEYS_PER_WORD;
     }
 
     /** Returns approximately the number of distinct keys that were added. */
@@ -37,7 +44,10 @@ final class BloomFilter {
     void addKey(byte[] key, int length) {
         long hash = computeHash(key, length);
         long mask = computeMask(hash);
-        if ((words.getAndAccumulate(computeIndex(hash), mask, (word, bits) -> word | bits) & mask) != mask) {
+        int index = computeIndex(hash);
+        long previousWord = pages[index / WORDS_PER_PAGE].getAndAccumulate(
+                index % WORDS_PER_PAGE, mask, (word, bits) -> word | bits);
+        if ((previousWord & mask) != mask) {
             keyCount.incrementAndGet();
         }
     }
@@ -45,11 +55,12 @@ final class BloomFilter {
     boolean mayContain(byte[] key) {
         long hash = computeHash(key, key.length);
         long mask = computeMask(hash);
-        return (words.get(computeIndex(hash)) & mask) == mask;
+        int index = computeIndex(hash);
+        return (pages[index / WORDS_PER_PAGE].get(index % WORDS_PER_PAGE) & mask) == mask;
     }
 
     private int computeIndex(long hash) {
-        return (int) Math.unsignedMultiplyHigh(hash, words.length());
+        return (int) Math.unsignedMultiplyHigh(hash, wordCount);
     }
 
     private static long computeHash(byte[] key, int length) {

@@ -3,7 +3,6 @@ package io.quorate.sql.transaction;
 import io.quorate.store.Store;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.Executor;
 
 /** The in-memory state of a primary. A step-down discards it, and with it every lock and pending image. */
 record EpochState(
@@ -14,14 +13,9 @@ record EpochState(
         ConcurrentMap<Long, AutoIncrementCounter> counters) {
     static EpochState create(long epoch, Store store) {
         LockTable locks = new LockTable();
-        Executor buildExecutor =
-                task -> Thread.ofPlatform().name("unique-key-filter").daemon().start(task);
+
         return new EpochState(
-                epoch,
-                System.nanoTime(),
-                locks,
-                new UniqueKeyFilters(store, locks, buildExecutor),
-                new ConcurrentHashMap<>());
+                epoch, System.nanoTime(), locks, new UniqueKeyFilters(store, locks), new ConcurrentHashMap<>());
     }
 
     AutoIncrementCounter getCounter(TableLayout table, Store store) {

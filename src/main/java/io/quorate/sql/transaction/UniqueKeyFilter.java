@@ -1,5 +1,6 @@
 package io.quorate.sql.transaction;
 
+import io.quorate.platform.BackgroundScheduler;
 import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
 import io.quorate.store.StoreException;
@@ -23,6 +24,7 @@ final class UniqueKeyFilter {
     private static final int SEEKS_PER_BUILD_ATTEMPT = 256;
     private static final int SCANNED_KEYS_PER_SEEK = 100;
     private static final int MIN_CAPACITY = 4096;
+    private static final int KEYS_PER_YIELD = 200;
     /** Bounds the time for which the scan holds a snapshot. */
     private static final int KEYS_PER_VIEW = 10_000;
 
@@ -74,7 +76,7 @@ final class UniqueKeyFilter {
 
     private void requestBuild() {
         if (seekCount.incrementAndGet() % SEEKS_PER_BUILD_ATTEMPT == 0 && building.compareAndSet(false, true)) {
-            owner.buildExecutor.execute(this::buildIfWorthwhile);
+            BackgroundScheduler.createWorker(this::buildIfWorthwhile).start();
         }
     }
 
@@ -139,7 +141,9 @@ final class UniqueKeyFilter {
                     return storedKey;
                 }
                 keys.addKey(storedKey, table.getIndexColumnsLength(indexNumber, storedKey));
-                lastScannedKeyCount++;
+                if (++lastScannedKeyCount % KEYS_PER_YIELD == 0) {
+                    BackgroundScheduler.yieldIfIdleClass();
+                }
             }
             return null;
         }

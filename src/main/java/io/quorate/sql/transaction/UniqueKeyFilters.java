@@ -3,25 +3,22 @@ package io.quorate.sql.transaction;
 import io.quorate.store.Store;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 
 /** The filters of the unique secondary indexes in one epoch, which share a memory limit. Thread-safe. */
 final class UniqueKeyFilters {
     /** All filters together may use this fraction of the heap. */
-    private static final int HEAP_DIVISOR = 8;
+    private static final int HEAP_DIVISOR = 16;
 
     private record IndexVersion(long keyspaceId, long layoutVersion) {}
 
     final Store store;
     final LockTable locks;
-    final Executor buildExecutor;
 
     private final Map<IndexVersion, UniqueKeyFilter> filters = new ConcurrentHashMap<>();
 
-    UniqueKeyFilters(Store store, LockTable locks, Executor buildExecutor) {
+    UniqueKeyFilters(Store store, LockTable locks) {
         this.store = store;
         this.locks = locks;
-        this.buildExecutor = buildExecutor;
     }
 
     /** Returns the same filter to every writer of {@code table} for as long as that layout is current. */
