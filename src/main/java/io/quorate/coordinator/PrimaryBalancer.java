@@ -29,6 +29,8 @@ final class PrimaryBalancer {
     private final FleetMonitor monitor;
     private final AdminClient client;
     private final Map<String, HealthyPeriod> healthyPeriods = new HashMap<>();
+    /** A primary that misses one status request must still count, or its zone would appear to have too few. */
+    private final Map<String, GroupView> lastWritableViews = new HashMap<>();
 
     PrimaryBalancer(FleetMonitor monitor, AdminClient client) {
         this.monitor = monitor;
@@ -38,7 +40,14 @@ final class PrimaryBalancer {
     void balancePrimaries() {
         List<GroupView> groups = monitor.listGroups();
         groups.forEach(this::updateHealthyPeriod);
-        PrimaryPlacement.planMoves(groups, this::isStable).stream()
+        groups.stream()
+                .filter(group -> group.findPrimary().isPresent())
+                .forEach(group -> lastWritableViews.put(group.name(), group));
+        List<GroupView> counted = groups.stream()
+                .map(group -> lastWritableViews.getOrDefault(group.name(), group))
+                .toList();
+        PrimaryPlacement.planMoves(counted, this::isStable).stream()
+                .filter(move -> monitor.findPrimary(move.group()).isPresent())
                 .limit(MAX_MOVES_PER_RUN)
                 .forEach(this::executeMove);
     }
