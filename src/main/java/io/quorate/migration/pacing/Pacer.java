@@ -24,6 +24,10 @@ public final class Pacer {
     /** Bounds the effect of one interval, because a stall can have a cause other than the build. */
     private static final double MAX_COUNTED_EXCESS = 0.06;
 
+    /** Above this share, averaged over about a second, even spare processor time is not free to take. */
+    private static final double OVERLOAD_EXCESS = 0.15;
+
+    private static final double SMOOTHING_WEIGHT = 0.05;
     private static final double GAIN = 4;
 
     private final LatencySignal writeLatency = new LatencySignal(MILLISECONDS.toNanos(2));
@@ -36,6 +40,7 @@ public final class Pacer {
     private final RateLimiter workerTime = new RateLimiter();
     private final int workerCount;
     private double budget;
+    private double smoothedExcess;
     private long adjustmentNanos = System.nanoTime();
     private long writeReadingNanos = adjustmentNanos;
     private volatile @Nullable String throttleReason;
@@ -51,7 +56,7 @@ public final class Pacer {
 
     /** A worker of the idle class gets about a third of a processor under load, and delays requests little. */
     private double getMinBudget() {
-        return Math.max(0.5, workerCount * (BackgroundScheduler.usesIdleClass() ? 3 : 1) / 8.0);
+        return Math.max(0.5, workerCount * (BackgroundScheduler.usesIdleClass() && smoothedExcess < OVERLOAD_EXCESS ? 3 : 1) / 8.0);
     }
 
     /** Records the time from the arrival of a write statement to its reply. A sample of the writes is enough. */
@@ -118,6 +123,7 @@ public final class Pacer {
         Map.Entry<String, LatencyReading> worst = Collections.max(
                 unusedReadings.entrySet(),
                 Comparator.comparingDouble(entry -> entry.getValue().excessFraction()));
+        smoothedExcess += SMOOTHING_WEIGHT * (worst.getValue().excessFraction() - smoothedExcess);
         double excess = Math.min(MAX_COUNTED_EXCESS, worst.getValue().excessFraction());
         budget = Math.clamp(budget * Math.exp(GAIN * (TARGET_EXCESS - excess)), getMinBudget(), workerCount);
         if (excess > TARGET_EXCESS) {

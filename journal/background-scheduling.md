@@ -1,0 +1,62 @@
+# Keeping background work away from requests
+
+## Problem
+
+A migration at peak load tripled write p99 while 5 to 9 of the 32 vCPUs stayed idle. Earlier runs had changed the build and
+its scheduling together, on a noisy host, and had concluded that `SCHED_IDLE` was no better than nice 10. That was wrong.
+
+## Separating the causes
+
+A group with 3 million rows ran at peak load with no migration, beside a small C program that imitated one part of a build at
+a time. Each row is one run of 5 s. Without the program, write p50 was 2.4 to 2.7 ms and p99 4.9 to 6.0 ms, or 8.8 ms during
+a compaction.
+
+| Computing threads | vCPUs that they got | Write p50, p99 (ms) |
+|---|---|---|
+| 5, `SCHED_BATCH` at nice 10 | 5.0 | 4.4, 11.8 |
+| 10, the same | 10.0 | 6.6, 18.3 |
+| 10, the same, each pinned to a vCPU | 9.9 | 6.4, 20.7 |
+| 10, `SCHED_IDLE` | 4.9 | 2.9, 8.4 |
+| 30, `SCHED_IDLE` | 10.9 | 3.2, 11.2 |
+| **20, `SCHED_IDLE`, yielding often** | 6.8 | 2.6, 6.2 |
+| 30, the same | 9.6 | 2.6, 8.7 |
+
+Linux wakes a thread on a processor that runs only idle-class threads as if it were free. The yield matters because the
+woken thread is sometimes not eligible, and the idle-class thread then runs until the next tick (our reading of the
+scheduler; not traced).
+
+| Five writers at full speed, one write in flight each | MB/s | Mean log write and fsync (ms) | Write p50, p99 (ms) |
+|---|---|---|---|
+| None | | 0.42 | 2.8, 6.3 |
+| Direct, 64 KiB | 895 | 1.0 | 3.7, 7.4 |
+| Direct, 128 KiB, idle I/O class | 879 | 1.3 | 4.3, 9.3 |
+| Direct, 256 KiB, idle I/O class | 932 | 2.3 | 6.0, 14.7 |
+| Direct, 512 KiB, idle I/O class | 1,023 | 3.1 | 7.8, 15.9 |
+| Buffered with `sync_file_range`, 128 KiB, idle I/O class | 788 | 0.9 | 3.9, 8.7 |
+
+The bytes in flight set the delay of an fsync, and hardly change the throughput. Each worker had up to 512 KiB in flight; now
+one thread writes for the whole node. The idle I/O class only lowered the throughput (593 against 895 MB/s at 64 KiB). Writes
+stay buffered, because verification and the first reads after the cut-over need the pages.
+
+## Why the idle class had failed inside the JVM
+
+Tracing futex waits and page faults during a migration, for 13 s:
+
+| Stall | Measured | Change |
+|---|---|---|
+| Two malloc arenas for all threads | Each SQL thread of a replica waited 380 to 570 ms for an arena, in waits of about 7 ms | The default number of arenas, unless the process has under 3 GiB |
+| First touch of a huge page | 7 to 11 ms each, on this virtual machine | The heap is touched at start, and memtable blocks come from the arena instead of new mappings |
+| Young collections that touched new heap | Pauses of 44 to 79 ms | The same; pauses are now 3 to 20 ms |
+
+A preempted idle-class thread still delays a safepoint, by up to 34 ms in these runs. On a machine that other processes
+saturate it could do so for seconds, so the class is used only while at least 12% of the processor time is spare, and only if
+the process may leave it again.
+
+## Tried without a useful gain
+
+| Attempt | Result |
+|---|---|
+| Each node and the client on vCPUs of their own | 10% less CPU at peak load; not adopted, because it helps local clusters only |
+| The apply thread on its own vCPU | No change |
+| No uncommon traps in compiled code | The compiler stayed at 2 to 3 vCPUs during a migration |
+| An ahead-of-time cache with the profiles of a real migration | The compiler stayed at 1.5 to 2 vCPUs, and a restart took 1.6 s (one run on an overloaded host) |

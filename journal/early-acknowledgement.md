@@ -1,0 +1,35 @@
+# Acknowledging a write before it is applied
+
+## Problem
+
+During a migration, most of the spikes in write p99 were in the primary's apply thread: ingests and checkpoints stop RocksDB's
+writes, deoptimized code runs slowly, and after catch-up every write is applied twice. In one run with faults, the p99 from
+commit to apply in half-second windows was 4 to 100 ms, while that of the third fastest fsync was mostly 2 to 5 ms.
+
+## Decision
+
+The primary replies once an entry is committed. Its row images were already kept pending until apply, so writes by primary key
+and unique checks needed no change. The rest must not miss an acknowledged write:
+
+- A read on the primary already waited for the commit index to be applied.
+- A locking scan, and a read on a node that has just stepped down, wait for the last acknowledged entry.
+- `INSERT ... SELECT` now confirms its read like a `SELECT`.
+- A router's session position is the acknowledged index, not the applied one.
+
+Apply can reject a write whose table layout is outdated. The write gate should make that impossible, but an early reply does not
+rely on it: the entry's layouts must be current at its commit, and every unapplied entry before it must be such a write too.
+
+A write that changes no row waits for a majority to confirm the primary, but no longer for apply. About 1% of the benchmark's
+writes address a deleted row, which would have been enough to keep the stalls in the p99.
+
+Replies wait for apply again once it is 150 ms late, which bounds the pending images and the delay of reads.
+
+## Result
+
+3 million rows with faults and five workers, one run each. The second run also has the fixes for malloc arenas and page faults
+in background-scheduling.md.
+
+| | Write p50, p99 during the migration (ms) |
+|---|---|
+| Before | 6.6, 216 |
+| After | 3.4, 19.8 |
