@@ -77,6 +77,7 @@ public final class Node implements AutoCloseable {
 
     private Node(NodeOptions options) throws IOException {
         this.options = options;
+if (options.memoryProfile() == MemoryProfile.STANDARD) { resources.register(PeriodicTask.start("schedule threads", BackgroundScheduler.ADJUSTMENT_INTERVAL, new BackgroundScheduler()::adjustThreads)); }
         diskSpace = new DiskSpace(options.getDataDirectory().root());
         drainMarker = new DrainMarker(options.config().dataDirectory());
         NodeConfig config = options.config();
@@ -141,10 +142,6 @@ public final class Node implements AutoCloseable {
         startSqlListener(engine, accounts, routes);
         startAdminServer(routes, migrations);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
-            resources.register(PeriodicTask.start(
-                    "schedule threads",
-                    BackgroundScheduler.ADJUSTMENT_INTERVAL,
-                    new BackgroundScheduler()::adjustThreads));
             startWarmUp(!migrations.hasUnfinishedMigration());
         } else {
             store.lowerCompactionPriority();

@@ -46,7 +46,7 @@ final class TableLoadOptions {
     @Option(
             names = "--read-connections",
             paramLabel = "N",
-            description = "Default: 100 at the default rate, and scaled with it.")
+            description = "Default: 175 at the default rate, and scaled with it.")
     private int readConnectionCount;
 
     @Option(

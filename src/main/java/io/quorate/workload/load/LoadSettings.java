@@ -26,7 +26,9 @@ public record LoadSettings(
     /** Enough to offer the peak rate at a mean latency of 20 ms. With fewer, requests queue in the client first. */
     private static final int PEAK_WRITE_CONNECTION_COUNT = 600;
 
-    private static final int PEAK_READ_CONNECTION_COUNT = 100;
+    /** The same at 3.5 ms. */
+    private static final int PEAK_READ_CONNECTION_COUNT = 175;
+
     private static final int MIN_CONNECTION_COUNT = 5;
     private static final int MAX_CONNECTION_COUNT = 1000;
 
