@@ -77,7 +77,12 @@ public final class Node implements AutoCloseable {
 
     private Node(NodeOptions options) throws IOException {
         this.options = options;
-if (options.memoryProfile() == MemoryProfile.STANDARD) { resources.register(PeriodicTask.start("schedule threads", BackgroundScheduler.ADJUSTMENT_INTERVAL, new BackgroundScheduler()::adjustThreads)); }
+        if (options.memoryProfile() == MemoryProfile.STANDARD) {
+            resources.register(PeriodicTask.start(
+                    "schedule threads",
+                    BackgroundScheduler.ADJUSTMENT_INTERVAL,
+                    new BackgroundScheduler()::adjustThreads));
+        }
         diskSpace = new DiskSpace(options.getDataDirectory().root());
         drainMarker = new DrainMarker(options.config().dataDirectory());
         NodeConfig config = options.config();

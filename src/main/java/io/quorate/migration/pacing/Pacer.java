@@ -56,7 +56,9 @@ public final class Pacer {
 
     /** A worker of the idle class gets about a third of a processor under load, and delays requests little. */
     private double getMinBudget() {
-        return Math.max(0.5, workerCount * (BackgroundScheduler.usesIdleClass() && smoothedExcess < OVERLOAD_EXCESS ? 3 : 1) / 8.0);
+        return Math.max(
+                0.5,
+                workerCount * (BackgroundScheduler.usesIdleClass() && smoothedExcess < OVERLOAD_EXCESS ? 3 : 1) / 8.0);
     }
 
     /** Records the time from the arrival of a write statement to its reply. A sample of the writes is enough. */
