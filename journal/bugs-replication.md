@@ -31,3 +31,4 @@ Seeds refer to the simulator as it was when the bug was found.
 | A replacement never ended (seed 13933) | At a fixed 100 ms retry interval, the test moved the primary away just as often as a migration moved it back. | The interval is random. |
 | No node applied a cut-over (seed 14383) | The simulated node stopped applying once a failed build made it request a snapshot. A real node continues. | The model continues too. |
 | A migration never ended (seed 462602) | With fsyncs of about 550 ms the scaled-down window carried 55 entries a second, and clients that never waited sent 66. The backlog reached 1,060 entries. | In the liveness check, clients wait while two windows of writes are pending, as real sessions do. |
+| A candidate gave up at once, 45,000 times (seeds 1407597 and 1796517) | The simulator told a node that its own address refused connections. A real node never connects to itself. | It reports peers only. |

@@ -180,7 +180,8 @@ final class FaultInjector {
         blockLinks((sender, recipient) -> minority.contains(sender) != minority.contains(recipient));
         for (Machine machine : shuffled) {
             machine.execute(process -> shuffled.stream()
-                    .filter(peer -> !network.isConnected(machine, peer) && !minority.contains(machine))
+                    .filter(peer ->
+                            peer != machine && !network.isConnected(machine, peer) && !minority.contains(machine))
                     .forEach(peer -> process.protocol.onPeerDown(peer.id)));
         }
     }
