@@ -53,7 +53,8 @@ allocated even for an idle keyspace, so only the first 128 keyspaces have one.
 
 The uniqueness check of an insert is a prefix seek, which no filter serves: about 80 µs on the
 loaded primary. A prefix extractor would help, but it makes every iterator that forgets
-`total_order_seek` skip rows silently, so it was left out.
+`total_order_seek` skip rows silently, so it was left out. A filter on the primary and a row cache
+followed ([request-cost.md](request-cost.md)).
 
 ## Writes: what did not help
 
