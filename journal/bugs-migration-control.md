@@ -14,3 +14,9 @@ A build that fails stops capturing writes and is deleted. If the deletion failed
 stayed open. The retry after a committed cut-over resumed it, found its verification in the manifest, and reported ready, so
 that node **lost every write since the failure**. Review of the error paths of `ShadowBuilder` found it.
 `doesNotResumeVerifiedBuildThatFailedAndCouldNotBeDeleted` had 1,000 of 1,001 rows; a retry now finishes the deletion first.
+
+## A repeated `ALTER TABLE` that failed after it had succeeded
+
+On 2 cores, `RouterConnectionResetIT` once got "Duplicate column name". The cause is inferred from the code: the reset cancelled
+the first attempt but not its submission, so the retry found no migration with its id, and then planned against the catalog
+that the first attempt had just changed. A retry now waits for an unapplied submission with its id. The test is unchanged.

@@ -17,6 +17,7 @@ Seeds refer to the simulator as it was when the bug was found.
 | The log recorded a trim, but not the installation of a snapshot. A node whose tables alone were later emptied or restored seemed to await that snapshot still, so its vote required only its log base. | With two more nodes down, a primary **lacked acknowledged writes**. | Review of `NodeReport.getRequiredPosition`. `promotesNoLogWithTheVoteOfANodeThatLostItsInstalledSnapshot` failed in 8 of 8 seeds, and `old_tables_in_majority` lost writes on processes. | The installation is recorded before any later entry counts, and such a node starts stale. The simulator has the fault and the defect. |
 | A trim saved the new base first and the index of the tables second. | After a crash between the two, lost tables again looked like an awaited snapshot. | Simulator with the new fault, seed 753433: one in a million | Both are one record, `DurableState`. |
 | A removal was allowed if the remaining voters were sufficient only together with unverified ones. | One of those turned out to be stale, and the group needed `trust-disk`. | Simulator, seed 255645 | A change needs a verified majority. |
+| With two voters, the set "one larger than a majority" was capped at both. A deposed primary that had missed a new voter could append a removal and so reach two voters in a group of three. | With the other voter restored from an image, **an epoch started twice, or a primary lacked committed writes**. Groups of five cannot reach this state. | Simulator, seeds 782627 and 2002303: about one in a million | Two voters must both be verified. `MembershipTest` checks the intersections for 2 to 7 voters. |
 | The list of snapshot sources was fixed at the request, when an empty node knows only those that the primary names. | If those died, the node never caught up. | Review of `ReplicaHandle`; the simulator ignores that list | The list is read for each round. `asksSourceThatBecomesKnownAfterTheRequest` |
 | An empty or long-stopped node replayed every migration in the retained log. | Two minutes for 279 small migrations. | Promise check | An empty node takes a snapshot, and so does one that has spent a snapshot's time on a series of cut-overs. |
 | The design keyed the disk witness by a disk id. | Erase a disk, rejoin, restore a copy of the first disk: it matched the witness that it had left behind. | Review of the design, before any code | The witness is keyed by node, and has a random id that changes when trust is lowered. |

@@ -45,7 +45,7 @@ public record Membership(List<Member> members) {
 
     /**
      * Returns whether the voters form a sufficient set: a majority that is verified, or one voter more than a majority
-     * (at most all voters) of which none is stale.
+     * of which none is stale. Two voters have no such set, and a sole voter needs none.
      *
      * @param trustOfMember gives {@link TrustState#STALE} for a member that is not in the set
      */
@@ -62,7 +62,7 @@ public record Membership(List<Member> members) {
             }
         }
         int majority = voterCount / 2 + 1;
-        int enlargedMajority = majority < voterCount ? majority + 1 : majority;
+        int enlargedMajority = voterCount > 1 ? majority + 1 : majority;
         return verifiedCount >= majority || verifiedCount + unverifiedCount >= enlargedMajority;
     }
 

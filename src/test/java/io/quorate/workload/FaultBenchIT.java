@@ -83,7 +83,7 @@ class FaultBenchIT {
     @Test
     void detectsPromotionThatCountsRestoredMachine() throws IOException {
         SeededDefect defect = new SeededDefect(
-                "io.quorate.replication.Membership", "majority < voterCount ? majority + 1 : majority", "majority");
+                "io.quorate.replication.Membership", "voterCount > 1 ? majority + 1 : majority", "majority");
 
         assertDetected(
                 defect,

@@ -15,9 +15,11 @@ import io.quorate.store.CatalogEntry;
 import io.quorate.store.SessionResult;
 import io.quorate.store.Store;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ final class ReplicatedDdlService implements DdlService {
     private final MigrationSubmitter submitter;
     private final MigrationWaiters waiters;
     private final MigrationDescriber describer;
+
+    /** By migration id. A submission continues after its statement is cancelled, and a retry must not plan it again. */
+    private final Map<String, CompletableFuture<@Nullable Void>> unappliedSubmissions = new ConcurrentHashMap<>();
 
     ReplicatedDdlService(
             Store store,
@@ -65,6 +70,10 @@ final class ReplicatedDdlService implements DdlService {
     public CompletableFuture<@Nullable Void> alterTable(
             long epoch, Supplier<TableDefinition> tableResolver, String statement, StatementContext context) {
         String id = createId(context.getCommitTag());
+        CompletableFuture<@Nullable Void> earlierSubmission = unappliedSubmissions.get(id);
+        if (earlierSubmission != null) {
+            return earlierSubmission.thenCompose(_ -> awaitEnd(id, epoch));
+        }
         if (migrations.get().findById(id).isPresent()) {
             return awaitEnd(id, epoch);
         }
@@ -86,7 +95,11 @@ final class ReplicatedDdlService implements DdlService {
         if (existing.isPresent()) {
             return awaitEnd(existing.get().getId(), epoch);
         }
-        return submitter.submitMigration(epoch, spec, Controls.DEFAULT).thenCompose(_ -> awaitEnd(spec.id(), epoch));
+        CompletableFuture<@Nullable Void> submission = submitter.submitMigration(epoch, spec, Controls.DEFAULT);
+        unappliedSubmissions.put(id, submission);
+        return submission
+                .whenComplete((_, _) -> unappliedSubmissions.remove(id, submission))
+                .thenCompose(_ -> awaitEnd(id, epoch));
     }
 
     /** A statement that a router repeats after a failover has the same tag, and so finds its migration. */

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDBException;
 
 /** Rewrites {@code t(id, value)} and adds a unique index on {@code value}. */
@@ -163,17 +164,22 @@ class ShadowBuilderTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void failsInsteadOfEndingScanAtUnreadableBlock(boolean damagedDuringBuild) throws IOException, RocksDBException {
-        node.getStore().flush();
         Keyspace source = node.getStore()
                 .openKeyspaces(List.of(
                         new KeyspaceName.Index(node.getSource().primaryKey().keyspaceId())))
                 .getFirst();
         // Otherwise a background compaction replaces the file.
-        source.getRocksDb().compactRange(source.getHandle());
+        source.getRocksDb()
+                .setOptions(
+                        source.getHandle(),
+                        MutableColumnFamilyOptions.builder()
+                                .setDisableAutoCompactions(true)
+                                .build());
+        node.getStore().flush();
         var file = source.getRocksDb()
                 .getColumnFamilyMetaData(source.getHandle())
                 .levels()
-                .getLast()
+                .getFirst()
                 .files()
                 .getFirst();
         Path path = Path.of(file.path(), file.fileName());
@@ -183,7 +189,12 @@ class ShadowBuilderTest {
 
         if (damagedDuringBuild) {
             // The listener first runs once the ranges of the scan are planned.
-            openBuilder(damage);
+            AtomicBoolean isDamaged = new AtomicBoolean();
+            openBuilder(() -> {
+                if (!isDamaged.getAndSet(true)) {
+                    damage.run();
+                }
+            });
         } else {
             damage.run();
             openBuilder(() -> {});

@@ -2,6 +2,7 @@ package io.quorate.replication.simulation;
 
 import io.quorate.replication.DurableState;
 import io.quorate.replication.EntryKind;
+import io.quorate.replication.Member;
 import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.Readiness;
@@ -186,6 +187,13 @@ final class NodeProcess implements ReplicationListener {
 
     @Override
     public void onMembershipChanged(Membership newMembership) {
+        scheduler.trace(
+                machine,
+                "has the voters",
+                newMembership.members().stream()
+                        .filter(Member::voter)
+                        .map(Member::id)
+                        .toList());
         membership = newMembership;
     }
 }

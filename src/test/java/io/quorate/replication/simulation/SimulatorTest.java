@@ -65,7 +65,7 @@ class SimulatorTest {
                 createDefect(
                         "an unverified node counts toward a bare majority",
                         "io.quorate.replication.Membership",
-                        "majority < voterCount ? majority + 1 : majority",
+                        "voterCount > 1 ? majority + 1 : majority",
                         "majority"),
                 createDefect(
                         "an inherited entry commits by itself",
