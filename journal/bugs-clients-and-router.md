@@ -8,7 +8,11 @@
 | A recovered response set `LAST_INSERT_ID()` to an explicit id, and lost the `:=` assignments of its statement | Review |
 | Clients that stopped reading large rows exhausted the primary's heap | Overload runs; now `OverloadIT` |
 | Large user variables exhausted the router's heap | Overload runs |
-| Flyway could not baseline an existing schema: it uses `CREATE TABLE ... SELECT` unless `enforce_gtid_consistency` is `ON` | `RouterFailoverIT` |
+| Flyway could not baseline an existing schema: it uses `CREATE TABLE ... SELECT` unless `enforce_gtid_consistency` is `ON` | `FlywayIT` |
+| With every replica lagging, a read that found no permit for the primary polled for one every 100 ms. The slowest of 64 clients' reads took 1.7 s; with a queue, 0.16 s. | A run with delayed replicas |
+| A response beyond the memory limit closed its connection without an error, so the router ran the statement again | Twenty concurrent 15 MB rows |
+| Two 60 MiB statements paused a router's other sessions for 2 s, because encoding copied each several times. With one copy, the longest pause was 0.2 s. | A bystander session during the limit checks |
+| `local up` printed no JDBC URL | Review |
 
 One failure was not ours. Connector/J throws `ArrayIndexOutOfBoundsException` when a server-side `SELECT *` with a `TEXT`
 column gains a column. The same program fails against MySQL 9.6.

@@ -14,7 +14,7 @@ entry still holds the rejected change in its full row image. Apply would also ne
 
 The fence is instead made of three rules, with no log entry:
 
-1. A router connection runs statements in one epoch only. A request that sat in a socket while the node was deposed and
+1. A session's stream to a node runs statements in one epoch only. A request that sat in a socket while the node was deposed and
    promoted again is refused.
 2. A primary has applied every earlier epoch, and a majority confirms it before it looks up the result.
 3. Within one epoch, a new attachment of a session closes the previous one, and waits until that one's commit is resolved.

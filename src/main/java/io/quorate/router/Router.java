@@ -60,9 +60,12 @@ public final class Router implements AutoCloseable {
         ListenerLimits limits = ListenerLimits.fromHeapSize();
         RouterContext context = new RouterContext(
                 config, credentials, tls, limits, RouterMetrics.register(registry, limits), new NodeConnectionPool());
-        EventLoopGroup sessionLoops = startEventLoops(
-                "router", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS));
-        GroupDirectory groups = new GroupDirectory(cluster, context, startEventLoops("monitor", MONITOR_EVENT_LOOPS));
+        int loopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS);
+        EventLoopGroup sessionLoops = registerEventLoops(NettyTransport.createEventLoopGroup(
+                "router", loopCount, () -> loopCount, () -> new PollingSelectStrategy(System::nanoTime)));
+        EventLoopGroup monitorLoops =
+                registerEventLoops(NettyTransport.createEventLoopGroup("monitor", MONITOR_EVENT_LOOPS));
+        GroupDirectory groups = new GroupDirectory(cluster, context, monitorLoops);
         closeActions.push(PeriodicTask.start("reload cluster file", RELOAD_INTERVAL, groups::reloadClusterFile)::close);
         int connectionIdRange = 2 * cluster.routers().indexOf(config);
         for (Address address : List.of(config.writeAddress(), config.readAddress())) {
@@ -84,8 +87,7 @@ public final class Router implements AutoCloseable {
         };
     }
 
-    private EventLoopGroup startEventLoops(String threadName, int threadCount) {
-        EventLoopGroup loops = NettyTransport.createEventLoopGroup(threadName, threadCount);
+    private EventLoopGroup registerEventLoops(EventLoopGroup loops) {
         closeActions.push(() -> loops.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
         return loops;

@@ -18,7 +18,7 @@ import java.util.function.Function;
 
 /**
  * One end of a connection that carries many streams, each of which is a {@link Channel} of its own. Streams share
- * system calls and thread wake-ups, which are most of the cost of a relayed request (journal/client-performance.md).
+ * system calls and thread wake-ups, which are most of the cost of a relayed request (journal/router-cost.md).
  *
  * <p>Only one end opens streams, and it may do so before this handler is in a pipeline. Confined to the connection's
  * event loop, which also runs all streams.
