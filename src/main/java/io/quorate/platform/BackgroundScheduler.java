@@ -31,7 +31,7 @@ public final class BackgroundScheduler {
             WORKER_NAME,
             SchedulingClass.BATCH,
             "rocksdb:low",
-            SchedulingClass.BATCH,
+            SchedulingClass.BULK,
             "warm-up",
             SchedulingClass.BATCH,
             "rocksdb:high",

@@ -68,6 +68,14 @@ public final class Keyspace extends ReferenceCounted {
         return failure;
     }
 
+    int countLevel0Files() {
+        try {
+            return Integer.parseInt(getRocksDb().getProperty(handle, "rocksdb.num-files-at-level0"));
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot count the files of " + this, e);
+        }
+    }
+
     long getFileBytes() {
         return readProperty("rocksdb.live-sst-files-size");
     }

@@ -15,9 +15,6 @@ final class KeyspaceMaintenance implements AutoCloseable {
     private static final int SPARE_KEYSPACE_COUNT = 8;
     // Keeps the file operations away from the writes that were held during the DDL entry.
     private static final Duration DELAY = Duration.ofMillis(250);
-    // Short enough that level 0 stays below the file count at which RocksDB slows writes.
-    private static final Duration COMPACTION_DEFERRAL = Duration.ofSeconds(20);
-    private static final Duration COMPACTION_STAGGER = Duration.ofSeconds(10);
 
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1,
@@ -40,17 +37,6 @@ final class KeyspaceMaintenance implements AutoCloseable {
         });
     }
 
-    /** The keyspaces resume one after another, so that their compactions do not all run at once. */
-    void deferCompactions(List<Keyspace> keyspaces) {
-        for (int i = 0; i < keyspaces.size(); i++) {
-            Keyspace keyspace = keyspaces.get(i);
-            Duration delay =
-                    COMPACTION_DEFERRAL.plus(COMPACTION_STAGGER.multipliedBy(i).dividedBy(keyspaces.size()));
-            scheduleTask(keyspace, Duration.ZERO, keyspace::suspendCompactions);
-            scheduleTask(keyspace, delay, keyspace::resumeCompactions);
-        }
-    }
-
     /** Runs {@code deletion} before {@link #close} returns or, after that, on the calling thread. */
     void executeDeletion(Runnable deletion) {
         var _ = CompletableFuture.runAsync(deletion, executor.isShutdown() ? Runnable::run : executor)
@@ -60,7 +46,7 @@ final class KeyspaceMaintenance implements AutoCloseable {
                 });
     }
 
-    private void scheduleTask(ReferenceCounted resource, Duration delay, Runnable task) {
+    void scheduleTask(ReferenceCounted resource, Duration delay, Runnable task) {
         var _ = executor.schedule(() -> runTask(resource, task), delay.toMillis(), TimeUnit.MILLISECONDS);
     }
 

@@ -125,9 +125,8 @@ public final class Store implements AutoCloseable {
         generation.createSpareKeyspaces(count);
     }
 
-    /** Starts no compaction of {@code keyspaces} for the next 20 to 30 seconds. Blocks for some fsyncs. */
-    public void deferCompactions(List<Keyspace> keyspaces) {
-        maintenance.deferCompactions(keyspaces);
+    public CompactionDeferral deferCompactions(List<Keyspace> keyspaces) {
+        return new CompactionDeferral(maintenance, keyspaces);
     }
 
     /** Makes every written batch durable, and returns the flushed index. Blocks the caller, but not apply. */

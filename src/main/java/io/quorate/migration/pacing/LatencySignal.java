@@ -2,6 +2,7 @@ package io.quorate.migration.pacing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.HdrHistogram.Histogram;
@@ -15,6 +16,7 @@ final class LatencySignal {
     private static final long WINDOW_NANOS = SECONDS.toNanos(2);
     private static final int BASELINE_WINDOW_COUNT = 4;
     private static final double TOLERATED_RATIO = 1.5;
+    private static final long OVERLOAD_MARGIN_NANOS = Duration.ofMillis(12).toNanos();
 
     private final long minLimitNanos;
     private final Deque<Histogram> baselineWindows = new ArrayDeque<>();
@@ -22,6 +24,7 @@ final class LatencySignal {
     private long windowStartNanos;
     private long limitNanos;
     private long excessCount;
+    private long overloadCount;
 
     LatencySignal(long minLimitNanos) {
         this.minLimitNanos = minLimitNanos;
@@ -34,6 +37,7 @@ final class LatencySignal {
         }
         samples.recordValue(Math.max(0, nanos));
         excessCount += nanos > limitNanos ? 1 : 0;
+        overloadCount += nanos > limitNanos + OVERLOAD_MARGIN_NANOS ? 1 : 0;
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             addBaselineWindow();
         }
@@ -41,9 +45,10 @@ final class LatencySignal {
 
     /** Returns the reading for the samples since the previous one. */
     synchronized LatencyReading takeReading() {
-        double excessFraction = (double) excessCount / Math.max(1, samples.getTotalCount());
+        double sampleCount = Math.max(1, (double) samples.getTotalCount());
+        LatencyReading reading = new LatencyReading(limitNanos, excessCount / sampleCount, overloadCount / sampleCount);
         clearSamples();
-        return new LatencyReading(limitNanos, excessFraction);
+        return reading;
     }
 
     synchronized void setLimit(long nanos) {
@@ -64,5 +69,6 @@ final class LatencySignal {
     private void clearSamples() {
         samples.reset();
         excessCount = 0;
+        overloadCount = 0;
     }
 }

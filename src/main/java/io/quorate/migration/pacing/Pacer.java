@@ -24,8 +24,8 @@ public final class Pacer {
     /** Bounds the effect of one interval, because a stall can have a cause other than the build. */
     private static final double MAX_COUNTED_EXCESS = 0.06;
 
-    /** Above this share, averaged over about a second, even spare processor time is not free to take. */
-    private static final double OVERLOAD_EXCESS = 0.15;
+    /** Above this share, averaged over about a second, the floor is lowered: the disk or the host is saturated. */
+    private static final double MAX_OVERLOAD_FRACTION = 0.03;
 
     private static final double SMOOTHING_WEIGHT = 0.05;
     private static final double GAIN = 4;
@@ -40,7 +40,7 @@ public final class Pacer {
     private final RateLimiter workerTime = new RateLimiter();
     private final int workerCount;
     private double budget;
-    private double smoothedExcess;
+    private double overloadFraction;
     private long adjustmentNanos = System.nanoTime();
     private long writeReadingNanos = adjustmentNanos;
     private volatile @Nullable String throttleReason;
@@ -58,7 +58,9 @@ public final class Pacer {
     private double getMinBudget() {
         return Math.max(
                 0.5,
-                workerCount * (BackgroundScheduler.usesIdleClass() && smoothedExcess < OVERLOAD_EXCESS ? 3 : 1) / 8.0);
+                workerCount
+                        * (BackgroundScheduler.usesIdleClass() && overloadFraction < MAX_OVERLOAD_FRACTION ? 3 : 1)
+                        / 8.0);
     }
 
     /** Records the time from the arrival of a write statement to its reply. A sample of the writes is enough. */
@@ -125,7 +127,7 @@ public final class Pacer {
         Map.Entry<String, LatencyReading> worst = Collections.max(
                 unusedReadings.entrySet(),
                 Comparator.comparingDouble(entry -> entry.getValue().excessFraction()));
-        smoothedExcess += SMOOTHING_WEIGHT * (worst.getValue().excessFraction() - smoothedExcess);
+        overloadFraction += SMOOTHING_WEIGHT * (worst.getValue().overloadFraction() - overloadFraction);
         double excess = Math.min(MAX_COUNTED_EXCESS, worst.getValue().excessFraction());
         budget = Math.clamp(budget * Math.exp(GAIN * (TARGET_EXCESS - excess)), getMinBudget(), workerCount);
         if (excess > TARGET_EXCESS) {

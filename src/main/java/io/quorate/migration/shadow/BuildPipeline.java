@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.quorate.migration.shadow.BuildState.Stage;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
 import io.quorate.platform.Directories;
+import io.quorate.store.CompactionDeferral;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
@@ -30,6 +31,7 @@ final class BuildPipeline implements AutoCloseable {
     private final BuildContext context;
     private final BuildEnvironment environment;
     private final Capture capture;
+    private final CompactionDeferral compactionDeferral;
     private final ExecutorService flushExecutor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("backfill-flush").daemon().factory());
     private boolean isDeltaDropped;
@@ -38,11 +40,11 @@ final class BuildPipeline implements AutoCloseable {
         this.context = context;
         environment = context.environment();
         capture = context.capture();
+        compactionDeferral = environment.store().deferCompactions(listDeferredKeyspaces());
     }
 
     /** Builds the shadow table and keeps it ready. Ends only with an exception, on cancellation or failure. */
     void run() throws IOException {
-        deferCompactions();
         // Until the start of capture is durable, a crash discards the work.
         Future<?> captureFlush = startFlush();
         List<Backfill.Segment> segments = new Backfill(context, captureFlush).scanTable();
@@ -52,34 +54,34 @@ final class BuildPipeline implements AutoCloseable {
         new PartLoader(context, captureFlush).loadParts(segments);
         context.progress().startPhase(Phase.CATCH_UP);
         context.tasks().awaitReplay();
-        deferCompactions();
         catchUp.applyDelta();
         while (true) {
             waitUntilVerificationIsDue();
             context.progress().startPhase(Phase.VERIFY);
             verifyShadowTable();
+            compactionDeferral.close();
             context.progress().startPhase(Phase.READY);
         }
     }
 
     @Override
     public void close() {
+        compactionDeferral.close();
         flushExecutor.close();
     }
 
-    /**
-     * The build's flushes and ingests would start compactions that compete with it and rewrite the source, which is about to be dropped, or the files that are being verified.
-     */
-    private void deferCompactions() {
-        if (context.keyspaces().source().estimateBytes() > MIN_BYTES_TO_DEFER_COMPACTIONS) {
-            ShadowPlan plan = environment.plan();
-            List<KeyspaceName.Index> names = Stream.concat(
-                            plan.target().indexes().stream(), plan.source().indexes().stream())
-                    .map(index -> new KeyspaceName.Index(index.keyspaceId()))
-                    .distinct()
-                    .toList();
-            environment.store().deferCompactions(environment.store().openKeyspaces(names));
+    /** Compactions would compete with the build to rewrite the source, which is about to be dropped, or the new files. */
+    private List<Keyspace> listDeferredKeyspaces() {
+        if (context.keyspaces().source().estimateBytes() <= MIN_BYTES_TO_DEFER_COMPACTIONS) {
+            return List.of();
         }
+        ShadowPlan plan = environment.plan();
+        return environment
+                .store()
+                .openKeyspaces(Stream.concat(plan.target().indexes().stream(), plan.source().indexes().stream())
+                        .map(index -> new KeyspaceName.Index(index.keyspaceId()))
+                        .distinct()
+                        .toList());
     }
 
     private void verifyShadowTable() throws IOException {

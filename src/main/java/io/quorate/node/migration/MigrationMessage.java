@@ -58,6 +58,7 @@ sealed interface MigrationMessage {
                 writer.writeByte(WRITE_LATENCY_TAG);
                 writer.writeVarLong(reading.limitNanos());
                 writer.writeLong(Double.doubleToLongBits(reading.excessFraction()));
+                writer.writeLong(Double.doubleToLongBits(reading.overloadFraction()));
             }
             case Report report -> {
                 writer.writeByte(REPORT_TAG);
@@ -81,7 +82,11 @@ sealed interface MigrationMessage {
             case RECONFIRM_TAG -> new Reconfirm(epoch, reader.readVarLong());
             case WRITE_LATENCY_TAG ->
                 new WriteLatency(
-                        epoch, new LatencyReading(reader.readVarLong(), Double.longBitsToDouble(reader.readLong())));
+                        epoch,
+                        new LatencyReading(
+                                reader.readVarLong(),
+                                Double.longBitsToDouble(reader.readLong()),
+                                Double.longBitsToDouble(reader.readLong())));
             case REPORT_TAG ->
                 new Report(
                         epoch,

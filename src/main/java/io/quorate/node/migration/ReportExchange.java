@@ -110,7 +110,10 @@ final class ReportExchange {
             fractions.forEach((node, fraction) -> {
                 // A node that has lost time, as in a restart, may be needed for the majority. The others make way.
                 boolean isBehind = fraction < ownFraction - MAX_FRACTION_DEFICIT;
-                LatencyReading assigned = isBehind ? new LatencyReading(reading.limitNanos(), 0) : reading;
+                LatencyReading assigned = isBehind
+                        ? new LatencyReading(
+                                reading.limitNanos(), reading.overloadFraction(), reading.overloadFraction())
+                        : reading;
                 if (node.equals(replica.getNodeId())) {
                     pacer.acceptWriteReading(assigned);
                 } else {
