@@ -18,7 +18,7 @@ about 15 µs on a saturated event loop, which bounds a core at about 65,000 requ
 
 | Share of the SQL threads' time in the mix | Replica, before | Replica, after | Primary, before | Primary, after |
 |---|---|---|---|---|
-| Rows by primary key | 43% | 8% | 27% | 7% |
+| Rows by primary key | 43% | 8% | 27% | 6% |
 | Index seeks | 10% | 15% | 13% | under 1% |
 | Sockets, `epoll` and wake-ups | 34% | 64% | 31% | 54% |
 
@@ -42,6 +42,10 @@ exact for any snapshot, and reads take no lock.
 | Apply | 7% of its time during a bulk load; 6% to 8% more at 4,000 writes/s |
 | SIGKILL to the peer's end-of-file, two nodes each | 31 and 34 ms before, 39 and 41 ms with 3 million rows cached |
 | First access to each huge page, 7 to 11 ms | Stalled SQL and apply threads until a background thread took these faults |
+
+With `bench load --rows 3000000 --writes-per-second 0 --reads-per-second 50000`, which saturates no replica, a replica's process
+took 0.75, 0.77 and 0.74 cores before and 0.53, 0.63 and 0.54 after: 16,700 against 23,000 reads/s for each vCPU. Those two builds
+also differed in other changes. **The target of 45,000 is not met**; two thirds of what remains is in the kernel.
 
 The time to free the memory adds to a failover, so the cache takes 1/32 of the machine's memory and at most 2 GiB. It is empty
 after a restart, and for a table's new layout after a cut-over. A table far larger than the cache gains only for its hot rows.
@@ -90,7 +94,9 @@ process switched between the variants every 100 ms and counted the reads of each
 
 The first loses, probably because the slower of two replies is later than the second of four. The others would delay appends or
 add messages for a gain of about 6%, and were not kept. Only a lease would remove the wait, and no safety rule may depend on clocks.
-The text protocol costs 7% more than a prepared statement (89,900 against 96,600 selects/s, one run each).
+Busy polling for 150 µs before blocking gained 8% in the SQL loops, 8% in the replication loop and 20% in both, over 4 million
+reads. It was not kept, because it would spend the idle processor time that migrations run on. The row cache made no clear
+difference here: 68,000 to 76,000 selects/s before, 54,000 to 84,000 after. The text protocol costs 7% more than a prepared statement (89,900 against 96,600 selects/s, one run each).
 
 ## Highest write rate
 
