@@ -15,6 +15,7 @@
 | `FIELD` used the merged collation, `FIND_IN_SET` ignored trailing spaces, and a number `IN` a list with a `TIME` column was read as a time. | `StatementDifferentialIT`, with 24 more functions |
 | `WHERE json_column IS NULL` gave error 1235, which the differential test accepts. | Django |
 | `DEFAULT (UUID())` was evaluated once for all rows of an `INSERT`. | The `orm` schema script |
+| `- MOD(a, b)` was a syntax error; unique prefixes of a `CHAR` kept trailing spaces; `NULLIF` with a binary string returned text; a date compared with an invalid string column gave NULL. | Fresh seeds |
 | Revert was allowed from a signed `DECIMAL` to `BIGINT UNSIGNED`, where large values do not convert back. | `TableChangeTest` |
 
 ## Convergence of the statement comparison
@@ -36,12 +37,15 @@ every statement with `NO_INDEX`, while Quorate still uses its indexes.
 
 ## The reference server
 
-The first reference was MySQL 9.6.0. It rounds a quotient before using it (`1 / 3 * 3` is 0.9999), has another error code
-for an invalid `DOUBLE`, and twice lost the connection in one generated `ADD UNIQUE`. Quorate announces 8.4 and follows 8.4.2.
+The first reference was MySQL 9.6.0. It rounds a quotient before using it (`1 / 3 * 3` is 0.9999), and has another error code
+for an invalid `DOUBLE`. Quorate announces 8.4 and follows 8.4.2.
 
 CI nevertheless runs 9.6, the version that the benchmarks use, and the tests accept either. `Mysql9Changes` holds the
 differences between the two: the quotient and the error code above, `LOCATE` and `RPAD` results, and `DISTINCT` or
 `GROUP BY` of a nullable `TIME`, for which 9.6.0 returned several NULL groups.
+
+Both versions fail an InnoDB assertion in a few generated `ALTER`s. Such a seed ends
+there and is counted as incomplete.
 
 The test avoids these cases, in which MySQL's answer depends on its plan or on leftover bytes:
 
@@ -52,3 +56,11 @@ The test avoids these cases, in which MySQL's answer depends on its plan or on l
 - Hash grouping under `utf8mb4_unicode_ci` with ignorable characters. The query asks for a sort.
 - The affected rows of `ON DUPLICATE KEY UPDATE` from NULL to NULL.
 - `CONCAT` of a temporal constant cast to `BINARY`, which returned overwritten bytes.
+
+## Remaining differences
+
+- `HEX` of a `DECIMAL` above 2^63, `DAYNAME` as a number, and `CAST` to an integer of a `DATETIME` that rounds past the
+  year 9999.
+- MySQL stores a binary parameter that is not valid text in some text columns; Quorate gives error 1366.
+- Two rows whose primary keys differ only in a prefix part can be equal under `ORDER BY`, which the test reports as a
+  difference.

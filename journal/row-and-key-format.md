@@ -44,3 +44,26 @@ which include the default, that can miss rows: `'ß' = 'ss'`, but their first ch
 
 A descending part is the complement of the ascending one. NULL would then start with 0xFF, which ends ranges, so a
 marker byte precedes the part.
+
+## Conversions on bytes
+
+In profiles of `bench changes`, `schema` took 9% of the build threads' CPU time for a replaced primary key, the slowest
+kind, and 16% for rewrites and character set conversions of composite keys and large rows. Write calls took 41% in both.
+`FieldConversion` now converts common values without decoding them, and collation keys use a table for two-byte
+characters and a block index for the others.
+
+Thread CPU time on 10,000 rows in cache, median (range) of three alternating runs on an 8-core VM:
+
+| Step, ns a row | Before | After |
+|---|---|---|
+| Change a decimal scale (already on bytes) | 66 (62 to 86) | 88 (80 to 103) |
+| Forbid NULL (this path was removed again) | 69 (66 to 94) | 109 (78 to 126) |
+| Shorten a `VARCHAR` | 280 (254 to 283) | 89 (85 to 122) |
+| Reorder `ENUM` values | 121 (118 to 182) | 106 (95 to 114) |
+| Convert five columns to `utf8mb3` | 448 (424 to 673) | 435 (346 to 558) |
+| Integer to string | 175 (100 to 201) | 118 (98 to 133) |
+| String to integer | 794 (769 to 832) | 109 (88 to 171) |
+| Key of a mostly non-ASCII name | 527 (512 to 725) | 284 (187 to 362) |
+
+Three steps gained clearly; the others are within the noise or slightly slower. At 3 million rows, the rewrite from a
+string to an integer took 1.43 times as long as that of a decimal scale before, and 0.96 times after (one run each).

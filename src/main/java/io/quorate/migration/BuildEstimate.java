@@ -24,9 +24,9 @@ import java.util.Optional;
  */
 public record BuildEstimate(long rowCount, long builtBytes, Duration workTime) {
     private static final int SAMPLE_ROW_COUNT = 64;
-    private static final double NANOS_PER_SOURCE_BYTE = 4.6;
-    private static final double NANOS_PER_WRITTEN_BYTE = 7.5;
-    private static final double NANOS_PER_SORTED_ENTRY = 900;
+    private static final double NANOS_PER_SOURCE_BYTE = 8;
+    private static final double NANOS_PER_WRITTEN_BYTE = 9;
+    private static final double NANOS_PER_SORTED_ENTRY = 1200;
 
     /** Estimates from the size of the source table and from the conversion of its first rows. */
     public static BuildEstimate estimateBuild(Store store, MigrationPlan plan, ZoneId zone) {

@@ -37,7 +37,19 @@ final class DifferentialRun {
         random = Seeds.createRandom(seed);
     }
 
+    /** Ends early if MySQL drops its connection or crashes, as a few statements make it do. */
     ServerPair.Result compareServers() throws SQLException {
+        try {
+            runRounds();
+        } catch (AssertionError driverError) {
+            if (!servers.getResult().lostReference()) {
+                throw driverError;
+            }
+        }
+        return servers.getResult();
+    }
+
+    private void runRounds() throws SQLException {
         DdlGenerator ddl = new DdlGenerator(random);
         compareChange("SET time_zone = '%s'".formatted(random.nextBoolean() ? "+00:00" : "+05:30"), false);
         if (compareChange(ddl.generateCreateTable(), false) instanceof Outcome.Update) {
@@ -50,7 +62,6 @@ final class DifferentialRun {
             }
         }
         compareStatement("DROP DATABASE seed" + seed, false);
-        return servers.getResult();
     }
 
     private void runDataStatements(TableDefinition table) {
@@ -87,9 +98,9 @@ final class DifferentialRun {
         if (hasDiverged) {
             return null;
         }
-        int differenceCount = servers.getResult().differences().size();
+        int differenceCount = servers.getDifferenceCount();
         Outcome outcome = compareStatement(sql, prepared);
-        hasDiverged = servers.getResult().differences().size() > differenceCount;
+        hasDiverged = servers.getDifferenceCount() > differenceCount;
         if (!(outcome instanceof Outcome.Rows)) {
             lastChange = (prepared ? "(prepared) " : "") + sql;
         }

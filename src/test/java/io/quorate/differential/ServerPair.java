@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.schema.ErrorCode;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Runs statements on Quorate and on MySQL, and collects the differences between their outcomes. */
 final class ServerPair {
-    record Result(List<String> differences, int comparedCount, int unsupportedCount) {}
+    record Result(List<String> differences, int comparedCount, int unsupportedCount, boolean lostReference) {}
 
     /** The errors that MySQL gives for some parameters but not for equal literals. Quorate treats both alike. */
     private static final Set<Integer> PARAMETER_ERRORS = Set.of(1264, 1267, 1364, 3854, 3988);
@@ -46,8 +47,12 @@ final class ServerPair {
                 FROM information_schema.statistics %s ORDER BY 1, 2""".formatted(filter));
     }
 
-    Result getResult() {
-        return new Result(List.copyOf(differences), comparedCount, unsupportedCount);
+    int getDifferenceCount() {
+        return differences.size();
+    }
+
+    Result getResult() throws SQLException {
+        return new Result(List.copyOf(differences), comparedCount, unsupportedCount, !mysql.isValid(0));
     }
 
     /**

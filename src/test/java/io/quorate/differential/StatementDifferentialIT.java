@@ -47,13 +47,17 @@ class StatementDifferentialIT {
                 results.stream().mapToInt(ServerPair.Result::comparedCount).sum();
         int unsupportedCount =
                 results.stream().mapToInt(ServerPair.Result::unsupportedCount).sum();
+        long incompleteCount =
+                results.stream().filter(ServerPair.Result::lostReference).count();
         System.out.printf(
-                "compared=%d unsupported=%d differences=%d%n", comparedCount, unsupportedCount, differences.size());
+                "compared=%d unsupported=%d differences=%d incomplete_seeds=%d%n",
+                comparedCount, unsupportedCount, differences.size(), incompleteCount);
 
         assertThat(differences)
                 .withFailMessage(() -> String.join("\n", differences))
                 .isEmpty();
         assertThat((double) unsupportedCount / comparedCount).isLessThan(MAX_UNSUPPORTED_FRACTION);
+        assertThat(incompleteCount).isLessThanOrEqualTo(results.size() / 10);
     }
 
     /** The scripts have DDL as applications and frameworks write it, so error 1235 is not accepted. */
@@ -87,8 +91,12 @@ class StatementDifferentialIT {
     private static ServerPair.Result runSeed(long seed) {
         try (Connection quorate = CLUSTER.connectToPrimary("g1");
                 Connection mysql = MYSQL.openConnection()) {
-            return new DifferentialRun(quorate, mysql, seed).compareServers();
-        } catch (SQLException | AssertionError e) {
+            ServerPair.Result result = new DifferentialRun(quorate, mysql, seed).compareServers();
+            if (result.lostReference()) {
+                MYSQL.restartAfterCrash();
+            }
+            return result;
+        } catch (SQLException | IOException | InterruptedException | AssertionError e) {
             throw new AssertionError("seed " + seed, e);
         }
     }

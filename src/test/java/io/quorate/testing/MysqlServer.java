@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -40,7 +41,7 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     }
 
     /** Connects as root with Connector/J. */
-    public Connection openConnection() throws SQLException {
+    public synchronized Connection openConnection() throws SQLException {
         return DriverManager.getConnection("jdbc:mysql://127.0.0.1:" + getPort() + "/", "root", password);
     }
 
@@ -65,9 +66,21 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
         ports = PortReservation.reservePorts(1);
         process = startProcess(program, "--initialize-insecure");
         assertThat(process.waitFor()).as(this::readLog).isZero();
-        Path script = Files.writeString(
+        Files.writeString(
                 directory.resolve("init.sql"), "ALTER USER root@localhost IDENTIFIED BY '" + password + "';\n");
-        process = startProcess(program, "--init-file=" + script);
+        startServer();
+    }
+
+    /** Starts the server again if it has crashed, or does so within a few seconds. Thread-safe. */
+    public synchronized void restartAfterCrash() throws IOException, InterruptedException {
+        if (process.waitFor(5, TimeUnit.SECONDS)) {
+            System.err.println("mysqld has exited:\n" + readLog());
+            startServer();
+        }
+    }
+
+    private void startServer() throws IOException {
+        process = startProcess(findProgram("mysqld").orElseThrow(), "--init-file=" + directory.resolve("init.sql"));
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
         ClusterFixture.waitUntil("mysqld accepts connections", () -> {
             assertThat(process.isAlive()).as(this::readLog).isTrue();
@@ -78,9 +91,7 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     @Override
     public void afterAll(ExtensionContext context) throws IOException, InterruptedException {
         if (process != null) {
-            if (!process.isAlive()) {
-                System.err.println("mysqld has exited:\n" + readLog());
-            }
+
             process.destroyForcibly().waitFor();
             ports.close();
             Directories.deleteRecursively(directory);

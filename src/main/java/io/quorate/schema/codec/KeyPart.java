@@ -43,6 +43,7 @@ public final class KeyPart {
     private final boolean descending;
     private final int prefixLength;
     private final Truncation truncation;
+    private final boolean trimsPrefix;
 
     public KeyPart(ColumnType type, IndexPart part, boolean unique) {
         this.type = type;
@@ -51,6 +52,9 @@ public final class KeyPart {
         isFloatingPoint = type.kind().isFloatingPoint();
         descending = part.descending();
         prefixLength = part.prefixLength();
+        // For InnoDB, prefixes of a CHAR that differ only in trailing spaces are duplicates under any collation.
+        trimsPrefix =
+                unique && type.kind() == TypeKind.CHAR && !type.collation().isPadSpace();
         boolean countsWeights = type.kind().isBinary() || (type.collation().usesUnicodeAlgorithm() && !unique);
         truncation = !part.isPrefix() ? Truncation.NONE : countsWeights ? Truncation.WEIGHTS : Truncation.CHARACTERS;
     }
@@ -76,7 +80,8 @@ public final class KeyPart {
 
     /** Returns whether equal values have equal keys, and the order of keys never contradicts that of values. */
     public boolean isMonotonic() {
-        return truncation != Truncation.CHARACTERS || !type.collation().usesUnicodeAlgorithm();
+        return truncation != Truncation.CHARACTERS
+                || !(trimsPrefix || type.collation().usesUnicodeAlgorithm());
     }
 
     /** Returns {@code precedingParts} followed by the part for {@code value}. */
@@ -138,7 +143,11 @@ public final class KeyPart {
         if (truncation == Truncation.NONE) {
             keys.appendKey(string, offset, length, output);
         } else if (truncation == Truncation.CHARACTERS) {
-            keys.appendKey(string, offset, Utf8.getPrefixSize(string, offset, length, prefixLength), output);
+            int size = Utf8.getPrefixSize(string, offset, length, prefixLength);
+            while (trimsPrefix && size > 0 && string[offset + size - 1] == ' ') {
+                size--;
+            }
+            keys.appendKey(string, offset, size, output);
         } else {
             keys.appendTruncatedKey(string, offset, length, prefixLength, output);
         }

@@ -33,9 +33,6 @@ public final class RowConverter {
 
     private record ConvertField(FieldConversion conversion, ConvertValue fallback) implements Step {}
 
-    /** Copies a field that stays valid unless it is NULL. */
-    private record RequireValue(ConvertValue fallback) implements Step {}
-
     private final ParsedRow row;
     private final Step[] steps;
     private final ZoneId zone;
@@ -76,9 +73,7 @@ public final class RowConverter {
         if (change.addsAutoIncrement()) {
             return new RequireNumber(new ConvertValue(source, target.withNullable(true)));
         }
-        if (new ColumnChange(source, target.withNullable(true)).keepsFields()) {
-            return new RequireValue(general);
-        }
+
         return FieldConversion.findFor(source.type(), target.type())
                 .<Step>map(conversion -> new ConvertField(conversion, general))
                 .orElse(general);
@@ -97,7 +92,7 @@ public final class RowConverter {
                 switch (step) {
                     case CopyFields copy -> copyFields(copy.firstId, copy.endId, output);
                     case ConvertField convert -> convertField(convert, output);
-                    case RequireValue required -> copyRequiredValue(required.fallback, output);
+
                     case WriteConstant constant -> output.writeBytes(constant.field);
                     case ConvertValue convert -> convertValue(convert, output);
                     case RequireNumber required -> convertRequiredNumber(required.conversion, output);
@@ -113,15 +108,6 @@ public final class RowConverter {
     private void copyFields(int firstId, int endId, ByteWriter output) {
         int start = row.getOffset(firstId);
         output.writeBytes(row.getBytes(), start, row.getOffset(endId) - start);
-    }
-
-    private void copyRequiredValue(ConvertValue fallback, ByteWriter output) {
-        int id = fallback.source.id();
-        if (row.getBytes()[row.getOffset(id)] == Fields.NULL) {
-            convertValue(fallback, output);
-        } else {
-            copyFields(id, id + 1, output);
-        }
     }
 
     private void convertField(ConvertField convert, ByteWriter output) {

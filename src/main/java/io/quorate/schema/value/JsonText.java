@@ -33,6 +33,10 @@ public final class JsonText {
      * @throws SqlException if it is invalid; the message names {@code location}
      */
     public static Text normalizeDocument(String document, String location) {
+        if (document.indexOf(0) > 0) {
+            // MySQL ignores the rest of a document from there on if the part before is valid.
+            throw SqlException.unsupported("a NUL character in a JSON document");
+        }
         try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), document)) {
             if (parser.nextToken() == null) {
                 throw new IllegalArgumentException("The document is empty.");

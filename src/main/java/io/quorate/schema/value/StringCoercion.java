@@ -25,6 +25,10 @@ final class StringCoercion {
 
     static Text coerceText(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
         Text text = toText(value, type, zone);
+        if (value instanceof Binary && type.collation().getCharacterSet() == CharacterSet.ASCII && !text.isAscii()) {
+            // MySQL refuses such a literal, but stores the bytes of such a parameter.
+            throw SqlException.unsupported("a binary string with non-ASCII bytes in an ascii column");
+        }
         long maxLength = type.kind().isLargeObject() ? type.getMaxByteLength() : type.length();
         Text fitted = text.bytes().length <= maxLength && text.isAscii()
                 ? text
@@ -127,6 +131,9 @@ final class StringCoercion {
     /** Returns the index of the label that equals {@code text}, else the number that it spells. */
     private static int findEnumIndex(Text text, ColumnType type) {
         String label = text.toString();
+        if (!label.codePoints().allMatch(type.collation().getCharacterSet()::containsCodePoint)) {
+            return NO_ENUM_INDEX;
+        }
         int position = type.enumValues().indexOf(label);
         if (position < 0 && !Text.of(label).equals(text)) {
             throw SqlException.unsupported("malformed text as an ENUM value");

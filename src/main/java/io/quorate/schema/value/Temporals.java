@@ -39,7 +39,8 @@ public final class Temporals {
 
     private static final BigDecimal MIN_DATE_TIME_NUMBER = BigDecimal.valueOf(10_000_000_000L);
     private static final BigDecimal MAX_DATE_TIME_NUMBER = BigDecimal.valueOf(99_999_999_999_999L);
-    private static final BigDecimal MIN_OVERFLOWING_TIME_NUMBER = BigDecimal.valueOf(839_00_00);
+    private static final BigDecimal END_TIME_NUMBER = BigDecimal.valueOf(838_59_60);
+    private static final long OVERFLOWING_TIME_DIGITS = 839_00_00;
     private static final int NANO_DIGITS = 9;
 
     private Temporals() {}
@@ -195,7 +196,7 @@ public final class Temporals {
         if (dateTime != null) {
             return getTimeOfDay(dateTime);
         }
-        long digits = number.abs().min(MIN_OVERFLOWING_TIME_NUMBER).longValue();
+        long digits = number.abs().compareTo(END_TIME_NUMBER) < 0 ? number.abs().longValue() : OVERFLOWING_TIME_DIGITS;
         return buildTime(
                 number.signum() < 0, digits / 10_000, digits / 100 % 100, digits % 100, getFractionNanos(number.abs()));
     }

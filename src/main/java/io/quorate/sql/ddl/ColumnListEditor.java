@@ -112,7 +112,15 @@ final class ColumnListEditor {
     }
 
     private Column convertColumn(Column column) {
-        Column converted = column.withType(TypeSpecification.convertType(column, tableCollation));
+        // A TEXT type grows to keep its capacity only if this statement does not define it.
+        boolean keepsKind = column.type().kind().isLargeObject()
+                && tableCollation != Collation.BINARY
+                && clauses.listAll(TableClause.ColumnClause.class).stream()
+                        .anyMatch(clause -> clause.column().name().equals(column.name()));
+        Column converted = column.withType(
+                keepsKind
+                        ? column.type().withCollation(tableCollation)
+                        : TypeSpecification.convertType(column, tableCollation));
         return switch (column.defaultValue()) {
             case ColumnDefault.Constant(Object value) ->
                 converted.withDefault(new DefaultClause.Literal(value).resolveDefault(converted, zone));

@@ -13,7 +13,9 @@ import io.quorate.schema.TypeKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /** Applies the index clauses of one statement to a table whose columns are final. */
@@ -47,9 +49,10 @@ final class IndexListEditor {
         for (TableClause.RenameIndex rename : clauses.listAll(TableClause.RenameIndex.class)) {
             editIndex(source, rename.name(), index -> index.withName(rename.newName()));
         }
-        for (TableClause.SetIndexVisibility clause : clauses.listAll(TableClause.SetIndexVisibility.class)) {
-            editIndex(source, clause.name(), index -> index.withVisible(clause.visible()));
-        }
+        Map<String, Boolean> visibilities = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        clauses.listAll(TableClause.SetIndexVisibility.class)
+                .forEach(clause -> visibilities.put(clause.name(), clause.visible()));
+        visibilities.forEach((name, visible) -> editIndex(source, name, index -> index.withVisible(visible)));
         indexes.replaceAll(index -> adaptToColumns(source, index));
         indexes.removeIf(index -> index.parts().isEmpty());
     }
@@ -91,6 +94,9 @@ final class IndexListEditor {
         int maxPrefixLength = kind.isLargeObject()
                 ? Integer.MAX_VALUE
                 : kind.isString() ? column.type().length() : 0;
+        if (kind == TypeKind.BIT && keyColumn.prefixLength() != 0) {
+            throw SqlException.unsupported("a key length for a BIT column");
+        }
         // MySQL accepts the storage size of any other type as its whole length.
         if (keyColumn.prefixLength() > maxPrefixLength
                 && (kind.isString() || keyColumn.prefixLength() != TableValidator.getValueSize(column.type()))) {

@@ -168,6 +168,9 @@ final class TableValidator {
 
     /** Returns the size of the type's largest value in MySQL. */
     static long getValueSize(ColumnType type) {
+        if (type.kind().isBitOrYear()) {
+            return Math.max(1, Math.ceilDiv(type.length(), Byte.SIZE));
+        }
         return switch (type.kind().getFamily()) {
             case TEXT, BINARY, JSON -> type.getMaxByteLength();
             case DECIMAL -> getPackedSize(type.length() - type.scale()) + getPackedSize(type.scale());

@@ -64,6 +64,9 @@ public record Comparison(Domain domain, Collation collation) {
         List<Expression> numbers = operands.stream()
                 .filter(operand -> operand.getKind().isNumeric())
                 .toList();
+        if (!temporals.isEmpty() && !numbers.isEmpty() && temporals.size() + numbers.size() < operands.size()) {
+            throw SqlException.unsupported("comparing dates or times, numbers and strings in one predicate");
+        }
         // MySQL converts a numeric constant to the type of the temporal column that it is compared with.
         boolean convertsNumbers = numbers.stream().allMatch(Expression::constant)
                 && !temporals.stream().allMatch(Expression::constant)
@@ -72,6 +75,11 @@ public record Comparison(Domain domain, Collation collation) {
             return temporals.stream().allMatch(operand -> operand.getKind() == TypeKind.TIME)
                     ? Domain.TIME
                     : Domain.DATETIME;
+        }
+        if (operands.getFirst().getKind().isTemporal()
+                && !operands.getFirst().constant()
+                && numbers.stream().anyMatch(Expression::constant)) {
+            throw SqlException.unsupported("comparing a date or time with both constant and other numbers");
         }
         // Likewise, it reads a string constant exactly if the number is a column.
         boolean convertsStrings = !numbers.stream().allMatch(Expression::constant);

@@ -58,6 +58,14 @@ final class ConditionalFunctions {
 
     private static Expression bindSimpleCase(FunctionCall call) {
         Expression operand = call.getArgument(0);
+        if (operand.getKind().isInteger()
+                && !operand.type().unsigned()
+                && listConditions(call, 1)
+                        .anyMatch(candidate -> candidate.getKind() == TypeKind.BIGINT
+                                && candidate.type().unsigned())) {
+            // MySQL compares only the bits here, so that -1 equals the largest unsigned value.
+            throw SqlException.unsupported("CASE of a signed integer with a BIGINT UNSIGNED alternative");
+        }
         List<EqualityTest> tests = listConditions(call, 1)
                 .map(candidate -> EqualityTest.of(operand, candidate, "CASE"))
                 .toList();
@@ -157,6 +165,13 @@ final class ConditionalFunctions {
                     return test.matches(value, row, context) ? null : value;
                 })
                 .withNullable(true);
+        if (operand.evaluator() instanceof Evaluator.VariableScale) {
+            throw SqlException.unsupported("NULLIF of an IF or CASE over decimals without CAST");
+        }
+        TypeKind otherKind = call.getArgument(1).getKind();
+        if (operand.type().hasCollation() && (otherKind.isBinary() || (operand.constant() && otherKind.isNumeric()))) {
+            throw SqlException.unsupported("NULLIF of text and " + otherKind + " without CAST");
+        }
         return operand.getKind().isTemporal()
                 ? Conversions.toStringOf(result, call.getConnectionCollation()).mapEvaluator(Evaluator.Converted::new)
                 : result;

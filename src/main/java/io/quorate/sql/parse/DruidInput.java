@@ -190,7 +190,9 @@ final class DruidInput {
                         && getText(index - 1).endsWith("SIGNED"))) {
             return "";
         }
-        if (TokenSequence.NILADIC_FUNCTIONS.contains(word) || (called && RESERVED_FUNCTIONS.contains(word))) {
+        boolean isReservedFunction =
+                RESERVED_FUNCTIONS.contains(word) || (word.equals("MOD") && !sequence.endsOperand(index - 1));
+        if (TokenSequence.NILADIC_FUNCTIONS.contains(word) || (called && isReservedFunction)) {
             return renderPlaceholder(FUNCTION_PREFIX, index, called ? "" : "()");
         }
         if (ReservedWords.isReserved(word)) {

@@ -26,14 +26,14 @@ public enum TableChange {
     CHANGE_COLLATION("MODIFY reference VARCHAR(24) COLLATE utf8mb4_bin NOT NULL"),
     NUMBER_TO_STRING("MODIFY quantity VARCHAR(12)"),
     STRING_TO_NUMBER("MODIFY postal_code INT"),
+    WIDEN_PRIMARY_KEY("MODIFY id BIGINT UNSIGNED NOT NULL AUTO_INCREMENT"),
+    REPLACE_PRIMARY_KEY(
+            "DROP PRIMARY KEY, DROP KEY by_reference, ADD PRIMARY KEY (reference), ADD UNIQUE KEY by_id (id)"),
     ADD_INDEX("ADD KEY by_status (status, created_at)"),
     ADD_UNIQUE_INDEX("ADD UNIQUE KEY by_status_and_reference (status, reference)"),
     ADD_PREFIX_INDEX("ADD KEY by_instructions (instructions(20))"),
 
-    RENAME_INDEX("RENAME KEY by_customer TO by_customer_and_time"),
-    WIDEN_PRIMARY_KEY("MODIFY id BIGINT UNSIGNED NOT NULL AUTO_INCREMENT"),
-    REPLACE_PRIMARY_KEY(
-            "DROP PRIMARY KEY, DROP KEY by_reference, ADD PRIMARY KEY (reference), ADD UNIQUE KEY by_id (id)");
+    RENAME_INDEX("RENAME KEY by_customer TO by_customer_and_time");
 
     private final String clauses;
 

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -75,7 +76,8 @@ class KeyCodecTest {
     @Property(tries = 20_000)
     void neverReversesTheOrderOfValuesInAMonotonicPrefix(@ForAll Random random) {
         RandomSchemas schemas = new RandomSchemas(random);
-        ColumnType type = schemas.generateType(random.nextInt(5) == 0 ? TypeKind.BLOB : TypeKind.TEXT);
+        ColumnType type =
+                schemas.generateType(schemas.chooseElement(List.of(TypeKind.BLOB, TypeKind.CHAR, TypeKind.TEXT)));
         KeyPart part = new KeyPart(type, new IndexPart(0, random.nextInt(1, 4), false), random.nextBoolean());
         Object left = schemas.generateValue(type);
         Object right = schemas.generateValue(type);
