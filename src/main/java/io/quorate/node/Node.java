@@ -148,8 +148,6 @@ public final class Node implements AutoCloseable {
         startAdminServer(routes, migrations);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             startWarmUp(!migrations.hasUnfinishedMigration());
-        } else {
-            store.lowerCompactionPriority();
         }
     }
 

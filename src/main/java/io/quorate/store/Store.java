@@ -231,11 +231,6 @@ public final class Store implements AutoCloseable {
      * Closes the store once the apply thread has stopped. It does not flush, so unflushed batches are lost as in a
      * crash. Open read views stay valid, and RocksDB closes with the last of them.
      */
-    /** Lowers the processor priority of the compactions of all stores in this process. */
-    public void lowerCompactionPriority() {
-        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
-    }
-
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
