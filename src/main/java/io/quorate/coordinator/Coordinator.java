@@ -40,7 +40,7 @@ public final class Coordinator implements AutoCloseable {
         store = new SqlRolloutStore(clusterFile, client, credentials);
         RolloutService rollouts = new RolloutService(
                 store, new PrimaryGateway(monitor::findPrimary, client.getAdminClient()), InstantSource.system());
-        PrimaryBalancer balancer = new PrimaryBalancer(monitor, client.getAdminClient());
+        PrimaryBalancer balancer = new PrimaryBalancer(config.id(), monitor, client.getAdminClient());
 
         PrometheusRegistry registry = new PrometheusRegistry();
         FleetMetrics.registerGauges(registry, monitor, rollouts);

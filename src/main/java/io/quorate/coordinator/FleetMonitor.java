@@ -2,6 +2,7 @@ package io.quorate.coordinator;
 
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFileWatcher;
+import io.quorate.cluster.ProcessConfig;
 import io.quorate.cluster.admin.ClusterClient;
 import io.quorate.cluster.admin.ClusterView;
 import io.quorate.cluster.admin.GroupMember;
@@ -49,6 +50,16 @@ public final class FleetMonitor {
     /** Returns the samples of {@code group}, or of the whole cluster if it is null, oldest first. */
     public synchronized List<TrafficSample> listTraffic(@Nullable String group) {
         return List.copyOf(group == null ? fleetHistory : groupHistories.getOrDefault(group, new ArrayDeque<>()));
+    }
+
+    /** Returns whether every coordinator that precedes {@code id} in the cluster file is unreachable. */
+    boolean isFirstReachableCoordinator(String id) {
+        List<ProcessConfig> unreachable = view.unreachableProcesses().stream()
+                .map(ClusterView.UnreachableProcess::config)
+                .toList();
+        return clusterFile.readConfig().coordinators().stream()
+                .takeWhile(coordinator -> !coordinator.id().equals(id))
+                .allMatch(unreachable::contains);
     }
 
     void refreshGroups() {

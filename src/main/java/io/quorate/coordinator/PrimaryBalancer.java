@@ -26,13 +26,15 @@ final class PrimaryBalancer {
 
     private record HealthyPeriod(long epoch, Deadline end) {}
 
+    private final String coordinatorId;
     private final FleetMonitor monitor;
     private final AdminClient client;
     private final Map<String, HealthyPeriod> healthyPeriods = new HashMap<>();
     /** A primary that misses one status request must still count, or its zone would appear to have too few. */
     private final Map<String, GroupView> lastWritableViews = new HashMap<>();
 
-    PrimaryBalancer(FleetMonitor monitor, AdminClient client) {
+    PrimaryBalancer(String coordinatorId, FleetMonitor monitor, AdminClient client) {
+        this.coordinatorId = coordinatorId;
         this.monitor = monitor;
         this.client = client;
     }
@@ -43,6 +45,10 @@ final class PrimaryBalancer {
         groups.stream()
                 .filter(group -> group.findPrimary().isPresent())
                 .forEach(group -> lastWritableViews.put(group.name(), group));
+        // Two coordinators would each correct the same imbalance, with different groups.
+        if (!monitor.isFirstReachableCoordinator(coordinatorId)) {
+            return;
+        }
         List<GroupView> counted = groups.stream()
                 .map(group -> lastWritableViews.getOrDefault(group.name(), group))
                 .toList();

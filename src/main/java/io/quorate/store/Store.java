@@ -9,8 +9,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.Env;
-import org.rocksdb.Priority;
 import org.rocksdb.RocksDBException;
 
 /**

@@ -12,14 +12,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** Plans switchovers from one view of the groups. The plan is deterministic, so coordinators with the same view agree. */
+/** Plans switchovers from one view of the groups. */
 public final class PrimaryPlacement {
     private final List<GroupView> groups;
     /** The primary of each group after the moves planned so far. */
     private final Map<String, GroupMember> primaries = new HashMap<>();
 
     private PrimaryPlacement(List<GroupView> groups) {
-        this.groups = groups;
+        // A new primary starts with cold caches, so the groups with the fewest writes move first.
+        this.groups = groups.stream()
+                .sorted(Comparator.comparingDouble(PrimaryPlacement::sumWriteRates))
+                .toList();
         groups.forEach(group -> group.findPrimary().ifPresent(primary -> primaries.put(group.name(), primary)));
     }
 
@@ -60,6 +63,12 @@ public final class PrimaryPlacement {
         long zoneDifference = countInZone(source) - countInZone(target);
         boolean keepsZoneBalance = zoneDifference == 1 || source.zone().equals(target.zone());
         return zoneDifference >= 2 || (keepsZoneBalance && countOnHost(source) - countOnHost(target) >= 2);
+    }
+
+    private static double sumWriteRates(GroupView group) {
+        return group.listStatuses().stream()
+                .mapToDouble(status -> status.traffic().writesPerSecond())
+                .sum();
     }
 
     private long countInZone(GroupMember member) {

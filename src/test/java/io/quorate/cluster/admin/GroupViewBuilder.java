@@ -18,6 +18,7 @@ public final class GroupViewBuilder {
     private final Map<Integer, Trust> trusts = new HashMap<>();
     private final Set<Integer> unreachable = new HashSet<>();
     private final Set<Integer> drained = new HashSet<>();
+    private double writesPerSecond;
 
     public GroupViewBuilder(String name) {
         this.name = name;
@@ -40,6 +41,11 @@ public final class GroupViewBuilder {
 
     public GroupViewBuilder setDrained(Integer... nodeNumbers) {
         drained.addAll(List.of(nodeNumbers));
+        return this;
+    }
+
+    public GroupViewBuilder setWritesPerSecond(double rate) {
+        writesPerSecond = rate;
         return this;
     }
 
@@ -74,7 +80,7 @@ public final class GroupViewBuilder {
                 List.of(),
                 List.of(),
                 new NodeStatus.Resources(1, 1, Instant.MAX),
-                new NodeStatus.Traffic(0, 0, null, null));
+                new NodeStatus.Traffic(state == State.RUNNING ? writesPerSecond : 0, 0, null, null));
         return new GroupView.NodeView(member, status, null);
     }
 }

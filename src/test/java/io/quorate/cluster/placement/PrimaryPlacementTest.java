@@ -29,6 +29,16 @@ class PrimaryPlacementTest {
     }
 
     @Test
+    void movesGroupWithFewestWrites() {
+        List<GroupView> groups = List.of(
+                new GroupViewBuilder("g1").setWritesPerSecond(30_000).build(), new GroupViewBuilder("g2").build());
+
+        assertThat(PrimaryPlacement.planMoves(groups, _ -> true))
+                .extracting(PrimaryMove::group)
+                .containsExactly("g2");
+    }
+
+    @Test
     void leavesPrimaryOfSingleGroupUnchanged() {
         assertThat(PrimaryPlacement.planMoves(List.of(new GroupViewBuilder("g1").build()), _ -> true))
                 .isEmpty();
