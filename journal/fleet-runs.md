@@ -8,7 +8,7 @@
 | 4 groups of 3 million rows on five 4-core hosts, one client host | Loading took 255 s and the final check 290 s. A small node grew to 500 MiB. | One client host for every two groups, and ten nodes on 8 cores. |
 | One group at the peak rate from a 4-core client | The client saturated at 12,000 writes/s. | Own 8-core hosts for the two peak groups and their clients. |
 
-## 120 groups through restarts, a coordinator kill and a zone loss
+## First run of 120 groups
 
 One run of commit 8351a53. The hosts were virtual machines whose network is a user-space tunnel with round trips of 2 ms
 or more; their processors differ by up to a factor of two. 118 groups had the small profile on 60 hosts of 8 cores, and
@@ -32,11 +32,11 @@ The run showed three defects, none of which gave a wrong answer:
 - Five backfills failed their first attempt with "the file ends before offset", reading a table file directly while the
   store was compacting. All succeeded at the second attempt. Commit d91bd23 has the fix; the run was not repeated.
 - 43 primaries were replaced after 450 ms of silence while the tables were being loaded and no fault was injected, and 81
-  in the 200-group run. Every host was loading ten or more small nodes at once. Whether the pause was in the process, the
-  scheduler or the tunnel was not determined.
+  in the 200-group run. Every host was loading ten or more small nodes at once. [small-profile.md](small-profile.md)
+  has the cause.
 - The rollout's ETA jumped to 32 minutes, because it took the largest estimate of any group. It now uses the median.
 
-## Scaling
+## Scaling at the first run
 
 One run each on the same hosts, with the small profile, 100,000 rows and 100 writes/s and 100 reads/s in each group. All
 groups migrated at once. Then the primary of every tenth group was killed three times. The checker passed for every group.
@@ -50,6 +50,30 @@ groups migrated at once. Then the primary of every tenth group was killed three 
 
 Migration time and failover gap follow the number of nodes on a host more than the number of groups: 20 and 120 groups
 at the same density differ little.
+
+## Second run
+
+docs/performance.md has its figures. Two rehearsals came first:
+
+- **One group at peak load** completed 84% of its writes and 75% of its reads with the default 600 write and 100 read
+  connections, which allow only 20 and 2 ms for each request. With 800 and 400 it completed all of them, at a write p99 of 35 ms.
+  That second run was also on warm nodes and a smaller table.
+- **Twelve groups with all faults** completed the rollout, but the final check finished for one group only. 192 scans to one
+  client congested the tunnel, and nodes closed connections that accepted nothing for 60 s. The clients then got a TCP receive
+  buffer of at most 256 KiB and four groups each.
+
+What the run itself showed:
+
+- Promotions during the bulk load ([small-profile.md](small-profile.md)).
+- The balancer followed those with more than 150 switchovers. Both coordinators corrected the same imbalance, and they took
+  groups in the order of the cluster file, so the first peak group moved five times and its write rate dropped each time. Now
+  one coordinator balances and moves the least busy groups first; the run was not repeated.
+- Reads of the first peak group stayed near 42,000/s although nothing failed. The cause was not determined.
+- On one host all twelve nodes suspended their builds for lack of disk space. They were left out, caught up unaided and passed
+  the check.
+- The restart schedule of the long run was still active in the short runs after it. It killed 20 more nodes in the
+  200-group run and one in the 20-group run.
+- The short 120-group run was cancelled to limit the cost.
 
 ## Deployment guide
 

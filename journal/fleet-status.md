@@ -23,13 +23,20 @@ RSA moves the cost to `quorate init`, which takes 48 CPU-seconds for 1,000 certi
 Rejected without a measurement: asking one node of each group to collect the others' status. It would save four of five
 handshakes, but a frozen collector doubles the timeout.
 
-## Result
+On separate machines that version took 1.9, 2.3 and 2.5 s for 1,000 nodes with 20 dead and 20 frozen, and 1.2 s for one group.
 
-On separate machines, from an 8-core host: 1.5 to 1.7 s for 600 nodes, and 1.9, 2.3 and 2.5 s for 1,000 nodes with 20
-dead and 20 frozen. The 2 s target is missed in two of three runs. With all 1,000 healthy it takes 1.8 to 1.9 s and 5
-CPU-seconds; one group takes 1.2 s there.
+## Start-up
 
-The remaining cost is diffuse: 22% certificate path validation, 22% JIT compilation, 7% the handshake itself, 4% JSON. A
-larger young generation and handshakes without delegated tasks changed nothing measurable. A larger initial metaspace
-avoids a full collection that was 4% of the samples; its effect on the total was within the noise. The next step would be
-to read a running coordinator's view, which is about a second old, and to ask the nodes only when none answers.
+A timeline of class loading showed 0.67 s before the first connection, then 0.5 s in which Netty, BoringSSL and Jackson were
+initialized one after another. The CPU time is diffuse: 23% certificate path validation, 25% JIT compilation, 7% the handshake.
+
+Mock listeners and the client on one 8-core machine, each version alternating with the old one:
+
+| Version | 1,000 nodes | Old version | One group |
+|---|---|---|---|
+| Native libraries are loaded in place instead of extracted | 2.29, 2.49, 2.55 s | 2.60, 2.49, 2.57 s | 0.97 against 1.08 s |
+| Also: libraries initialize while the arguments are parsed, TLS classes are in the class-data archive, the young generation is larger, and the deadline stays 200 ms ahead | 1.95, 2.07, 2.01 s | 2.42, 2.51, 2.51 s | 0.85 against 1.17 s |
+
+The parts of the second row were not timed separately. An AOT cache was about 20% faster in a noisy trial, but would add a
+70 MB file to each build. Reading a coordinator's view would save the handshakes, but that view is up to 2 s old, and status
+must work without a coordinator. docs/performance.md has the result on real nodes.
