@@ -35,12 +35,13 @@ public final class BackgroundScheduler {
             "warm-up",
             SchedulingClass.BATCH,
             "rocksdb:high",
-            SchedulingClass.BULK,
-            "C2 CompilerThre",
             SchedulingClass.BULK);
 
     private static final Set<String> BULK_THREAD_NAMES =
             Set.of("apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre");
+
+    /** In the idle class the compiler would leave a restarted node or a new primary in slow code for seconds. */
+    private static final String OPTIMIZING_COMPILER_NAME = "C2 CompilerThre";
 
     private static final double MIN_SPARE_SHARE = 0.12;
     private static final int SPARE_INTERVALS_BEFORE_IDLE_CLASS = 3;
@@ -134,6 +135,9 @@ public final class BackgroundScheduler {
     }
 
     private static SchedulingClass selectClass(String threadName) {
+        if (threadName.equals(OPTIMIZING_COMPILER_NAME)) {
+            return usesIdleClass ? SchedulingClass.BATCH : SchedulingClass.BULK;
+        }
         SchedulingClass saturatedClass = SATURATED_CLASSES.get(threadName);
         if (saturatedClass == null) {
             return BULK_THREAD_NAMES.contains(threadName) ? SchedulingClass.BULK : SchedulingClass.NORMAL;

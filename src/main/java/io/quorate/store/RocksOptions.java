@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -46,7 +47,7 @@ final class RocksOptions implements AutoCloseable {
                 .setTableFormatConfig(createTableConfig(cache).setFilterPolicy(bloomFilter));
         writeOptimizedOptions = new ColumnFamilyOptions(keyspaceOptions)
                 .setMemTableConfig(new VectorMemTableConfig())
-                .setBottommostCompressionType(CompressionType.NO_COMPRESSION)
+                .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION))
                 .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(cache))
                 .setLevel0FileNumCompactionTrigger(16);
         // About 8 bits for each row of 200 bytes.
@@ -102,9 +103,8 @@ final class RocksOptions implements AutoCloseable {
                 .setWriteBufferSize(memtableBytes)
                 .setArenaBlockSize(memtableBytes / 256)
                 .setMaxWriteBufferNumber(8)
-                // The last level holds nine tenths of the data, and the others are soon rewritten.
-                .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+                // Migrations wait for flushes, whose files are soon rewritten. The last type covers all other levels.
+                .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
                 .setOptimizeFiltersForHits(true)
                 .setLevel0SlowdownWritesTrigger(40)
                 .setLevel0StopWritesTrigger(60);
