@@ -28,16 +28,21 @@ Separate runs overstate the cost for writes, because the router takes processors
 | 4 event loops | +0.47 | +0.74 | 2.9 | -1.1 | |
 | 4 event loops that poll for 200 µs | +0.40 | +0.84 | 3.7 | -0.9 | |
 | *Added to direct connections in the same run* | | | | | |
-| 8 event loops | +0.35 | +0.42 | 3.6 | | |
+| 8 event loops | +0.35 | +0.42 | 3.6 | | Yes |
 | 16 event loops | +0.29 | +0.37 | 4.3 | | |
-| 8 event loops that poll for 100 µs | +0.24 | +0.31 | 4.6 | | Yes |
+| 8 event loops that poll for 100 µs | +0.24 | +0.31 | 4.6 | | |
+| The same, only while busy (81070d0); three runs | +0.32, +0.50, +0.90 | +0.44, +0.61, +1.12 | 4.0 to 4.7 | | |
 
 - **Multiplexing** saves processor time more clearly than latency: a later run had +0.44 and +1.1 ms again. It also
   replaces hundreds of TCP and TLS handshakes at a failover by eight. Its cost is that a reset connection aborts the open
   transactions of all its sessions. Each stream has a window of 256 KiB, so a client that stops reading delays no other.
 - **Sixteen event loops** narrowed the difference only by slowing the direct connections.
-- **Polling** was first judged useless from the run with four loops, which were already 73% busy. It costs about one
-  core at peak load, so a loop polls only while it waits at least 2,000 times a second.
+- **Polling** was adopted after one run, and removed when three more did not confirm its gain. In the last two of those,
+  direct connections were slower too. On an 8-core VM, with the settings alternating every second six times, the router
+  added a median of 0.39 ms to reads without polling, 0.46 ms with 100 µs, and 0.29 ms with 2 ms. Only the last gained in
+  all six rounds. Such a loop hardly ever sleeps, which would cost eight cores; it was not measured at peak load.
 - **Scheduling attributes** of the router's threads, alternated three times within one run: nice -10, nice -20 and a
   100 µs time slice gained nothing. On the saturated 8-core VM, nice -15 cut the read p50 from 1.6 to 1.05 ms.
 - **io_uring** was not tried: it saves system call entries, but neither the TCP path nor the wake-ups.
+
+The target is not met. A router on a host of its own, where it competes with nothing for a processor, was not measured.

@@ -4,10 +4,8 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -33,12 +31,6 @@ public final class NettyTransport {
 
     /** Creates event loops of which only the first {@code activeCount} get new channels. An unused one has no thread. */
     public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount, IntSupplier activeCount) {
-        return createEventLoopGroup(threadName, threadCount, activeCount, DefaultSelectStrategyFactory.INSTANCE);
-    }
-
-    /** Also sets how an event loop waits for events, where epoll is available. */
-    public static EventLoopGroup createEventLoopGroup(
-            String threadName, int threadCount, IntSupplier activeCount, SelectStrategyFactory selectStrategies) {
         AtomicInteger channelCounter = new AtomicInteger();
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
@@ -46,9 +38,7 @@ public final class NettyTransport {
                 (EventExecutorChooserFactory) loops -> () -> loops[
                         Math.floorMod(
                                 channelCounter.getAndIncrement(), Math.min(activeCount.getAsInt(), loops.length))],
-                Epoll.isAvailable()
-                        ? EpollIoHandler.newFactory(/* maxEvents= */ 0, selectStrategies)
-                        : NioIoHandler.newFactory());
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     public static Class<? extends SocketChannel> getSocketChannelClass() {

@@ -60,12 +60,9 @@ public final class Router implements AutoCloseable {
         ListenerLimits limits = ListenerLimits.fromHeapSize();
         RouterContext context = new RouterContext(
                 config, credentials, tls, limits, RouterMetrics.register(registry, limits), new NodeConnectionPool());
-        int loopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS);
-        EventLoopGroup sessionLoops = registerEventLoops(NettyTransport.createEventLoopGroup(
-                "router", loopCount, () -> loopCount, () -> new PollingSelectStrategy(System::nanoTime)));
-        EventLoopGroup monitorLoops =
-                registerEventLoops(NettyTransport.createEventLoopGroup("monitor", MONITOR_EVENT_LOOPS));
-        GroupDirectory groups = new GroupDirectory(cluster, context, monitorLoops);
+        EventLoopGroup sessionLoops = startEventLoops(
+                "router", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS));
+        GroupDirectory groups = new GroupDirectory(cluster, context, startEventLoops("monitor", MONITOR_EVENT_LOOPS));
         closeActions.push(PeriodicTask.start("reload cluster file", RELOAD_INTERVAL, groups::reloadClusterFile)::close);
         int connectionIdRange = 2 * cluster.routers().indexOf(config);
         for (Address address : List.of(config.writeAddress(), config.readAddress())) {
@@ -87,7 +84,8 @@ public final class Router implements AutoCloseable {
         };
     }
 
-    private EventLoopGroup registerEventLoops(EventLoopGroup loops) {
+    private EventLoopGroup startEventLoops(String threadName, int threadCount) {
+        EventLoopGroup loops = NettyTransport.createEventLoopGroup(threadName, threadCount);
         closeActions.push(() -> loops.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
         return loops;
