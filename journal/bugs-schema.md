@@ -59,8 +59,15 @@ The test avoids these cases, in which MySQL's answer depends on its plan or on l
 
 ## Remaining differences
 
-- `HEX` of a `DECIMAL` above 2^63, `DAYNAME` as a number, and `CAST` to an integer of a `DATETIME` that rounds past the
-  year 9999.
-- MySQL stores a binary parameter that is not valid text in some text columns; Quorate gives error 1366.
-- Two rows whose primary keys differ only in a prefix part can be equal under `ORDER BY`, which the test reports as a
-  difference.
+The generator has since gained prepared statements, 24 functions, `BIT`, `YEAR` and more kinds of index. Seeds 1,001 to
+1,300 against 9.6.0 compared 124,781 statements, with 2,471 more refused, and found 17 differences. With those of
+earlier runs, these kinds are open:
+
+- MySQL stores a negative parameter in a `BIGINT UNSIGNED`, and stores or cuts a binary parameter that is not valid text.
+- `IN` with signed and unsigned 64-bit operands, where MySQL compares only the bits.
+- `NULLIF` of a constant and a column, where MySQL converts the constant to the column's type or collation.
+- `DAYNAME` as a number; `HEX` of a `DECIMAL` above 2^63; the digits of a `DOUBLE` that passes through `IF` or `CASE`.
+- A `DATE` constant compared with a `TIME` column; `CASE` of a date with an invalid string; `CAST` to an integer of a
+  `DATETIME` that rounds past the year 9999; an unconvertible constant that `ELT` does not select.
+- `MODIFY` to `TEXT` together with `CONVERT TO CHARACTER SET`, where MySQL sizes the column by its old type.
+- Not a difference, but reported as one: the order of two rows that are equal in the columns of a prefix primary key.

@@ -112,11 +112,10 @@ final class ColumnListEditor {
     }
 
     private Column convertColumn(Column column) {
-        // A TEXT type grows to keep its capacity only if this statement does not define it.
+        // A TEXT type grows to keep its capacity unless this statement adds the column.
         boolean keepsKind = column.type().kind().isLargeObject()
                 && tableCollation != Collation.BINARY
-                && clauses.listAll(TableClause.ColumnClause.class).stream()
-                        .anyMatch(clause -> clause.column().name().equals(column.name()));
+                && column.id() >= source.nextColumnId();
         Column converted = column.withType(
                 keepsKind
                         ? column.type().withCollation(tableCollation)
