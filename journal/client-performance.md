@@ -1,5 +1,7 @@
 # Router cost and sysbench
 
+These are the first measurements, with one node connection for each session. [router-cost.md](router-cost.md) continues them.
+
 None of these runs had an idle machine. "Shared" is 18 of 32 cores while the other 14 were saturated. "VMs" is one
 8-core machine for each node, the router and the client, with TLS on every link and a 2.5 ms round trip when idle.
 
