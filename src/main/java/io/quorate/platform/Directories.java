@@ -30,7 +30,7 @@ public final class Directories {
     /** Copies {@code source} and its contents to {@code target}, which must not exist, without fsync. */
     public static void copyRecursively(Path source, Path target) throws IOException {
         for (Path path : listRecursively(source)) {
-            Files.copy(path, target.resolve(source.relativize(path)));
+            Files.copy(path, target.resolve(source.relativize(path).toString()));
         }
     }
 
