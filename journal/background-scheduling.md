@@ -44,7 +44,7 @@ Tracing futex waits and page faults during a migration, for 13 s:
 
 | Stall | Measured | Change |
 |---|---|---|
-| Two malloc arenas for all threads | Each SQL thread of a replica waited 380 to 570 ms for an arena, in waits of about 7 ms | The default number of arenas, unless the process has under 3 GiB |
+| Two malloc arenas for all threads | Each SQL thread of a replica waited 380 to 570 ms for an arena, in waits of about 7 ms | The default number of arenas, unless a node has under 5 GiB |
 | First touch of a huge page | 7 to 11 ms each, on this virtual machine | The heap is touched at start, and memtable blocks come from the arena instead of new mappings |
 | Young collections that touched new heap | Pauses of 44 to 79 ms | The same; pauses are now 3 to 20 ms |
 

@@ -28,9 +28,7 @@ public abstract class ServerCommand<P extends ProcessConfig> extends ClusterComm
         P process = selectProcess(getCluster());
         if (printJvmOptions) {
             JvmOptions.listOptions(process, getCluster().memoryProfile()).forEach(getOut()::println);
-            JvmOptions.listEnvironment(process, getCluster().memoryProfile())
-                    .entrySet()
-                    .forEach(getOut()::println);
+            JvmOptions.listEnvironment(process, getCluster()).entrySet().forEach(getOut()::println);
             return;
         }
         Logger log = LoggerFactory.getLogger(ServerCommand.class);

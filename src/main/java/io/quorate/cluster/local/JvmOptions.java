@@ -1,5 +1,6 @@
 package io.quorate.cluster.local;
 
+import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
@@ -57,7 +58,7 @@ public final class JvmOptions {
     /** Each arena keeps its own peak size, but threads that share one wait for each other. */
     private static final String FEW_ARENAS = "glibc.malloc.arena_max=2";
 
-    private static final long MIN_MEMORY_BYTES_FOR_MANY_ARENAS = 3L << 30;
+    private static final long MIN_NODE_BYTES_FOR_MANY_ARENAS = 5L << 30;
 
     /**
      * The serial collector would need less memory, but on a busy host its full collections exceed the primary timeout
@@ -87,15 +88,21 @@ public final class JvmOptions {
     private JvmOptions() {}
 
     /** Returns the environment variables that configure the C library of the process. */
-    public static Map<String, String> listEnvironment(ProcessConfig process, MemoryProfile profile) {
-        if (!(process instanceof NodeConfig) || System.getenv(MALLOC_VARIABLE) != null) {
+    public static Map<String, String> listEnvironment(ProcessConfig process, ClusterConfig cluster) {
+        if (!(process instanceof NodeConfig node) || System.getenv(MALLOC_VARIABLE) != null) {
             return Map.of();
         }
-        return Map.of(MALLOC_VARIABLE, profile == MemoryProfile.SMALL ? FEW_ARENAS : selectStandardMalloc());
+        return Map.of(
+                MALLOC_VARIABLE,
+                cluster.memoryProfile() == MemoryProfile.SMALL ? FEW_ARENAS : selectStandardMalloc(node, cluster));
     }
 
-    private static String selectStandardMalloc() {
-        return NativeMemory.getMachineBytes() < MIN_MEMORY_BYTES_FOR_MANY_ARENAS
+    private static String selectStandardMalloc(NodeConfig node, ClusterConfig cluster) {
+        long hostNodeCount = cluster.listNodes().stream()
+                .filter(other ->
+                        other.peerAddress().host().equals(node.peerAddress().host()))
+                .count();
+        return NativeMemory.getMachineBytes() < hostNodeCount * MIN_NODE_BYTES_FOR_MANY_ARENAS
                 ? STANDARD_NODE_MALLOC + ":" + FEW_ARENAS
                 : STANDARD_NODE_MALLOC;
     }

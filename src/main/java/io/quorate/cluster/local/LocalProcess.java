@@ -64,7 +64,7 @@ public final class LocalProcess {
                     .redirectErrorStream(true)
                     .redirectOutput(
                             ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
-            builder.environment().putAll(JvmOptions.listEnvironment(config, cluster.memoryProfile()));
+            builder.environment().putAll(JvmOptions.listEnvironment(config, cluster));
             Files.writeString(getPidFile(), builder.start().pid() + "\n");
         } catch (IOException e) {
             throw OperationException.ofFailure("cannot start " + config.id(), e);

@@ -29,10 +29,11 @@ public record MemoryBudget(long availableBytes) {
         }
     }
 
-    /** One group always has the standard profile, so that it behaves like a production group. */
+    /** One group has the standard profile if its nodes can start in it, so that it behaves like a production group. */
     public MemoryProfile selectProfile(int groupCount) {
         long standardBytes = STANDARD_NODE_BYTES * groupCount * LocalTopology.NODES_PER_GROUP;
-        return groupCount == 1 || standardBytes <= availableBytes / 2 ? MemoryProfile.STANDARD : MemoryProfile.SMALL;
+        long requiredBytes = groupCount == 1 ? standardBytes / 2 : standardBytes * 2;
+        return requiredBytes <= availableBytes ? MemoryProfile.STANDARD : MemoryProfile.SMALL;
     }
 
     /** Refuses {@code nodeCount} more nodes if they would not fit even in the small profile. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class Pacer {
     private final Map<String, LatencyReading> unusedReadings = new HashMap<>();
     private final RateLimiter workerTime = new RateLimiter();
     private final int workerCount;
+    private final BooleanSupplier usesIdleClass;
     private double budget;
     private double overloadFraction;
     private long adjustmentNanos = System.nanoTime();
@@ -50,6 +52,11 @@ public final class Pacer {
     }
 
     public Pacer(int workerCount) {
+        this(workerCount, BackgroundScheduler::usesIdleClass);
+    }
+
+    Pacer(int workerCount, BooleanSupplier usesIdleClass) {
+        this.usesIdleClass = usesIdleClass;
         this.workerCount = workerCount;
         budget = Math.max(getMinBudget(), workerCount / 4.0);
     }
@@ -58,9 +65,7 @@ public final class Pacer {
     private double getMinBudget() {
         return Math.max(
                 0.5,
-                workerCount
-                        * (BackgroundScheduler.usesIdleClass() && overloadFraction < MAX_OVERLOAD_FRACTION ? 3 : 1)
-                        / 8.0);
+                workerCount * (usesIdleClass.getAsBoolean() && overloadFraction < MAX_OVERLOAD_FRACTION ? 3 : 1) / 8.0);
     }
 
     /** Records the time from the arrival of a write statement to its reply. A sample of the writes is enough. */

@@ -14,6 +14,8 @@ class MemoryBudgetTest {
         budget.requireCapacity(600);
 
         assertThat(budget.selectProfile(120)).isEqualTo(MemoryProfile.SMALL);
+        assertThat(new MemoryBudget(4L << 30).selectProfile(1)).isEqualTo(MemoryProfile.SMALL);
+        assertThat(new MemoryBudget(6L << 30).selectProfile(1)).isEqualTo(MemoryProfile.STANDARD);
         assertThat(budget.selectProfile(2)).isEqualTo(MemoryProfile.STANDARD);
         assertThatThrownBy(() -> budget.requireCapacity(2_000)).hasMessageContaining("available_memory=122880 MiB");
     }

@@ -3,13 +3,16 @@ package io.quorate.migration.pacing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Drives a primary's and a replica's pacer in simulated time. */
 class PacerTest {
     private static final long MILLISECOND = 1_000_000;
 
+    private boolean usesIdleClass;
     private final Pacer primary = new Pacer(8);
-    private final Pacer replica = new Pacer(8);
+    private final Pacer replica = new Pacer(8, () -> usesIdleClass);
     private long nowNanos = System.nanoTime();
 
     @Test
@@ -38,6 +41,16 @@ class PacerTest {
         simulateCommits(replica, 20, true);
 
         assertThat(replica.getBudget()).isEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"35, 3", "60, 1"})
+    void keepsHigherFloorInIdleClassUnlessOverloaded(long latencyMillis, double expectedBudget) {
+        usesIdleClass = true;
+        simulateCommits(primary, 20, false);
+        simulateCommits(primary, latencyMillis, true);
+
+        assertThat(replica.getBudget()).isEqualTo(expectedBudget);
     }
 
     private void simulateCommits(Pacer committer, long latencyMillis, boolean isBuilding) {
