@@ -60,8 +60,8 @@ The test avoids these cases, in which MySQL's answer depends on its plan or on l
 ## Remaining differences
 
 The generator has since gained prepared statements, 24 functions, `BIT`, `YEAR` and more kinds of index. Seeds 1,001 to
-1,300 against 9.6.0 compared 124,781 statements, with 2,471 more refused, and found 17 differences. With those of
-earlier runs, these kinds are open:
+1,300 against 9.6.0 compared 124,781 statements, with 2,471 more refused, and found 17 differences. Seeds 2,001 to
+2,300 against 8.4.2 found 10 in 128,225. With those of earlier runs, these kinds are open:
 
 - MySQL stores a negative parameter in a `BIGINT UNSIGNED`, and stores or cuts a binary parameter that is not valid text.
 - `IN` with signed and unsigned 64-bit operands, where MySQL compares only the bits.
@@ -69,5 +69,8 @@ earlier runs, these kinds are open:
 - `DAYNAME` as a number; `HEX` of a `DECIMAL` above 2^63; the digits of a `DOUBLE` that passes through `IF` or `CASE`.
 - A `DATE` constant compared with a `TIME` column; `CASE` of a date with an invalid string; `CAST` to an integer of a
   `DATETIME` that rounds past the year 9999; an unconvertible constant that `ELT` does not select.
-- `MODIFY` to `TEXT` together with `CONVERT TO CHARACTER SET`, where MySQL sizes the column by its old type.
+- `COUNT(DISTINCT)` of a `BIT(64)`, for which MySQL counts fewer values than for the same column plus 0.
+- `CONVERT_TZ` of a date string as a number; an invalid date `IN` a list of columns; the error code of a binary parameter
+  for a `JSON` column; and, not yet analyzed, one `BIGINT` product that overflows only in MySQL (seed 2,178).
+- `MODIFY` to `TEXT` or `BLOB` together with `CONVERT TO CHARACTER SET`, where MySQL sizes the column by its old type.
 - Not a difference, but reported as one: the order of two rows that are equal in the columns of a prefix primary key.
