@@ -17,6 +17,6 @@ that node **lost every write since the failure**. Review of the error paths of `
 
 ## A repeated `ALTER TABLE` that failed after it had succeeded
 
-On 2 cores, `RouterConnectionResetIT` once got "Duplicate column name". The cause is inferred from the code: the reset cancelled
+On 2 cores, `RouterConnectionResetIT` once got "Duplicate column name". Injected delays reproduced it: the reset cancelled
 the first attempt but not its submission, so the retry found no migration with its id, and then planned against the catalog
 that the first attempt had just changed. A retry now waits for an unapplied submission with its id. The test is unchanged.

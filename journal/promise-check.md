@@ -15,8 +15,11 @@ clients sent and received under faults, and checked the records. Each run had a 
 | 961bd41 with the large-message fault added | 2 | 108 | 77 | Valid; seeds 80627011 and 80627012; shared machine |
 | 07568f4 with the large-message fault added | 1 | 27 | 19 | Valid; seed 80627013; shared machine |
 | The same two builds, only `drop_large_messages_from_primary` | 4 | 24 | 20 | Valid; seeds 7101 to 7104; shared machine |
+| 28034dd | 1 | 27 | 19 | Valid; seed 1749911068 |
+| dc7cba0 | 1 | 31 | 24 | Valid; seed 1232834016; 300,000 rows, 3,332,359 acknowledged writes at a median of 4,677/s |
+| About ffbbc6b, patched to apply every batch in parallel | 1 | 62 | 29 | Valid; seed 2134614764; 1,541,924 acknowledged writes |
 
-These tables are too small for the direct file reader and checkpoint verification, so 58d2fad also ran the main job's
+The default table is too small for the direct file reader and checkpoint verification, so 58d2fad also ran the main job's
 faults 15 times on 600,000 rows. No correctness check failed; two runs ended before the primary was killed.
 
 ## Five machines
@@ -26,6 +29,8 @@ faults 15 times on 600,000 rows. No correctness check failed; two runs ended bef
 | 62482d0 | 13: power loss of one node, of a zone and of all five, with and without the witness; zones cut off and paused; disks at 20 IOPS; a replaced machine | 282,591 acknowledged writes, 279 migrations | Valid |
 | dba38ac, then 1dd1683 as nodes restarted | 23 minutes of power losses, partitions, packet loss and a disk at 10 IOPS | 502,656 acknowledged writes, 750 migrations | Valid |
 | 58d2fad | Power loss of each node, and twice of all five in quick succession, once with the witnesses | 32 rewrites of 1 million rows at 3,000 writes/s; every row compared | Valid |
+| About ac1fcb7 | 9: power loss of one node, of a zone and of all five, with and without the witness; a zone cut off; 20 IOPS; an empty disk | 840,224 acknowledged writes, 105 migrations | Valid; seed 207543301 |
+| The same | 6, on 1 million rows | 2,256,995 acknowledged writes at a median of 8,513/s, 25 migrations | Valid; seed 991028492 |
 
 ## Promises of the other documents
 
@@ -36,15 +41,14 @@ savepoints, two tables and swapped unique values. It checked that the client's o
 no `AUTO_INCREMENT` value was reused. Four runs, the last on 58d2fad: 211 faults, 2,327 migrations, 102,053 commits, no
 violation.
 
+A second model wrote a JDBC client with the same checks, plus races for unique values, `LAST_INSERT_ID()` and the rollback
+of a migration that meets duplicates. Seeds 501052479 and 949253501: 44 faults, 236 migrations, 57,450 transfers, no
+violation. That model also fixed the bugs that it found, so it is not independent of those fixes. It found them by review,
+in the simulator and on 2 cores; no recorded history showed one.
+
 On 9d548f3, seed 80640001 ran each of the 27 faults once (63,007 acknowledged writes) and was valid.
 
 ## Not checked
 
-- No single run with faults lasted 30 minutes, and none was at peak load: they offered at most about 3,000 writes/s.
-- Backups, node replacement, accounts and rollouts have only their own tests.
-
-## Observed and left
-
-- A node with an empty disk replays every migration in the retained log instead of installing a snapshot. It took about
-  two minutes for 279 small ones.
-- On 58d2fad, one node logged a caught exception when it resumed compactions of a keyspace that had been dropped.
+- No run with faults sustained the peak of 30,000 writes/s.
+- Backups, accounts and rollouts have only their own tests.

@@ -29,3 +29,15 @@ events. It does not run the threads of `node`, the segment format or the shadow 
 promotions and 602,931 cut-overs. That simulator never called `onTransferProgress`. In half of the seeds, a large message
 can now delay its link for up to 3 s while both ends report progress. With that, `bin/simulate 0 200000` passed in 79 s
 on 12 threads: 1.2 billion events, 9,632,432 progress reports, 860,335 promotions and 120,321 cut-overs.
+
+Once no state was exempt from the liveness check, long runs failed again, a few times per million seeds:
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| dc7cba0 | 0 to 999,999 | 4 of liveness: 2 in the protocol, 2 in the simulator |
+| cf00e34 | 1,000,000 to 1,999,999 | 2 in the simulator |
+| ffbbc6b | Part of 0 to 2,999,999 | 2 of safety, with one cause, in groups of three nodes |
+| ed7d946 | 0 to 2,999,999 | None: 17.9 billion events, 12,909,402 promotions, 1,749,088 cut-overs; 23 min on 8 cores |
+
+The fixes are in bugs-replication.md, and the changes to the simulator in test-change-review.md. Two million seeds had missed
+the safety bug, so a clean run does not exclude others as rare.
