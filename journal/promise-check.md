@@ -31,6 +31,12 @@ faults 15 times on 600,000 rows. No correctness check failed; two runs ended bef
 | 58d2fad | Power loss of each node, and twice of all five in quick succession, once with the witnesses | 32 rewrites of 1 million rows at 3,000 writes/s; every row compared | Valid |
 | About ac1fcb7 | 9: power loss of one node, of a zone and of all five, with and without the witness; a zone cut off; 20 IOPS; an empty disk | 840,224 acknowledged writes, 105 migrations | Valid; seed 207543301 |
 | The same | 6, on 1 million rows | 2,256,995 acknowledged writes at a median of 8,513/s, 25 migrations | Valid; seed 991028492 |
+| ab9656d | 7: power loss of one node, of a zone and of all five, with and without the witness; a zone cut off; 20 IOPS | 5,379,522 acknowledged writes at a median of 15,773/s, 114 migrations of 300,000 rows | Valid; seed 351895722 |
+| ab9656d | 6: a replaced machine; power loss of a zone, and of all five with and without the witness; a zone paused; a zone at 20 IOPS | 8,602,830 acknowledged writes at a median of 18,949/s, 89 migrations of 1 million rows | Valid; seed 187496979 |
+
+On the last five machines (8 cores each, and one client machine), the benchmark of 50,000 replica reads/s across a cut-over
+ran three times. No read failed or was mixed, but **no run was valid**. The default 175 connections completed 89% of the load.
+With 400 and 600 all of it completed, with a worst 10 s read p99 of 29 and 71 ms against the limit of 25.
 
 ## Promises of the other documents
 
@@ -44,7 +50,8 @@ violation.
 A second model wrote a JDBC client with the same checks, plus races for unique values, `LAST_INSERT_ID()` and the rollback
 of a migration that meets duplicates. Seeds 501052479 and 949253501: 44 faults, 236 migrations, 57,450 transfers, no
 violation. That model also fixed the bugs that it found, so it is not independent of those fixes. It found them by review,
-in the simulator and on 2 cores; no recorded history showed one.
+in the simulator and on 2 cores; no recorded history showed one. On ab9656d, seed 642602054: 29 faults, 129 migrations,
+63,118 transfers, no violation.
 
 On 9d548f3, seed 80640001 ran each of the 27 faults once (63,007 acknowledged writes) and was valid.
 

@@ -45,3 +45,9 @@ nodes stay stopped.
 | Repeat failed builds indefinitely | Not built. It never ends if the cause is permanent. |
 | Roll back at once | Not built. A restart of one node would discard a copy of many hours. |
 | Roll back after 5% of the elapsed time, and at least 5 s, unless paused or postponed | Chosen. The wait is proportional to the work at stake. |
+
+## A response that overtook a connection reset
+
+On 2 cores, `abortsTransactionWhoseConnectionWasReset` got no error in 2 of 5 runs. `ResettingProxy` delivered the request and
+forwarded the response before it closed the sockets, so the statement rightly succeeded. The proxy now drops responses once it
+has decided to reset. With 100 ms added before the close, the old proxy fails and the new one passes. No assertion changed.

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
@@ -83,15 +84,16 @@ final class ResettingProxy implements AutoCloseable {
             while (true) {
                 Socket router = listener.accept();
                 Socket node = new Socket(target.host(), target.port());
-                Thread.startVirtualThread(() -> relayPackets(router, node, 2));
-                Thread.startVirtualThread(() -> relayPackets(node, router, 3));
+                AtomicBoolean resetting = new AtomicBoolean();
+                Thread.startVirtualThread(() -> relayPackets(router, node, 2, resetting));
+                Thread.startVirtualThread(() -> relayPackets(node, router, 3, resetting));
             }
         } catch (IOException e) {
             // The listener or the node has been closed.
         }
     }
 
-    private void relayPackets(Socket source, Socket destination, int loginPacketCount) {
+    private void relayPackets(Socket source, Socket destination, int loginPacketCount, AtomicBoolean resetting) {
         try (source;
                 destination) {
             destination.setTcpNoDelay(true);
@@ -101,7 +103,7 @@ final class ResettingProxy implements AutoCloseable {
                 int length = Integer.reverseBytes(input.readInt()) & LENGTH_MASK;
                 destination.getOutputStream().write(TestPackets.encodePacket(input.readNBytes(length)));
             }
-            relayFrames(input, destination.getOutputStream());
+            relayFrames(input, destination.getOutputStream(), resetting);
             resetCount.incrementAndGet();
         } catch (IOException e) {
             // The other direction has closed both sockets.
@@ -109,7 +111,7 @@ final class ResettingProxy implements AutoCloseable {
     }
 
     /** Returns when the connection is to be reset. */
-    private void relayFrames(DataInputStream input, OutputStream output) throws IOException {
+    private void relayFrames(DataInputStream input, OutputStream output, AtomicBoolean resetting) throws IOException {
         Map<Integer, PacketAssembler> assemblers = new HashMap<>();
         while (true) {
             TestFrame frame = TestFrame.readFrame(input);
@@ -123,7 +125,7 @@ final class ResettingProxy implements AutoCloseable {
                 if (packet.getType() == Responses.ERROR) {
                     output.write(TestFrame.ofData(frame.getStreamId(), TestPackets.encodePacket(packet.payload()))
                             .encode());
-                } else if (!relayMessage(frame.getStreamId(), RelayCodec.decodeMessage(packet), output)) {
+                } else if (!relayMessage(frame.getStreamId(), RelayCodec.decodeMessage(packet), output, resetting)) {
                     return;
                 }
             }
@@ -131,7 +133,8 @@ final class ResettingProxy implements AutoCloseable {
     }
 
     /** Returns whether the connection stays open. */
-    private boolean relayMessage(int streamId, RelayMessage message, OutputStream output) throws IOException {
+    private boolean relayMessage(int streamId, RelayMessage message, OutputStream output, AtomicBoolean resetting)
+            throws IOException {
         if (message instanceof RelayMessage.NodeState state) {
             state.members()
                     .replaceAll((id, _) ->
@@ -139,7 +142,11 @@ final class ResettingProxy implements AutoCloseable {
         }
         boolean isResponse = message instanceof RelayMessage.Response;
         boolean resets = (isResponse || message instanceof RelayMessage.Request) && resetCondition.test(message);
-        if (!(resets && isResponse)) {
+        if (resets) {
+            resetting.set(true);
+        }
+        // The node can answer a delivered request before the sockets are closed.
+        if (!(isResponse && resetting.get())) {
             output.write(TestFrame.ofData(streamId, RelayCodec.encodeMessage(message))
                     .encode());
         }
