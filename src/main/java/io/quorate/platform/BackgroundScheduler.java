@@ -16,9 +16,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the background threads of this process out of the way of requests (journal/background-scheduling.md).
  *
- * <p>Requests depend on flushes, compactions and the compiler in the end. At a low priority those would starve on a
- * saturated machine, so they have it only while there is spare processor time. A process has at most one instance,
- * which one thread uses.
+ * <p>Linux treats a processor that runs only threads of the idle class as free, so they delay no wake-up. They would
+ * starve on a saturated machine, possibly while other threads wait for them, so they are in that class only while
+ * there is spare processor time. A process has at most one instance, which one thread uses.
  */
 public final class BackgroundScheduler {
     public static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(100);
@@ -26,43 +26,54 @@ public final class BackgroundScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundScheduler.class);
     private static final String WORKER_NAME = "backfill";
 
-    // Linux keeps the first 15 characters of a thread's name.
-    private static final Set<String> BATCH_THREAD_NAMES = Set.of(WORKER_NAME, "warm-up");
-    private static final Set<String> ADAPTIVE_THREAD_NAMES = Set.of("rocksdb:low", "rocksdb:high", "C2 CompilerThre");
+    /** The classes of the background threads on a saturated machine, by the first 15 characters of their names. */
+    private static final Map<String, SchedulingClass> SATURATED_CLASSES = Map.of(
+            WORKER_NAME,
+            SchedulingClass.BATCH,
+            "rocksdb:low",
+            SchedulingClass.BULK,
+            "warm-up",
+            SchedulingClass.BATCH,
+            "rocksdb:high",
+            SchedulingClass.BULK);
+
     private static final Set<String> BULK_THREAD_NAMES =
             Set.of("apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre");
 
+    /** In the idle class the compiler would leave a restarted node or a new primary in slow code for seconds. */
+    private static final String OPTIMIZING_COMPILER_NAME = "C2 CompilerThre";
+
     private static final double MIN_SPARE_SHARE = 0.12;
-    private static final int MIN_SPARE_INTERVAL_COUNT = 3;
+    private static final int SPARE_INTERVALS_BEFORE_IDLE_CLASS = 3;
 
     /** A new thread has the name of its creator at first, so it is classified more than once. */
     private static final int CLASSIFICATION_COUNT = 2;
 
-    private static volatile boolean hasSpareTime;
+    private static volatile boolean usesIdleClass;
 
     private final boolean hasOperatorPriority = SchedulingClass.readNiceValue() != 0;
-    private final boolean canRestorePriority = probePermission();
+    private final boolean canLeaveIdleClass = probePermission();
     private Map<Path, Integer> classificationCounts = Map.of();
     private SpareTime lastSpareTime = new SpareTime(0, 0);
     private int spareIntervalCount;
 
-    /** Returns an unstarted daemon thread for bulk work, which should call {@link #yieldToRequests} often. */
+    /** Returns an unstarted daemon thread for bulk work, which should call {@link #yieldIfIdleClass} often. */
     public static Thread createWorker(Runnable body) {
         return Thread.ofPlatform().name(WORKER_NAME).daemon().unstarted(() -> {
-            SchedulingClass.BATCH.applyTo(CURRENT_THREAD);
+            (usesIdleClass ? SchedulingClass.IDLE : SchedulingClass.BATCH).applyTo(CURRENT_THREAD);
             body.run();
         });
     }
 
-    /** Returns whether the machine has had spare processor time recently. Always false without an instance. */
-    public static boolean hasSpareTime() {
-        return hasSpareTime;
+    /** Returns whether the background threads currently get spare processor time only. */
+    public static boolean usesIdleClass() {
+        return usesIdleClass;
     }
 
-    /** Lets a waiting thread run before the next tick. On a saturated machine a yield would starve the caller. */
+    /** Linux sometimes runs a thread of the idle class ahead of a waiting one, and then until the next tick. */
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
-    public static void yieldToRequests() {
-        if (hasSpareTime) {
+    public static void yieldIfIdleClass() {
+        if (usesIdleClass) {
             Thread.yield();
         }
     }
@@ -74,9 +85,9 @@ public final class BackgroundScheduler {
         }
 
         try {
-            boolean isSpare = measureSpareTime();
-            if (hasSpareTime != isSpare) {
-                hasSpareTime = isSpare;
+            boolean hasSpareTime = canLeaveIdleClass && measureSpareTime();
+            if (usesIdleClass != hasSpareTime) {
+                usesIdleClass = hasSpareTime;
 
                 classificationCounts = Map.of();
             }
@@ -86,10 +97,10 @@ public final class BackgroundScheduler {
         }
     }
 
-    /** Lowering a nice value again needs {@code CAP_SYS_NICE} or an {@code RLIMIT_NICE} of 20. */
+    /** Leaving the idle class needs {@code CAP_SYS_NICE} or an {@code RLIMIT_NICE} of 20. */
     private static boolean probePermission() {
         return CompletableFuture.supplyAsync(
-                        () -> SchedulingClass.BATCH.applyTo(CURRENT_THREAD)
+                        () -> SchedulingClass.IDLE.applyTo(CURRENT_THREAD)
                                 && SchedulingClass.NORMAL.applyTo(CURRENT_THREAD),
                         probe -> Thread.ofPlatform().start(probe))
                 .join();
@@ -99,9 +110,9 @@ public final class BackgroundScheduler {
         SpareTime spareTime = SpareTime.readCurrent();
         spareIntervalCount = spareTime.computeShareSince(lastSpareTime) < MIN_SPARE_SHARE
                 ? 0
-                : Math.min(spareIntervalCount + 1, MIN_SPARE_INTERVAL_COUNT);
+                : Math.min(spareIntervalCount + 1, SPARE_INTERVALS_BEFORE_IDLE_CLASS);
         lastSpareTime = spareTime;
-        return spareIntervalCount == MIN_SPARE_INTERVAL_COUNT;
+        return spareIntervalCount == SPARE_INTERVALS_BEFORE_IDLE_CLASS;
     }
 
     private void classifyNewThreads() throws IOException {
@@ -118,18 +129,19 @@ public final class BackgroundScheduler {
     }
 
     /** Also resets the other threads, because a thread inherits the class of its creator. */
-    private void classifyThread(Path thread) throws IOException {
+    private static void classifyThread(Path thread) throws IOException {
         selectClass(Files.readString(thread.resolve("comm")).strip())
                 .applyTo(Long.parseLong(thread.toFile().getName()));
     }
 
-    private SchedulingClass selectClass(String threadName) {
-        if (BATCH_THREAD_NAMES.contains(threadName)) {
-            return SchedulingClass.BATCH;
+    private static SchedulingClass selectClass(String threadName) {
+        if (threadName.equals(OPTIMIZING_COMPILER_NAME)) {
+            return usesIdleClass ? SchedulingClass.BATCH : SchedulingClass.BULK;
         }
-        if (ADAPTIVE_THREAD_NAMES.contains(threadName)) {
-            return hasSpareTime && canRestorePriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
+        SchedulingClass saturatedClass = SATURATED_CLASSES.get(threadName);
+        if (saturatedClass == null) {
+            return BULK_THREAD_NAMES.contains(threadName) ? SchedulingClass.BULK : SchedulingClass.NORMAL;
         }
-        return BULK_THREAD_NAMES.contains(threadName) ? SchedulingClass.BULK : SchedulingClass.NORMAL;
+        return usesIdleClass ? SchedulingClass.IDLE : saturatedClass;
     }
 }

@@ -17,8 +17,11 @@ enum SchedulingClass {
     /** A full share of the processor, in long bursts that other threads may interrupt. */
     BULK(0, 0, 10_000_000),
 
-    /** A small share of a contended processor. {@link SpareTime} counts its time as spare. */
-    BATCH(3, 10, 20_000_000);
+    /** A small share of a contended processor. */
+    BATCH(3, 10, 20_000_000),
+
+    /** Only the time that no other thread needs. The nice value makes {@link SpareTime} count that time as spare. */
+    IDLE(5, 10, 0);
 
     static final long CURRENT_THREAD = 0;
 
@@ -53,6 +56,11 @@ enum SchedulingClass {
 
     /** Returns false if the system has no such class or the process lacks the permission. */
     boolean applyTo(long threadId) {
+        // The idle policy keeps the thread's previous nice value and time slice.
+        return (this != IDLE || setAttributes(threadId, BATCH.policy)) && setAttributes(threadId, policy);
+    }
+
+    private boolean setAttributes(long threadId, int policyNumber) {
         Long syscallNumber = SCHED_SETATTR_BY_ARCHITECTURE.get(System.getProperty("os.arch"));
         if (syscallNumber == null) {
             return false;
@@ -60,7 +68,7 @@ enum SchedulingClass {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
             attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
-            attributes.set(JAVA_INT, POLICY_OFFSET, policy);
+            attributes.set(JAVA_INT, POLICY_OFFSET, policyNumber);
             attributes.set(JAVA_INT, NICE_OFFSET, nice);
             attributes.set(JAVA_LONG, TIME_SLICE_OFFSET, timeSliceNanos);
             return SYSCALL.call(syscallNumber, threadId, attributes, NO_FLAGS) == 0;

@@ -40,7 +40,7 @@ public final class Pacer {
     private final Map<String, LatencyReading> unusedReadings = new HashMap<>();
     private final RateLimiter workerTime = new RateLimiter();
     private final int workerCount;
-    private final BooleanSupplier hasSpareTime;
+    private final BooleanSupplier usesIdleClass;
     private double budget;
     private double overloadFraction;
     private long adjustmentNanos = System.nanoTime();
@@ -52,20 +52,20 @@ public final class Pacer {
     }
 
     public Pacer(int workerCount) {
-        this(workerCount, BackgroundScheduler::hasSpareTime);
+        this(workerCount, BackgroundScheduler::usesIdleClass);
     }
 
-    Pacer(int workerCount, BooleanSupplier hasSpareTime) {
-        this.hasSpareTime = hasSpareTime;
+    Pacer(int workerCount, BooleanSupplier usesIdleClass) {
+        this.usesIdleClass = usesIdleClass;
         this.workerCount = workerCount;
         budget = Math.max(getMinBudget(), workerCount / 4.0);
     }
 
-    /** With spare processor time, fewer workers than this would slow the build and hardly help requests. */
+    /** A worker of the idle class gets about a third of a processor under load, and delays requests little. */
     private double getMinBudget() {
         return Math.max(
                 0.5,
-                workerCount * (hasSpareTime.getAsBoolean() && overloadFraction < MAX_OVERLOAD_FRACTION ? 3 : 1) / 8.0);
+                workerCount * (usesIdleClass.getAsBoolean() && overloadFraction < MAX_OVERLOAD_FRACTION ? 3 : 1) / 8.0);
     }
 
     /** Records the time from the arrival of a write statement to its reply. A sample of the writes is enough. */

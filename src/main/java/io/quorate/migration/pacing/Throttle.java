@@ -175,7 +175,7 @@ public final class Throttle {
                 finishSlice();
             }
             if (nowNanos - yieldNanos >= YIELD_INTERVAL_NANOS) {
-                BackgroundScheduler.yieldToRequests();
+                BackgroundScheduler.yieldIfIdleClass();
                 yieldNanos = System.nanoTime();
             }
         }

@@ -142,7 +142,7 @@ final class UniqueKeyFilter {
                 }
                 keys.addKey(storedKey, table.getIndexColumnsLength(indexNumber, storedKey));
                 if (++lastScannedKeyCount % KEYS_PER_YIELD == 0) {
-                    BackgroundScheduler.yieldToRequests();
+                    BackgroundScheduler.yieldIfIdleClass();
                 }
             }
             return null;
