@@ -60,3 +60,16 @@ the process may leave it again.
 | The apply thread on its own vCPU | No change |
 | No uncommon traps in compiled code | The compiler stayed at 2 to 3 vCPUs during a migration |
 | An ahead-of-time cache with the profiles of a real migration | The compiler stayed at 1.5 to 2 vCPUs, and a restart took 1.6 s (one run on an overloaded host) |
+
+## The idle class against nice 10, after those fixes
+
+Commit 85ac9d8 runs the same threads at nice 10, with the same yields. `bench main-job --t0 11s`, alternating:
+
+| Class | Rows/s | Write p99 during (ms) | Read p99 during (ms) | Runs that broke a limit besides the ratio |
+|---|---|---|---|---|
+| **Idle** | 167,000; 180,000; 146,000 | 12.5; 12.9; 20.2 | 4.3; 5.3; 3.8 | 1 |
+| Nice 10 | 250,000; 241,000; 289,000 | 20.0; 36.2; 20.4 | 10.1; 27.2; 18.4 | 2 |
+
+The idle class stays, because the latency limits are conditions of the job. Nice 10 with a lower floor was not tried. The second
+idle run was valid, but only because its p99 before the migration was 18 ms. The compiler runs at nice 10: in the idle class, a
+new primary took up to 3.5 s to work off the backlog of its failover.

@@ -58,13 +58,39 @@ delta, compactions at nice 19, three compiler threads. These changes were not ti
 | Deferred compactions | Compaction threads during verification 8 to 12 vCPUs before, 0 after. The work moves to after the cut-over. The run after it was on a slower machine (158,000 rows/s), so its gain in time is not measured. |
 | No grace period from a resumed build's first second | One run had waited 1.1 s of 17 s for such a node. Not timed again by itself. |
 
+## Third series
+
+At 58d2fad the main job reached 148,000 rows/s with a write p99 of 23 ms and a read p99 of 29 ms, and 20 million rows had
+seconds of latency after each restart. background-scheduling.md, early-acknowledgement.md, parallel-apply.md and request-cost.md
+describe what followed. The runs below have 3 million rows and faults, and switch off one change each. They are single runs
+on one machine, where the default itself has ranged from 146,000 to 238,000 rows/s, so only the last row shows a real difference
+in rate.
+
+| Build | Rows/s | Write p99 before, during (ms) |
+|---|---|---|
+| Default | 188,000 | 6.1, 15.3 |
+| No early acknowledgement | 218,000 | 5.2, 21.7 |
+| No parallel apply | 222,000 | 5.7, 14.1 |
+| Nice 10 instead of the idle class | 303,000 | 4.7, 14.7 |
+
+| Change | Effect by itself |
+|---|---|
+| The compiler at nice 10 instead of in the idle class | 208,000 and 238,000 rows/s, against 169,000 and, on an overloaded host, 119,000 |
+| Copying unchanged indexes instead of sorting them | About 3.1 to 2.8 µs of CPU a row, which is within the noise of that measurement; two thirds fewer sorted runs |
+| Less inlining and fewer loop optimizations | The first build of a JVM, 2 million rows: 8.4 to 6.8 µs of CPU a row; later builds unchanged |
+| Eight or nine carrier threads in the load generator | Its CPU at peak load: 10.4 to 6.0 or 6.7 vCPUs |
+| Writeback ranges of 64 KiB | 214,000 against 276,000 rows/s without faults, at the same p99; not adopted |
+| Shenandoah | Write p99 3.8 ms before and 11.7 ms during, in one run; within G1's range, so not adopted |
+| Batches of 2 to 2.5 ms | The ratio fell to 1.9 and 2.1, mostly because p99 before the migration rose; not adopted |
+| Scratch migrations in the warm-up; one flush less in catch-up; compactions deferred for the whole build; a floor of three workers | Not timed by themselves |
+
+Keeping the two unchanged indexes instead of rewriting them would save more, but `ALGORITHM=COPY` asks for a rewrite.
+
 ## What remains
 
-- The first 4 s of a migration in a new process copy almost nothing, because the build's code is compiled then. Warming it
-  up at start, or an ahead-of-time profile, was not tried.
-- Write p99 is several times its earlier value even at the pacer's floor. Run queue waits and the shared disk both
-  contribute; their shares were not separated.
-- The foreground cost bounds everything else on one machine.
-- With 20 million rows and faults (136,000 rows/s), the pacer appeared to stay at its floor: backfill 63 s, merge 30 s,
-  catch-up 11 s, verification 31 s. For about 25 s after each restart the group fell seconds behind the load. Cold code on the
-  restarted node, which takes reads at once, is the likely cause and was not isolated.
+- After the faults only two nodes have never restarted, so a restarted node is always in the majority. It loses about 1.6 s to
+  its start and compiles all code again.
+- With the pacer at one worker, write p99 still rose 1.8 times. When a restarted node connects, the primary deoptimizes 40 to
+  100 methods within half a second, and with three nodes up every young collection of any of them delays commits.
+- Each gain in steady latency tightens the limit: at 3.6 ms before the migration, it allows 1.8 ms more.
+- On some hosts the disk becomes slow after tens of gigabytes, with fsyncs of 20 to 40 ms. RocksDB's own writes are not paced.

@@ -22,3 +22,10 @@ read-only and cannot redo, so writes are not partitioned while one is created.
 
 The first version of the test passed with the redo disabled, because few flushes start between two partitions. It now repeats
 until it has seen three recoveries that needed the record.
+
+## Result
+
+In the next run with faults, the p99 from commit to apply on the primary stayed at 8 ms or less after the start of the migration.
+Loading 3 million rows took 19 to 22 s instead of 23 to 28 s, and the highest write rate rose from 94,000/s to 120,000/s; both
+include other changes. At 3 million rows the main job is no faster for it (main-job-speed.md), and apply uses about a tenth more
+CPU while it partitions.

@@ -41,6 +41,9 @@ Twelve groups at 12 nodes a host then loaded 3 million rows each with no promoti
 
 No primary was replaced without a fault during the rollout or the final check of that run.
 
+A smaller load did not reproduce the step-downs, so the change of priority remains unconfirmed. Four groups on one 8-core host
+loaded 1.5 million rows each with no promotion, twice before that change (120 and 129 s) and twice after it (153 s both times).
+
 ## Idle memory
 
 One replica of an idle group, 20 to 70 s after its start, one run each. The target is 110 MiB.
