@@ -19,14 +19,15 @@ and unique checks needed no change. The rest must not miss an acknowledged write
 Apply can reject a write whose table layout is outdated. The write gate should make that impossible, but an early reply does not
 rely on it: the entry's layouts must be current at its commit, and every unapplied entry before it must be such a write too.
 
-A write that changes no row waits for a majority to confirm the primary, but no longer for apply. About 1% of the benchmark's
+A write that changes no row waits for a majority to confirm the primary, but no longer for apply. We estimate that 1% of the benchmark's
 writes address a deleted row, which would have been enough to keep the stalls in the p99.
 
 Replies wait for apply again once it is 150 ms late, which bounds the pending images and the delay of reads.
 
 ## Result
 
-3 million rows with faults and five workers, one run each. The second run also has the fixes for malloc arenas and page faults
+3 million rows with faults and five workers, one run each. The first ran without uncommon traps (with them, on a noisier host,
+p99 was 92 ms). The second run also has the fixes for malloc arenas and page faults
 in background-scheduling.md.
 
 | | Write p50, p99 during the migration (ms) |
