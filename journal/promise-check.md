@@ -18,6 +18,7 @@ clients sent and received under faults, and checked the records. Each run had a 
 | 28034dd | 1 | 27 | 19 | Valid; seed 1749911068 |
 | dc7cba0 | 1 | 31 | 24 | Valid; seed 1232834016; 300,000 rows, 3,332,359 acknowledged writes at a median of 4,677/s |
 | About ffbbc6b, patched to apply every batch in parallel | 1 | 62 | 29 | Valid; seed 2134614764; 1,541,924 acknowledged writes |
+| ab9656d, consecutive runs for 30 minutes on each of two machines | 7 | 279 | 216 | Valid; seeds 241576289, 625168239, 1912823331, 608354026, 1109013602, 1510109571 and 808831138; 11,612,936 acknowledged writes |
 
 The default table is too small for the direct file reader and checkpoint verification, so 58d2fad also ran the main job's
 faults 15 times on 600,000 rows. No correctness check failed; two runs ended before the primary was killed.
@@ -54,6 +55,11 @@ in the simulator and on 2 cores; no recorded history showed one. On ab9656d, see
 63,118 transfers, no violation.
 
 On 9d548f3, seed 80640001 ran each of the 27 faults once (63,007 acknowledged writes) and was valid.
+
+## Property tests and 2 cores
+
+On ab9656d, 242 runs of `ShadowBuilderPropertyTest` (first seeds 92000 and 93000) and 800 of `PowerLossTest` passed. The whole
+suite ran on 2 cores at 28034dd (34 minutes, one failure) and cf00e34 (51 minutes, two failures), but not after their fixes.
 
 ## Not checked
 
