@@ -23,6 +23,8 @@ class FailedBuildIT {
         String primary = CLUSTER.waitForPrimary(GROUP);
         List<String> replicas = CLUSTER.listReplicas(GROUP).subList(0, 2);
         for (String node : List.of(primary, replicas.get(0), replicas.get(1))) {
+            // The files of the reference table's migration are deleted in the background.
+            ClusterFixture.waitUntil(node + " has no build files", () -> !table.hasBuildFiles(node));
             Files.delete(table.getBuildDirectory(node));
             Files.createFile(table.getBuildDirectory(node));
         }
