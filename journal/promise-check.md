@@ -56,6 +56,11 @@ in the simulator and on 2 cores; no recorded history showed one. On ab9656d, see
 
 On 9d548f3, seed 80640001 ran each of the 27 faults once (63,007 acknowledged writes) and was valid.
 
+## Continuous soak
+
+On ab9656d, `bench faults` with seed 2093676614 ran 155 faults in 41 minutes, 115 of them around a cut-over, with 3,990,881
+acknowledged writes and 158 migrations, and was valid. Its rounds slowed from about 10 s to 25 s; the cause was not diagnosed.
+
 ## Property tests and 2 cores
 
 On ab9656d, 242 runs of `ShadowBuilderPropertyTest` (first seeds 92000 and 93000) and 800 of `PowerLossTest` passed. The whole

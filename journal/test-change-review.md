@@ -51,3 +51,8 @@ nodes stay stopped.
 On 2 cores, `abortsTransactionWhoseConnectionWasReset` got no error in 2 of 5 runs. `ResettingProxy` delivered the request and
 forwarded the response before it closed the sockets, so the statement rightly succeeded. The proxy now drops responses once it
 has decided to reset. With 100 ms added before the close, the old proxy fails and the new one passes. No assertion changed.
+
+## A race in the set-up of `FailedBuildIT`
+
+The test once deleted a node's build directory before the node had removed the files of the reference table's migration. It now
+waits for that removal. Another model read the change and found the fault and the assertions unchanged.
