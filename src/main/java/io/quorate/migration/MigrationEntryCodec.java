@@ -18,8 +18,8 @@ import io.quorate.migration.MigrationEntry.Submit;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.ErrorCode;
-import io.quorate.store.PayloadKind;
 import io.quorate.store.StoreException;
+import io.quorate.store.payload.PayloadKind;
 
 /** The log payload of a {@link MigrationEntry}. */
 final class MigrationEntryCodec {

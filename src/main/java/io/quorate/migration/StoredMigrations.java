@@ -5,8 +5,8 @@ import io.quorate.store.Applier;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.Batch;
 import io.quorate.store.EntryHandler;
-import io.quorate.store.PayloadKind;
 import io.quorate.store.Store;
+import io.quorate.store.payload.PayloadKind;
 import java.util.List;
 import java.util.function.Consumer;
 

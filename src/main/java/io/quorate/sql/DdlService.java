@@ -1,8 +1,8 @@
 package io.quorate.sql;
 
 import io.quorate.schema.TableDefinition;
-import io.quorate.store.CatalogChange;
-import io.quorate.store.SessionResult;
+import io.quorate.store.catalog.CatalogChange;
+import io.quorate.store.payload.SessionResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

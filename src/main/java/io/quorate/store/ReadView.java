@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import io.quorate.schema.TableDefinition;
+import io.quorate.store.catalog.Catalog;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 

@@ -2,6 +2,7 @@ package io.quorate.store;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.payload.SessionResult;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;

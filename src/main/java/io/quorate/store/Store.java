@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import io.quorate.store.catalog.Catalog;
+import io.quorate.store.payload.SessionResult;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

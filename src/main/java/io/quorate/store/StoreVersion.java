@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import io.quorate.store.cache.RowKey;
+import io.quorate.store.catalog.Catalog;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;

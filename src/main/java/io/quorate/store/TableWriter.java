@@ -3,6 +3,7 @@ package io.quorate.store;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.IndexKeyEncoder;
+import io.quorate.store.payload.RowChange;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

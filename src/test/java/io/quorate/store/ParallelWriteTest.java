@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.value.Text;
+import io.quorate.store.payload.WriteEntryBuilder;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;

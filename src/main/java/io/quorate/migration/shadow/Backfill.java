@@ -2,6 +2,8 @@ package io.quorate.migration.shadow;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.quorate.migration.bulk.BulkReader;
+import io.quorate.migration.bulk.TableFileWriter;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.sort.EntryCursor;

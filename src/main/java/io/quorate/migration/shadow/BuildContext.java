@@ -1,5 +1,9 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.migration.bulk.BulkReader;
+import io.quorate.migration.bulk.KeyspaceView;
+import io.quorate.migration.bulk.RangeSplitter;
+import io.quorate.migration.bulk.TableFileWriter;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowLayout.Part;
@@ -51,7 +55,7 @@ record BuildContext(
     List<KeyRange> planRanges(String name, Keyspace keyspace, @Nullable KeyRange bounds) throws IOException {
         return tasks.planRanges(name, () -> {
             try (ReadView view = openReadView()) {
-                return RangeSplitter.splitKeyspace(KeyspaceView.of(view, keyspace), bounds, limits());
+                return RangeSplitter.splitKeyspace(KeyspaceView.of(view, keyspace), bounds, limits()::getTaskBytes);
             }
         });
     }

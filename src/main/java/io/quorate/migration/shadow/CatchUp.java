@@ -1,5 +1,9 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.migration.bulk.BulkReader;
+import io.quorate.migration.bulk.ChangeSink;
+import io.quorate.migration.bulk.KeyspaceCursor;
+import io.quorate.migration.bulk.KeyspaceView;
 import io.quorate.migration.shadow.BuildState.Stage;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.sort.EntryCursor;

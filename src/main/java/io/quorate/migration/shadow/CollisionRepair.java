@@ -2,6 +2,7 @@ package io.quorate.migration.shadow;
 
 import static io.quorate.migration.shadow.DeltaFormat.KEY_PREFIX_BYTES;
 
+import io.quorate.migration.bulk.KeyspaceView;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.sort.EntryCursor;

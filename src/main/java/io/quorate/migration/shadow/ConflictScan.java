@@ -2,6 +2,8 @@ package io.quorate.migration.shadow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.migration.bulk.KeyspaceView;
+import io.quorate.migration.bulk.RangeSplitter;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
@@ -75,7 +77,7 @@ public final class ConflictScan {
     }
 
     private List<Conflict> scanTable(WorkerPool workers) throws IOException {
-        workers.runForEach(RangeSplitter.splitKeyspace(source, null, limits), this::scanRange);
+        workers.runForEach(RangeSplitter.splitKeyspace(source, null, limits::getTaskBytes), this::scanRange);
         for (UniqueKeys keys : uniqueKeys) {
             List<SortedRun> runs =
                     RunCombiner.reduceRunCount(List.copyOf(keys.runs()), limits.mergeFanIn(), workers, (_, group) -> {

@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.migration.bulk.ChangeSink;
 import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
 import io.quorate.schema.ByteWriter;

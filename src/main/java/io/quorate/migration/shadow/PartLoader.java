@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.migration.bulk.BulkReader;
 import io.quorate.migration.shadow.Backfill.Segment;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.sort.EntryCursor;

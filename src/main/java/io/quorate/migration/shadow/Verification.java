@@ -1,5 +1,7 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.migration.bulk.KeyspaceView;
+import io.quorate.migration.bulk.RangeSplitter;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowLayout.Kind;
@@ -99,8 +101,8 @@ final class Verification implements AutoCloseable {
         String prefix = name + "-" + label;
         KeyspaceView contents = view.getKeyspace(keyspace);
         FlushedFiles files = view instanceof VerificationView.OfCheckpoint ? contents.listFlushedFiles() : null;
-        List<KeyRange> ranges =
-                context.tasks().planRanges(prefix, () -> RangeSplitter.splitKeyspace(contents, null, context.limits()));
+        List<KeyRange> ranges = context.tasks()
+                .planRanges(prefix, () -> RangeSplitter.splitKeyspace(contents, null, context.limits()::getTaskBytes));
         return workers.submitAll(ranges, (number, range) -> {
             ByteReader result = context.tasks().runTask(prefix + "-" + number, (meter, output) -> {
                 try (EntryCursor cursor = files == null || number % RANGES_PER_ITERATOR_SCAN == 0
@@ -189,7 +191,7 @@ final class Verification implements AutoCloseable {
     private boolean hasUnrepairedKey() throws IOException {
         KeyspaceView conflicts = view.getKeyspace(context.keyspaces().conflicts());
         KeyspaceView owners = view.getKeyspace(context.keyspaces().parts().getLast());
-        for (KeyRange range : RangeSplitter.splitKeyspace(conflicts, null, context.limits())) {
+        for (KeyRange range : RangeSplitter.splitKeyspace(conflicts, null, context.limits()::getTaskBytes)) {
             try (EntryCursor cursor = conflicts.openCursor(range)) {
                 while (cursor.advance()) {
                     Suspect suspect = Suspect.decode(cursor.copyKey());

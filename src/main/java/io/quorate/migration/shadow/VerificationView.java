@@ -2,6 +2,7 @@ package io.quorate.migration.shadow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.migration.bulk.KeyspaceView;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import java.io.IOException;

@@ -5,10 +5,10 @@ import io.quorate.sql.DdlService;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.parse.TokenCursor;
-import io.quorate.store.Catalog;
-import io.quorate.store.CatalogChange;
-import io.quorate.store.SessionResult;
 import io.quorate.store.Store;
+import io.quorate.store.catalog.Catalog;
+import io.quorate.store.catalog.CatalogChange;
+import io.quorate.store.payload.SessionResult;
 import java.util.List;
 
 /** Runs DDL statements. Thread-safe; each call blocks until its change is applied or its migration has ended. */

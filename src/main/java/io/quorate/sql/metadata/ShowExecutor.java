@@ -17,7 +17,7 @@ import io.quorate.sql.parse.Token;
 import io.quorate.sql.parse.TokenCursor;
 import io.quorate.sql.parse.TokenType;
 import io.quorate.sql.syntax.Node;
-import io.quorate.store.Catalog;
+import io.quorate.store.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

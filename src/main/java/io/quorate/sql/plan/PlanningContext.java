@@ -6,7 +6,7 @@ import io.quorate.sql.expression.Binding;
 import io.quorate.sql.metadata.MetadataService;
 import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.TableLayout;
-import io.quorate.store.Catalog;
+import io.quorate.store.catalog.Catalog;
 import org.jspecify.annotations.Nullable;
 
 /**

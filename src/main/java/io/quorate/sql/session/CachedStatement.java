@@ -13,7 +13,7 @@ import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.write.DeletePlan;
 import io.quorate.sql.write.InsertPlan;
 import io.quorate.sql.write.UpdatePlan;
-import io.quorate.store.Catalog;
+import io.quorate.store.catalog.Catalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;

@@ -12,7 +12,7 @@ import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.transaction.TransactionManager;
-import io.quorate.store.SessionResult;
+import io.quorate.store.payload.SessionResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowCodec;
-import io.quorate.store.Catalog;
+import io.quorate.store.catalog.Catalog;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -12,7 +12,7 @@ import io.quorate.sql.syntax.Statement;
 import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
-import io.quorate.store.WriteEntryBuilder;
+import io.quorate.store.payload.WriteEntryBuilder;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Map;

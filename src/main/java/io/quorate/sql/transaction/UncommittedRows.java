@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.SqlLimits;
-import io.quorate.store.WriteEntryBuilder;
+import io.quorate.store.payload.WriteEntryBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

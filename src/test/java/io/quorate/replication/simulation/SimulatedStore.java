@@ -11,7 +11,7 @@ import io.quorate.replication.LogEntry;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.SqlException;
 import io.quorate.store.ApplyResult;
-import io.quorate.store.PayloadKind;
+import io.quorate.store.payload.PayloadKind;
 
 /** Applies entries to {@link Tables}, with the production {@link MigrationStateMachine}. */
 final class SimulatedStore implements MigrationEnvironment {

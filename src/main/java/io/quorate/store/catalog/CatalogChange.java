@@ -1,4 +1,4 @@
-package io.quorate.store;
+package io.quorate.store.catalog;
 
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.TableDefinition;

@@ -1,4 +1,4 @@
-package io.quorate.migration.shadow;
+package io.quorate.migration.bulk;
 
 import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * Reads ranges of a live keyspace, each as of some time after a flush began. Once that flush has ended it reads the
  * table files directly, which is faster than a RocksDB iterator. Thread-safe.
  */
-final class BulkReader {
+public final class BulkReader {
     /** Consumes a range. After an exception it may be called again, from the start of the range. */
     @FunctionalInterface
-    interface RangeConsumer {
+    public interface RangeConsumer {
         void consumeEntries(EntryCursor entries) throws IOException;
     }
 
@@ -29,13 +29,13 @@ final class BulkReader {
     private final Future<?> flush;
     private volatile @Nullable FlushedFiles flushedFiles;
 
-    BulkReader(Store store, Keyspace keyspace, Future<?> flush) {
+    public BulkReader(Store store, Keyspace keyspace, Future<?> flush) {
         this.store = store;
         this.keyspace = keyspace;
         this.flush = flush;
     }
 
-    void readRange(KeyRange range, RangeConsumer consumer) throws IOException {
+    public void readRange(KeyRange range, RangeConsumer consumer) throws IOException {
         if (flush.state() == Future.State.SUCCESS) {
             FlushedFiles files = Objects.requireNonNullElseGet(
                     flushedFiles, () -> new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle()));

@@ -1,4 +1,4 @@
-package io.quorate.migration.shadow;
+package io.quorate.migration.bulk;
 
 import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
@@ -20,11 +20,11 @@ import org.rocksdb.Snapshot;
  *
  * @param snapshot null in a checkpoint, which never changes
  */
-record KeyspaceView(
+public record KeyspaceView(
         RocksDB database,
         ColumnFamilyHandle handle,
         @Nullable Snapshot snapshot) {
-    static KeyspaceView of(ReadView view, Keyspace keyspace) {
+    public static KeyspaceView of(ReadView view, Keyspace keyspace) {
         return new KeyspaceView(keyspace.getRocksDb(), keyspace.getHandle(), view.getSnapshot());
     }
 
@@ -33,7 +33,7 @@ record KeyspaceView(
         return new ReadOptions().setSnapshot(snapshot).setFillCache(false);
     }
 
-    boolean hasKeyWithPrefix(byte[] prefix) throws IOException {
+    public boolean hasKeyWithPrefix(byte[] prefix) throws IOException {
         try (ReadOptions options = createReadOptions();
                 RocksIterator iterator = database.newIterator(handle, options)) {
             iterator.seek(prefix);
@@ -42,7 +42,7 @@ record KeyspaceView(
     }
 
     /** Returns the greatest key below {@code key}, or null if there is none. */
-    byte @Nullable [] findPrecedingKey(byte[] key) throws IOException {
+    public byte @Nullable [] findPrecedingKey(byte[] key) throws IOException {
         try (Slice upperBound = new Slice(key);
                 ReadOptions options = createReadOptions().setIterateUpperBound(upperBound);
                 RocksIterator iterator = database.newIterator(handle, options)) {
@@ -52,11 +52,11 @@ record KeyspaceView(
     }
 
     /** Returns the files of the keyspace. They hold the contents of this view only if it is of a checkpoint. */
-    FlushedFiles listFlushedFiles() {
+    public FlushedFiles listFlushedFiles() {
         return new FlushedFiles(database, handle);
     }
 
-    EntryCursor openCursor(KeyRange range) {
+    public EntryCursor openCursor(KeyRange range) {
         return new KeyspaceCursor(this, range);
     }
 }

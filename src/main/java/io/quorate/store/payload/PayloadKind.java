@@ -1,7 +1,8 @@
-package io.quorate.store;
+package io.quorate.store.payload;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.StoreException;
 import java.util.List;
 
 /** The kinds of log entry payloads. A payload starts with the format version and the code of its kind. */

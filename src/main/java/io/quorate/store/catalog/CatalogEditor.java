@@ -1,25 +1,25 @@
-package io.quorate.store;
+package io.quorate.store.catalog;
 
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
-import io.quorate.store.Catalog.VersionedTable;
-import io.quorate.store.CatalogChange.AlterDatabase;
-import io.quorate.store.CatalogChange.CreateDatabase;
-import io.quorate.store.CatalogChange.CreateTable;
-import io.quorate.store.CatalogChange.DropDatabase;
-import io.quorate.store.CatalogChange.DropTable;
-import io.quorate.store.CatalogChange.RenameTable;
-import io.quorate.store.CatalogChange.TruncateTable;
+import io.quorate.store.catalog.Catalog.VersionedTable;
+import io.quorate.store.catalog.CatalogChange.AlterDatabase;
+import io.quorate.store.catalog.CatalogChange.CreateDatabase;
+import io.quorate.store.catalog.CatalogChange.CreateTable;
+import io.quorate.store.catalog.CatalogChange.DropDatabase;
+import io.quorate.store.catalog.CatalogChange.DropTable;
+import io.quorate.store.catalog.CatalogChange.RenameTable;
+import io.quorate.store.catalog.CatalogChange.TruncateTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Derives the next catalog without side effects. An invalid change throws {@code SqlException}. */
-final class CatalogEditor {
+public final class CatalogEditor {
     private final long schemaVersion;
     private final Map<String, DatabaseDefinition> databases = new HashMap<>();
     private final Map<Long, VersionedTable> tables;
@@ -27,14 +27,14 @@ final class CatalogEditor {
     private long lastId;
 
     /** {@code lastId} is the highest table or keyspace id assigned so far. */
-    CatalogEditor(Catalog catalog, long lastId) {
+    public CatalogEditor(Catalog catalog, long lastId) {
         this.schemaVersion = catalog.getSchemaVersion() + 1;
         this.tables = new HashMap<>(catalog.getVersionedTables());
         this.lastId = lastId;
         catalog.listDatabases().forEach(database -> databases.put(database.name(), database));
     }
 
-    void applyChange(CatalogChange change) {
+    public void applyChange(CatalogChange change) {
         switch (change) {
             case CreateDatabase(DatabaseDefinition database) -> createDatabase(database);
             case AlterDatabase(DatabaseDefinition database) -> {
@@ -50,20 +50,20 @@ final class CatalogEditor {
         }
     }
 
-    void replaceTable(TableDefinition table, long autoIncrement) {
+    public void replaceTable(TableDefinition table, long autoIncrement) {
         removeTable(table.id());
         addTable(table, autoIncrement);
     }
 
-    Catalog buildCatalog() {
+    public Catalog buildCatalog() {
         return new Catalog(schemaVersion, databases, tables);
     }
 
-    Map<Long, Long> getAutoIncrements() {
+    public Map<Long, Long> getAutoIncrements() {
         return autoIncrements;
     }
 
-    long getLastId() {
+    public long getLastId() {
         return lastId;
     }
 

@@ -1,11 +1,11 @@
-package io.quorate.migration.shadow;
+package io.quorate.migration.bulk;
 
 import io.quorate.store.Batch;
 import io.quorate.store.Keyspace;
 import java.io.IOException;
 
 /** Receives changes of one keyspace. The sink copies what it retains. */
-interface ChangeSink {
+public interface ChangeSink {
     void addEntry(byte[] array, int keyOffset, int keyLength, int valueOffset, int valueLength) throws IOException;
 
     void addTombstone(byte[] array, int keyOffset, int keyLength) throws IOException;

@@ -1,4 +1,4 @@
-package io.quorate.store;
+package io.quorate.store.payload;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
@@ -6,12 +6,12 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The images of one row before and after a change; an insertion has no {@code before}, a deletion no {@code after}. */
-record RowChange(byte @Nullable [] before, byte @Nullable [] after) {
+public record RowChange(byte @Nullable [] before, byte @Nullable [] after) {
     private static final int HAS_BEFORE = 1;
     private static final int HAS_AFTER = 2;
 
     /** Writes both images. The prefix and the suffix that {@code after} shares with {@code before} are left out. */
-    void write(ByteWriter writer) {
+    public void write(ByteWriter writer) {
         writer.writeByte((before == null ? 0 : HAS_BEFORE) | (after == null ? 0 : HAS_AFTER));
         if (before != null) {
             writer.writeSizedBytes(before);
@@ -23,7 +23,7 @@ record RowChange(byte @Nullable [] before, byte @Nullable [] after) {
         }
     }
 
-    static RowChange read(ByteReader reader) {
+    public static RowChange read(ByteReader reader) {
         int flags = reader.readByte();
         byte[] before = (flags & HAS_BEFORE) == 0 ? null : reader.readSizedBytes();
         if ((flags & HAS_AFTER) == 0) {

@@ -1,17 +1,19 @@
-package io.quorate.store;
+package io.quorate.store.payload;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.TableDefinition;
-import io.quorate.store.CatalogChange.AlterDatabase;
-import io.quorate.store.CatalogChange.CreateDatabase;
-import io.quorate.store.CatalogChange.CreateTable;
-import io.quorate.store.CatalogChange.DropDatabase;
-import io.quorate.store.CatalogChange.DropTable;
-import io.quorate.store.CatalogChange.RenameTable;
-import io.quorate.store.CatalogChange.TruncateTable;
+import io.quorate.store.StoreException;
+import io.quorate.store.catalog.CatalogChange;
+import io.quorate.store.catalog.CatalogChange.AlterDatabase;
+import io.quorate.store.catalog.CatalogChange.CreateDatabase;
+import io.quorate.store.catalog.CatalogChange.CreateTable;
+import io.quorate.store.catalog.CatalogChange.DropDatabase;
+import io.quorate.store.catalog.CatalogChange.DropTable;
+import io.quorate.store.catalog.CatalogChange.RenameTable;
+import io.quorate.store.catalog.CatalogChange.TruncateTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,7 @@ public record CatalogEntry(
         return writer.toByteArray();
     }
 
-    static CatalogEntry decode(ByteReader body) {
+    public static CatalogEntry decode(ByteReader body) {
         return new CatalogEntry(
                 body.readList(() -> readChange(body)),
                 body.readList(body::readVarLong),

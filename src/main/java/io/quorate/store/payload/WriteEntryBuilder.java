@@ -1,4 +1,4 @@
-package io.quorate.store;
+package io.quorate.store.payload;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
@@ -14,14 +14,14 @@ public final class WriteEntryBuilder {
     private static final int EXPECTED_HEADER_BYTES = 64;
 
     /** {@code nextAutoIncrement} is 0 if the transaction does not raise the table's counter. */
-    record TableHeader(long tableId, long layoutVersion, long nextAutoIncrement) {
+    public record TableHeader(long tableId, long layoutVersion, long nextAutoIncrement) {
         void write(ByteWriter writer) {
             writer.writeVarLong(tableId);
             writer.writeVarLong(layoutVersion);
             writer.writeVarLong(nextAutoIncrement);
         }
 
-        static TableHeader read(ByteReader reader) {
+        public static TableHeader read(ByteReader reader) {
             return new TableHeader(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
         }
     }

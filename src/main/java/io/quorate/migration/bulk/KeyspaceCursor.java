@@ -1,4 +1,4 @@
-package io.quorate.migration.shadow;
+package io.quorate.migration.bulk;
 
 import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
@@ -9,13 +9,13 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 
 /** Reads a key range through a RocksDB iterator, without allocating for each entry. */
-final class KeyspaceCursor extends EntryCursor {
+public final class KeyspaceCursor extends EntryCursor {
     private final Slice upperBound;
     private final ReadOptions options;
     private final RocksIterator iterator;
     private boolean started;
 
-    KeyspaceCursor(KeyspaceView view, KeyRange range) {
+    public KeyspaceCursor(KeyspaceView view, KeyRange range) {
         upperBound = new Slice(range.end());
         options = view.createReadOptions().setIterateUpperBound(upperBound);
         iterator = view.database().newIterator(view.handle(), options);

@@ -1,4 +1,4 @@
-package io.quorate.store;
+package io.quorate.store.payload;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
@@ -24,7 +24,7 @@ public record SessionResult(
         this(sessionId, sequence, affectedRows, insertId, null);
     }
 
-    static void writeOptional(@Nullable SessionResult result, ByteWriter writer) {
+    public static void writeOptional(@Nullable SessionResult result, ByteWriter writer) {
         if (result == null) {
             writer.writeByte(ABSENT);
             return;
@@ -39,7 +39,7 @@ public record SessionResult(
         }
     }
 
-    static @Nullable SessionResult readOptional(ByteReader reader) {
+    public static @Nullable SessionResult readOptional(ByteReader reader) {
         int tag = reader.readByte();
         return tag == ABSENT
                 ? null

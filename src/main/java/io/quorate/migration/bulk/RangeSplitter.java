@@ -1,4 +1,4 @@
-package io.quorate.migration.shadow;
+package io.quorate.migration.bulk;
 
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -19,7 +20,7 @@ import org.rocksdb.Slice;
  * Divides a keyspace into consecutive ranges of similar size, by bisecting between existing keys. The size estimates
  * affect only the balance: the ranges always cover every key of the view.
  */
-final class RangeSplitter {
+public final class RangeSplitter {
     private static final int MAX_DEPTH = 96;
     /** Ranges are assembled from pieces of at most this fraction of their size. */
     private static final int PIECES_PER_RANGE = 4;
@@ -35,20 +36,24 @@ final class RangeSplitter {
         this.iterator = iterator;
     }
 
-    /** Returns ranges that cover the keys within {@code bounds}, or all keys if it is null. */
-    static List<KeyRange> splitKeyspace(KeyspaceView view, @Nullable KeyRange bounds, BuildLimits limits)
-            throws IOException {
+    /**
+     * Returns ranges that cover the keys within {@code bounds}, or all keys if it is null.
+     *
+     * @param toRangeBytes maps the estimated total size to the size of one range
+     */
+    public static List<KeyRange> splitKeyspace(
+            KeyspaceView view, @Nullable KeyRange bounds, LongUnaryOperator toRangeBytes) throws IOException {
         try (Slice lowerBound = bounds == null ? null : new Slice(bounds.start());
                 Slice upperBound = bounds == null ? null : new Slice(bounds.end());
                 ReadOptions options = view.createReadOptions()
                         .setIterateLowerBound(lowerBound)
                         .setIterateUpperBound(upperBound);
                 RocksIterator iterator = view.database().newIterator(view.handle(), options)) {
-            return new RangeSplitter(view, iterator).splitAllKeys(limits);
+            return new RangeSplitter(view, iterator).splitAllKeys(toRangeBytes);
         }
     }
 
-    private List<KeyRange> splitAllKeys(BuildLimits limits) throws IOException {
+    private List<KeyRange> splitAllKeys(LongUnaryOperator toRangeBytes) throws IOException {
         iterator.seekToFirst();
         if (!KeyspaceCursor.hasEntry(iterator)) {
             return List.of();
@@ -56,7 +61,7 @@ final class RangeSplitter {
         byte[] firstKey = readKey();
         iterator.seekToLast();
         byte[] lastKey = readKey();
-        targetBytes = limits.getTaskBytes(estimateBytes(firstKey, lastKey));
+        targetBytes = toRangeBytes.applyAsLong(estimateBytes(firstKey, lastKey));
         boundaries.add(firstKey);
         addPieces(firstKey, lastKey, 0);
         boundaries.add(KeyRange.getSuccessor(lastKey));

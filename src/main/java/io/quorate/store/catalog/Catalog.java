@@ -1,4 +1,4 @@
-package io.quorate.store;
+package io.quorate.store.catalog;
 
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.ErrorCode;
@@ -18,14 +18,14 @@ public final class Catalog {
     public static final int MAX_KEYSPACE_COUNT = 4096;
 
     /** A table with the schema version of its last change. */
-    record VersionedTable(TableDefinition definition, long layoutVersion) {}
+    public record VersionedTable(TableDefinition definition, long layoutVersion) {}
 
     private final long schemaVersion;
     private final SortedMap<String, DatabaseDefinition> databases;
     private final Map<Long, VersionedTable> tablesById;
     private final Map<String, Map<String, TableDefinition>> tablesByName = new HashMap<>();
 
-    Catalog(long schemaVersion, Map<String, DatabaseDefinition> databases, Map<Long, VersionedTable> tables) {
+    public Catalog(long schemaVersion, Map<String, DatabaseDefinition> databases, Map<Long, VersionedTable> tables) {
         this.schemaVersion = schemaVersion;
         this.databases = new TreeMap<>(databases);
         this.tablesById = Map.copyOf(tables);
@@ -92,7 +92,7 @@ public final class Catalog {
         return table == null ? 0 : table.layoutVersion();
     }
 
-    Map<Long, VersionedTable> getVersionedTables() {
+    public Map<Long, VersionedTable> getVersionedTables() {
         return tablesById;
     }
 }

@@ -1,4 +1,4 @@
-package io.quorate.migration.shadow;
+package io.quorate.migration.bulk;
 
 import io.quorate.migration.pacing.PacedFile;
 import io.quorate.migration.sort.EntrySink;
@@ -11,13 +11,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes entries, given in key order, to files that a keyspace can ingest. Of equal keys it keeps the first. */
-final class TableFileWriter implements EntrySink, ChangeSink, AutoCloseable {
+public final class TableFileWriter implements EntrySink, ChangeSink, AutoCloseable {
     private final Path pathPrefix;
     private final long maxFileBytes;
     private final List<String> fileNames = new ArrayList<>();
     private @Nullable SstWriter file;
 
-    TableFileWriter(Path pathPrefix, long maxFileBytes) {
+    public TableFileWriter(Path pathPrefix, long maxFileBytes) {
         this.pathPrefix = pathPrefix;
         this.maxFileBytes = maxFileBytes;
     }
@@ -39,7 +39,7 @@ final class TableFileWriter implements EntrySink, ChangeSink, AutoCloseable {
     }
 
     /** Makes the contents of the files durable, and appends the list of their names to {@code result}. */
-    void finish(ByteWriter result) throws IOException {
+    public void finish(ByteWriter result) throws IOException {
         finishFile();
         result.writeList(fileNames, result::writeString);
     }
