@@ -7,7 +7,7 @@ import java.util.List;
 public enum TableShape {
     /** The main job's table, about 200 bytes a row. */
     ORDERS,
-    /** About 55 bytes a row. */
+    /** The same columns and indexes with short strings, about 40 bytes a row. */
     NARROW,
     /** A case-insensitive string as the primary key. */
     STRING_KEY,
@@ -26,7 +26,9 @@ public enum TableShape {
         TableLayout orders = createOrdersLayout(rowCount);
         return switch (this) {
             case ORDERS -> orders;
-            case NARROW -> orders.modifyColumn("instructions", "VARCHAR(255)", ValueGenerator.ofText(0, 8));
+            case NARROW ->
+                orders.modifyColumn("instructions", "VARCHAR(255)", ValueGenerator.ofText(0, 2))
+                        .modifyColumn("reference", "VARCHAR(24) NOT NULL", ValueGenerator.ofText(3, 3));
             case STRING_KEY -> orders.dropColumn("id").dropIndex("by_reference").replacePrimaryKey("reference");
             case COMPOSITE_KEY ->
                 orders.dropColumn("id")
