@@ -11,6 +11,7 @@ import static io.quorate.migration.MigrationCodec.writeTime;
 
 import io.quorate.migration.MigrationEntry.Control;
 import io.quorate.migration.MigrationEntry.CutOver;
+import io.quorate.migration.MigrationEntry.Prepare;
 import io.quorate.migration.MigrationEntry.Retry;
 import io.quorate.migration.MigrationEntry.Rollback;
 import io.quorate.migration.MigrationEntry.Start;
@@ -29,6 +30,7 @@ final class MigrationEntryCodec {
     private static final int RETRY = 4;
     private static final int CUT_OVER = 5;
     private static final int ROLLBACK = 6;
+    private static final int PREPARE = 7;
 
     private MigrationEntryCodec() {}
 
@@ -36,6 +38,10 @@ final class MigrationEntryCodec {
         ByteWriter writer = PayloadKind.MIGRATION.startPayload();
         switch (entry) {
             case Submit submit -> writeSubmit(submit, writer);
+            case Prepare prepare -> {
+                writeHeader(PREPARE, prepare.id(), writer);
+                writePlan(prepare.plan(), writer);
+            }
             case Start start -> {
                 writeHeader(START, start.id(), writer);
                 writePlan(start.plan(), writer);
@@ -89,6 +95,7 @@ final class MigrationEntryCodec {
             case SUBMIT ->
                 new Submit(
                         readSpec(body), readControls(body), readTime(body), body.readBoolean() ? readPlan(body) : null);
+            case PREPARE -> new Prepare(body.readString(), readPlan(body));
             case START -> new Start(body.readString(), readPlan(body));
             case CONTROL ->
                 new Control(body.readString(), Controls.Action.valueOf(body.readString()), body.readVarLong());

@@ -1,6 +1,8 @@
 package io.quorate.migration;
 
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowNumberColumn;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -29,6 +31,11 @@ public record MigrationPlan(long layoutVersion, TableDefinition source, TableDef
             return Method.METADATA;
         }
         return builtIndexes.getFirst().isPrimary() ? Method.REWRITE : Method.INDEX_BUILD;
+    }
+
+    /** Returns whether every row must have a value in the source's {@link RowNumberColumn} before the build starts. */
+    public boolean usesRowNumbers() {
+        return target.indexes().stream().anyMatch(new TableChange(source, target)::containsRowNumber);
     }
 
     public List<IndexDefinition> listBuiltIndexes() {

@@ -2,6 +2,7 @@ package io.quorate.migration;
 
 import io.quorate.migration.MigrationEntry.Control;
 import io.quorate.migration.MigrationEntry.CutOver;
+import io.quorate.migration.MigrationEntry.Prepare;
 import io.quorate.migration.MigrationEntry.Retry;
 import io.quorate.migration.MigrationEntry.Rollback;
 import io.quorate.migration.MigrationEntry.Start;
@@ -38,7 +39,8 @@ public final class MigrationStateMachine {
     public ApplyResult applyEntry(long index, MigrationEntry entry) {
         switch (entry) {
             case Submit submit -> applySubmit(index, submit);
-            case Start start -> applyStart(index, start);
+            case Prepare prepare -> applyPrepare(index, prepare);
+            case Start start -> startMigration(index, getStartableMigration(start.id(), start.plan()), start.plan());
             case Control control -> applyControl(control);
             case Retry retry -> applyRetry(index, retry);
             case Rollback rollback -> applyRollback(index, rollback);
@@ -95,12 +97,17 @@ public final class MigrationStateMachine {
         }
     }
 
-    private void applyStart(long index, Start start) {
-        Migration migration = getMigration("start", start.id());
-        if (!canStart(migration, start.plan())) {
-            throw createRefusal("start", start.id(), "it is not next in its queue, or its plan is outdated");
+    private void applyPrepare(long index, Prepare prepare) {
+        getStartableMigration(prepare.id(), prepare.plan());
+        environment.cutOver(new Stage.Running(index, prepare.plan()));
+    }
+
+    private Migration getStartableMigration(String id, MigrationPlan plan) {
+        Migration migration = getMigration("start", id);
+        if (!canStart(migration, plan)) {
+            throw createRefusal("start", id, "it is not next in its queue, or its plan is outdated");
         }
-        startMigration(index, migration, start.plan());
+        return migration;
     }
 
     private boolean canStart(Migration migration, MigrationPlan plan) {

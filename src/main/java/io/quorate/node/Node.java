@@ -37,7 +37,6 @@ import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.SqlEngine;
-import io.quorate.sql.TableHold;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
 import java.io.IOException;
@@ -45,7 +44,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -136,8 +135,7 @@ public final class Node implements AutoCloseable {
 
         // The engine submits DDL to the migration service, which holds the engine's writes once both have started.
         CompletableFuture<SqlEngine> createdEngine = new CompletableFuture<>();
-        MigrationService migrations =
-                createMigrationService(tableId -> createdEngine.join().holdWrites(tableId));
+        MigrationService migrations = createMigrationService(createdEngine::join);
         migrations.registerEndpoints(routes);
         SqlEngine engine = createSqlEngine(migrations.getDdlService());
         createdEngine.complete(engine);
@@ -168,7 +166,7 @@ public final class Node implements AutoCloseable {
         });
     }
 
-    private MigrationService createMigrationService(LongFunction<TableHold> writeGate) {
+    private MigrationService createMigrationService(Supplier<SqlEngine> engine) {
         DataDirectory directory = options.getDataDirectory();
         return resources.register(new MigrationService(
                 new MigrationService.GroupAccess(
@@ -179,7 +177,7 @@ public final class Node implements AutoCloseable {
                         events::record),
                 new MigrationService.LocalResources(
                         store, applyLoop, pacer, directory.getMigrationDirectory(), diskSpace),
-                writeGate));
+                engine));
     }
 
     private SqlEngine createSqlEngine(DdlService ddlService) {

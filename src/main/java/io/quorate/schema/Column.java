@@ -37,6 +37,10 @@ public record Column(
         return nullable || initialValue != null;
     }
 
+    Column withId(int newId) {
+        return new Column(newId, name, type, nullable, defaultValue, onUpdateCurrentTimestamp, comment, initialValue);
+    }
+
     public Column withName(String newName) {
         return new Column(id, newName, type, nullable, defaultValue, onUpdateCurrentTimestamp, comment, initialValue);
     }

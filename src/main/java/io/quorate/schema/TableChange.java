@@ -35,6 +35,9 @@ public record TableChange(TableDefinition source, TableDefinition target) {
 
     /** Returns the effect on the primary key, which may have different columns in the two layouts. */
     public KeyEffect getPrimaryKeyEffect() {
+        if (containsRowNumber(target.primaryKey())) {
+            return KeyEffect.DISTINCT;
+        }
         List<IndexPart> sourceParts = source.primaryKey().parts();
         List<IndexPart> targetParts = target.primaryKey().parts();
         if (!target.primaryKey().containsPartsOf(source.primaryKey())) {
@@ -46,6 +49,21 @@ public record TableChange(TableDefinition source, TableDefinition target) {
         }
         boolean isExtended = Collections.indexOfSubList(targetParts, sourceParts) == 0;
         return Collections.max(List.of(effect, isExtended ? KeyEffect.ORDER_PRESERVED : KeyEffect.DISTINCT));
+    }
+
+    /** Returns whether a column of the target's {@code index} has the values of a {@link RowNumberColumn}, which are distinct. */
+    public boolean containsRowNumber(IndexDefinition index) {
+        return RowNumberColumn.findIn(source)
+                .filter(column -> index.columnIds().contains(column.id()))
+                .isPresent();
+    }
+
+    /** Returns whether the target has a new AUTO_INCREMENT column, and the source has none that uses the table's counter. */
+    public boolean addsFirstAutoIncrementColumn() {
+        return source.findAutoIncrementPosition() < 0
+                && target.columns().stream()
+                        .anyMatch(column -> column.isAutoIncrement()
+                                && source.findColumnById(column.id()).isEmpty());
     }
 
     /** Returns the effect on the columns of {@code index}, without the primary key that follows them. */

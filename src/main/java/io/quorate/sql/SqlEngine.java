@@ -1,6 +1,8 @@
 package io.quorate.sql;
 
+import io.quorate.schema.TableDefinition;
 import io.quorate.sql.session.EngineServices;
+import io.quorate.sql.transaction.RowNumbering;
 import io.quorate.store.Store;
 
 /** The SQL layer of one node. Thread-safe. */
@@ -22,6 +24,11 @@ public final class SqlEngine implements AutoCloseable {
      */
     public TableHold holdWrites(long tableId) {
         return services.getTransactions().getGate().holdWrites(tableId);
+    }
+
+    /** Prepares to number the rows of {@code table} while this node is the primary of {@code epoch}. */
+    public RowNumbering openRowNumbering(TableDefinition table, long epoch) {
+        return services.openRowNumbering(table, epoch);
     }
 
     /** Returns whether transactions and statements hold enough memory to cause long garbage collection pauses. */

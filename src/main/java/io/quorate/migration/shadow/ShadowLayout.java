@@ -80,6 +80,7 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
 
     private static boolean needsUniquenessCheck(TableChange change, IndexDefinition index) {
         return index.unique()
+                && !change.containsRowNumber(index)
                 && change.source().indexes().stream()
                         .noneMatch(existing -> existing.unique()
                                 && index.containsPartsOf(existing)

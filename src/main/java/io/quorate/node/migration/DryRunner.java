@@ -9,6 +9,7 @@ import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.shadow.ConflictScan;
 import io.quorate.migration.shadow.ShadowPlan;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.sql.metadata.DefinitionFormatter;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -65,7 +66,11 @@ final class DryRunner {
                     "cannot start a dry run in group " + group + ": another one is still scanning");
         }
         try {
-            ShadowPlan shadowPlan = new ShadowPlan(0, plan.source(), plan.target(), zone);
+            ShadowPlan shadowPlan = new ShadowPlan(
+                    0,
+                    plan.usesRowNumbers() ? RowNumberColumn.addWithPlaceholder(plan.source()) : plan.source(),
+                    plan.target(),
+                    zone);
             return ConflictScan.findConflicts(
                             local.store(),
                             local.pacer(),

@@ -97,15 +97,7 @@ final class MigrationDescriber {
             case Stage.Queued _, Stage.Running _
             when migration.controls().paused() ->
                 new Status(State.PAUSED, "paused; run 'quorate migration resume " + id + "'");
-            case Stage.Queued _ ->
-                new Status(
-                        State.QUEUED,
-                        migrations
-                                .get()
-                                .findQueueHead(migration.spec().tableId())
-                                .filter(head -> !head.getId().equals(id))
-                                .map(head -> "queued behind migration " + head.getId())
-                                .orElse(null));
+            case Stage.Queued _ -> determineQueuedStatus(migration);
             case Stage.Running _
             when hasConflicts ->
                 new Status(
@@ -113,6 +105,21 @@ final class MigrationDescriber {
                         "rows do not fit the new layout; update or delete them, and the migration continues");
             case Stage.Running _ -> determineRunningStatus(migration, nodes);
         };
+    }
+
+    private Status determineQueuedStatus(Migration migration) {
+        Optional<String> numbering = drivers.findDriver(migration).flatMap(MigrationDriver::describeNumbering);
+        if (numbering.isPresent()) {
+            return new Status(State.RUNNING, numbering.get());
+        }
+        return new Status(
+                State.QUEUED,
+                migrations
+                        .get()
+                        .findQueueHead(migration.spec().tableId())
+                        .filter(head -> !head.getId().equals(migration.getId()))
+                        .map(head -> "queued behind migration " + head.getId())
+                        .orElse(null));
     }
 
     private Status determineRunningStatus(Migration migration, List<NodeProgress> nodes) {

@@ -12,12 +12,17 @@ import io.quorate.migration.shadow.Conflict;
 import io.quorate.node.replica.Replica;
 import io.quorate.replication.NodeId;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.SqlEngine;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +46,7 @@ final class MigrationDriver {
             EntryCommitter committer,
             ReportExchange reports,
             LocalBuilds builds,
+            Supplier<SqlEngine> engine,
             Runnable stepRequester) {}
 
     private final Services services;
@@ -51,6 +57,7 @@ final class MigrationDriver {
     private volatile boolean operationInFlight;
     private volatile List<Conflict> conflicts = List.of();
     private volatile @Nullable String waitReason;
+    private volatile @Nullable PacedNumbering numbering;
 
     MigrationDriver(Services services, long epoch, LongSupplier roundNumbers) {
         this.services = services;
@@ -68,13 +75,18 @@ final class MigrationDriver {
         return waitReason;
     }
 
+    /** Returns the progress of numbering the rows, if the migration needs that before it starts. */
+    Optional<String> describeNumbering() {
+        return Optional.ofNullable(numbering).map(PacedNumbering::describeProgress);
+    }
+
     /** {@code migration} must be first in its table's queue. */
     void advanceMigration(Migration migration) {
         if (operationInFlight || System.nanoTime() - nextOperationNanos < 0) {
             return;
         }
         if (!(migration.stage() instanceof Stage.Running running)) {
-            trackOperation(startMigration(migration));
+            advanceQueued(migration);
         } else if (running.plan().getMethod() != MigrationPlan.Method.METADATA) {
             advanceBuild(migration, running);
         } else if (migration.controls().allowsCutOver()) {
@@ -82,16 +94,40 @@ final class MigrationDriver {
         }
     }
 
+    private void advanceQueued(Migration migration) {
+        PacedNumbering current = numbering;
+        if (current == null || current.isComplete()) {
+            trackOperation(startMigration(migration));
+        } else if (!migration.controls().paused()) {
+            trackOperation(current.numberBatch(migration.controls().maxRowsPerSecond()));
+        }
+    }
+
     private CompletableFuture<?> startMigration(Migration migration) {
         try {
             MigrationPlan plan = services.planner().planStart(migration.spec(), Instant.now());
-            return commitEntry(new MigrationEntry.Start(migration.getId(), plan));
+            return plan.usesRowNumbers() && numbering == null
+                    ? startNumbering(migration, plan)
+                    : commitEntry(new MigrationEntry.Start(migration.getId(), plan));
         } catch (SqlException e) {
             return rollBack(migration, e.getCode(), e.getMessage());
         } catch (RuntimeException e) {
             LOG.error("cannot plan migration {}", migration.getId(), e);
             return rollBack(migration, ErrorCode.INTERNAL_ERROR, "cannot plan the migration: " + e);
         }
+    }
+
+    /** The entry adds the row number column, or changes no column if an earlier primary has added it. */
+    private CompletableFuture<?> startNumbering(Migration migration, MigrationPlan plan) {
+        TableDefinition table = plan.source();
+        MigrationPlan preparation =
+                new MigrationPlan(plan.layoutVersion(), RowNumberColumn.removeFrom(table), table, plan.autoIncrement());
+        return services.committer()
+                .runWithWritesHeld(
+                        List.of(table.id()),
+                        () -> commitEntry(new MigrationEntry.Prepare(migration.getId(), preparation)))
+                .thenRun(() ->
+                        numbering = new PacedNumbering(services.engine().get().openRowNumbering(table, epoch)));
     }
 
     private void advanceBuild(Migration migration, Stage.Running running) {

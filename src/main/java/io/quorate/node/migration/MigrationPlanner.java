@@ -9,6 +9,7 @@ import io.quorate.migration.Stage;
 import io.quorate.replication.Member;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
@@ -71,11 +72,20 @@ final class MigrationPlanner {
         }
         long layoutVersion = catalog.getLayoutVersion(spec.tableId());
         if (spec.revertedId() != null) {
-            return new MigrationPlan(layoutVersion, source, planInverse(spec.revertedId(), source), 0);
+            return new MigrationPlan(
+                    layoutVersion, source, planInverse(spec.revertedId(), RowNumberColumn.removeFrom(source)), 0);
         }
         AlterPlan plan = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
-                .planChange(source, time, spec.zone());
+                .planChange(RowNumberColumn.removeFrom(source), time, spec.zone());
         checkNameIsAvailable(catalog, plan.target());
+        if (new TableChange(source, plan.target()).addsFirstAutoIncrementColumn()) {
+            TableDefinition numbered = RowNumberColumn.addTo(source);
+            return new MigrationPlan(
+                    layoutVersion,
+                    numbered,
+                    RowNumberColumn.linkAutoIncrementColumn(numbered, plan.target()),
+                    plan.autoIncrement());
+        }
         return new MigrationPlan(layoutVersion, source, plan.target(), plan.autoIncrement());
     }
 
@@ -98,7 +108,7 @@ final class MigrationPlanner {
             throw createRevertRefusal(
                     id, "table " + current.getQualifiedName() + " has changed since; revert the later changes first");
         }
-        TableChange change = new TableChange(original.source(), current);
+        TableChange change = new TableChange(RowNumberColumn.removeFrom(original.source()), current);
         change.findDataLoss().ifPresent(loss -> {
             throw createRevertRefusal(id, loss);
         });

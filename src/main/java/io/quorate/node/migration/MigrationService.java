@@ -15,7 +15,7 @@ import io.quorate.node.peer.PeerMessenger;
 import io.quorate.node.replica.Replica;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
-import io.quorate.sql.TableHold;
+import io.quorate.sql.SqlEngine;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.Store;
 import java.nio.file.Path;
@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +64,7 @@ public final class MigrationService implements AutoCloseable {
     private final MigrationAlerts alerts;
 
     /** Loads the migrations of the store and resumes their builds. Apply must not have started. */
-    public MigrationService(GroupAccess group, LocalResources local, LongFunction<TableHold> writeGate) {
+    public MigrationService(GroupAccess group, LocalResources local, Supplier<SqlEngine> engine) {
         this.group = group;
         this.local = local;
         builds = new LocalBuilds(
@@ -73,11 +72,12 @@ public final class MigrationService implements AutoCloseable {
         storedMigrations = StoredMigrations.register(local.store(), builds, this::queueChange);
         reports = new ReportExchange(group.replica(), group.messenger(), builds, local.pacer());
         Supplier<Migrations> migrations = storedMigrations::getMigrations;
-        EntryCommitter committer = new EntryCommitter(group.commitService(), writeGate);
+        EntryCommitter committer = new EntryCommitter(
+                group.commitService(), tableId -> engine.get().holdWrites(tableId));
         MigrationPlanner planner = new MigrationPlanner(local.store(), migrations, reports);
         MigrationSubmitter submitter = new MigrationSubmitter(migrations, planner, committer);
         drivers = new MigrationDrivers(new MigrationDriver.Services(
-                group.replica(), planner, committer, reports, builds, scheduler::requestStep));
+                group.replica(), planner, committer, reports, builds, engine, scheduler::requestStep));
         MigrationDescriber describer = new MigrationDescriber(group.name(), migrations, reports, drivers);
         endpoints = new MigrationEndpoints(group.commitService(), migrations, planner, committer, submitter, describer);
         alerts = new MigrationAlerts(group.name(), migrations, builds, drivers);

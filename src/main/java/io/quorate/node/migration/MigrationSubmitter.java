@@ -2,6 +2,7 @@ package io.quorate.node.migration;
 
 import io.quorate.migration.Controls;
 import io.quorate.migration.MigrationEntry;
+import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
 import java.time.Instant;
@@ -29,8 +30,10 @@ final class MigrationSubmitter {
     CompletableFuture<@Nullable Void> submitMigration(long epoch, MigrationSpec spec, Controls controls) {
         Instant now = Instant.now();
         boolean mustQueue = migrations.get().findQueueHead(spec.tableId()).isPresent();
+        MigrationPlan plan = mustQueue ? null : planner.planStart(spec, now);
+        // Without a plan the migration stays queued until its driver starts it.
         MigrationEntry.Submit entry =
-                new MigrationEntry.Submit(spec, controls, now, mustQueue ? null : planner.planStart(spec, now));
+                new MigrationEntry.Submit(spec, controls, now, plan == null || plan.usesRowNumbers() ? null : plan);
         List<Long> heldTableIds = entry.includesCutOver() ? List.of(spec.tableId()) : List.of();
         byte[] payload = entry.encode();
         return committer.runWithWritesHeld(heldTableIds, () -> committer.commitPayload(epoch, payload));

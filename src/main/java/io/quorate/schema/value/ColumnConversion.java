@@ -71,14 +71,16 @@ public final class ColumnConversion {
      */
     public static SqlException createNumberingError(Column column) {
         return SqlException.unsupported(
-                "numbering existing rows; give column %s a value other than 0 and NULL in every row, then add AUTO_INCREMENT with MODIFY"
+                "numbering existing rows in an existing column; give column %s a value other than 0 and NULL in every row, then add AUTO_INCREMENT with MODIFY"
                         .formatted(column.name()));
     }
 
     /** Returns the error for an existing row when a column without a valid initial value is added. */
     public static SqlException createMissingValueError(Column column) {
         if (column.isAutoIncrement()) {
-            return createNumberingError(column);
+            return SqlException.unsupported(
+                    "replacing the AUTO_INCREMENT column of a table that has rows; remove the attribute from the old column first, then add column "
+                            + column.name());
         }
         String problem = "'0000-00-00' for column '" + column.name() + "'; give the column a default or allow NULL";
         return column.type().kind() == TypeKind.TIMESTAMP

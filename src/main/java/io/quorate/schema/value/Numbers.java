@@ -5,7 +5,15 @@ import java.math.BigInteger;
 
 /** Conversions between the Java classes of numeric values. */
 public final class Numbers {
+    public static final BigInteger MAX_UNSIGNED_LONG =
+            BigInteger.ONE.shiftLeft(Long.SIZE).subtract(BigInteger.ONE);
+
     private Numbers() {}
+
+    /** Returns the integer that the 64 {@code bits} stand for as an unsigned number. */
+    public static Number fromUnsigned(long bits) {
+        return bits >= 0 ? Long.valueOf(bits) : BigInteger.valueOf(bits).and(MAX_UNSIGNED_LONG);
+    }
 
     /** Returns {@code number} as a decimal; for a floating-point number, the shortest that identifies its double. */
     public static BigDecimal toDecimal(Number number) {

@@ -7,7 +7,6 @@ import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
-import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.SortKeys;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -23,7 +22,7 @@ import java.time.ZoneId;
  */
 record KeyValue(Object value, int order) {
     private static final BigDecimal MIN_INTEGER = BigDecimal.valueOf(Long.MIN_VALUE);
-    private static final BigDecimal MAX_INTEGER = Numbers.toDecimal(Conversions.fromUnsigned(-1));
+    private static final BigDecimal MAX_INTEGER = Numbers.toDecimal(Numbers.fromUnsigned(-1));
     private static final BigDecimal DECIMAL_BOUND = BigDecimal.TEN.pow(ColumnType.MAX_DECIMAL_PRECISION);
 
     static KeyValue of(Object operand, ColumnType type, ZoneId zone) {

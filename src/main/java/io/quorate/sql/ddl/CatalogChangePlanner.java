@@ -2,6 +2,7 @@ package io.quorate.sql.ddl;
 
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.StatementContext;
@@ -40,7 +41,10 @@ final class CatalogChangePlanner {
                         create.clauses().getAutoIncrement(),
                         create.ifNotExists());
             case DdlStatement.CreateTableLike(TableName table, boolean ifNotExists, TableName source) ->
-                planCreateTable(getTable(source).withName(table.database(), table.name()), 0, ifNotExists);
+                planCreateTable(
+                        RowNumberColumn.removeFrom(getTable(source)).withName(table.database(), table.name()),
+                        0,
+                        ifNotExists);
             case DdlStatement.DropTables drop -> planDropTables(drop);
             case DdlStatement.TruncateTable(TableName table) ->
                 List.of(new CatalogChange.TruncateTable(

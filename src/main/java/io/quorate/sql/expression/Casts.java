@@ -10,6 +10,7 @@ import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.JsonText;
+import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
 import java.math.BigDecimal;
@@ -80,7 +81,7 @@ final class Casts {
         return Conversions.toInteger(operand).mapValue(type, (value, _) -> {
             long bits = ((Number) value).longValue();
             return type.unsigned()
-                    ? Conversions.fromUnsigned(bits)
+                    ? Numbers.fromUnsigned(bits)
                     : Long.valueOf(saturates && value instanceof BigInteger ? Long.MAX_VALUE : bits);
         });
     }

@@ -33,18 +33,13 @@ public final class Conversions {
     static final Long TRUE = 1L;
     static final Long FALSE = 0L;
     private static final BigInteger MIN_LONG = BigInteger.valueOf(Long.MIN_VALUE);
-    private static final BigInteger MAX_UNSIGNED_LONG =
-            BigInteger.ONE.shiftLeft(Long.SIZE).subtract(BigInteger.ONE);
+
     private static final Pattern INTEGER_PREFIX = Pattern.compile("\\s*+[-+]?\\d++\\s*+");
 
     private Conversions() {}
 
     public static Long fromBoolean(boolean value) {
         return value ? TRUE : FALSE;
-    }
-
-    public static Number fromUnsigned(long value) {
-        return value >= 0 ? Long.valueOf(value) : BigInteger.valueOf(value).and(MAX_UNSIGNED_LONG);
     }
 
     static boolean isNonZero(Object number) {
@@ -352,6 +347,6 @@ public final class Conversions {
     }
 
     private static Object clampInteger(BigDecimal integer) {
-        return Numbers.narrowInteger(integer.toBigInteger().max(MIN_LONG).min(MAX_UNSIGNED_LONG));
+        return Numbers.narrowInteger(integer.toBigInteger().max(MIN_LONG).min(Numbers.MAX_UNSIGNED_LONG));
     }
 }

@@ -108,7 +108,7 @@ final class NumericFunctions {
         return new FunctionCall(call.syntax(), operands, call.binding())
                 .bindFunction(
                         ColumnType.BIGINT_UNSIGNED,
-                        arguments -> Conversions.fromUnsigned(operator.applyAsLong(
+                        arguments -> Numbers.fromUnsigned(operator.applyAsLong(
                                 arguments.getBits(0), arguments.getBits(arguments.getCount() - 1))),
                         ArgumentType.INTEGER);
     }

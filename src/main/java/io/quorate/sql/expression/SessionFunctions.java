@@ -4,6 +4,7 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Numbers;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Locale;
@@ -105,13 +106,13 @@ final class SessionFunctions {
             return call.createResult(
                     ColumnType.BIGINT_UNSIGNED,
                     (_, context) ->
-                            Conversions.fromUnsigned(context.getSessionAccess().getLastInsertId()));
+                            Numbers.fromUnsigned(context.getSessionAccess().getLastInsertId()));
         }
         return call.bindFunction(
                         ColumnType.BIGINT_UNSIGNED,
                         arguments -> {
                             arguments.context().getSessionAccess().setLastInsertId(arguments.getBits(0));
-                            return Conversions.fromUnsigned(arguments.getBits(0));
+                            return Numbers.fromUnsigned(arguments.getBits(0));
                         },
                         ArgumentType.INTEGER)
                 .markVolatile();

@@ -10,6 +10,7 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -39,7 +40,8 @@ public final class DefinitionFormatter {
 
     /** Returns the CREATE TABLE statement of {@code table}, with TIMESTAMP defaults in {@code zone}. */
     public static String formatTable(TableDefinition table, long nextAutoIncrement, ZoneId zone) {
-        Stream<String> columns = table.columns().stream().map(column -> formatColumn(column, table.collation(), zone));
+        Stream<String> columns = RowNumberColumn.removeFrom(table).columns().stream()
+                .map(column -> formatColumn(column, table.collation(), zone));
         Stream<String> indexes = table.indexes().stream().map(index -> formatIndex(table, index));
         StringBuilder output = new StringBuilder("CREATE TABLE ").append(SqlQuoting.quoteIdentifier(table.name()));
         output.append(Stream.concat(columns, indexes).collect(joining(",\n  ", " (\n  ", "\n) ENGINE=" + ENGINE)));

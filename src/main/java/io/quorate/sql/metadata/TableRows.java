@@ -6,6 +6,7 @@ import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
@@ -26,6 +27,10 @@ record TableRows(TableDefinition table) {
     static final String CATALOG = "def";
 
     private static final int TABLE_FORMAT_VERSION = 10;
+
+    TableRows {
+        table = RowNumberColumn.removeFrom(table);
+    }
 
     MetadataRow describeTable(ReadView view, long nextAutoIncrement) {
         Keyspace rows = view.getKeyspace(table.primaryKey().keyspaceId());

@@ -149,7 +149,7 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
                 ColumnType.BIGINT_UNSIGNED,
                 Conversions.toInteger(argument),
                 (left, right) -> operator.applyAsLong(((Number) left).longValue(), ((Number) right).longValue()),
-                (bits, _) -> Conversions.fromUnsigned(bits == null ? identity : ((Number) bits).longValue()));
+                (bits, _) -> Numbers.fromUnsigned(bits == null ? identity : ((Number) bits).longValue()));
     }
 
     private static AggregateFunction bindExtremum(Expression argument, int direction) {

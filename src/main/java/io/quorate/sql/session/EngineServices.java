@@ -1,5 +1,6 @@
 package io.quorate.sql.session;
 
+import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.Session;
@@ -9,6 +10,7 @@ import io.quorate.sql.ddl.DdlExecutor;
 import io.quorate.sql.metadata.MetadataService;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.runtime.WorkerSlots;
+import io.quorate.sql.transaction.RowNumbering;
 import io.quorate.sql.transaction.TransactionManager;
 import io.quorate.store.Store;
 import java.util.Map;
@@ -56,6 +58,10 @@ public final class EngineServices {
 
     public TransactionManager getTransactions() {
         return transactions;
+    }
+
+    public RowNumbering openRowNumbering(TableDefinition table, long epoch) {
+        return new RowNumbering(transactions, workers, table, epoch);
     }
 
     public Session openSession(SessionOptions options) {

@@ -3,6 +3,7 @@ package io.quorate.sql.session;
 import io.quorate.schema.Collation;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.SessionOptions;
@@ -77,7 +78,7 @@ final class SessionEffects implements SessionAccess {
                 Conversions.fromBoolean(commitService.getWritableEpoch() == CommitService.NO_EPOCH);
             case "quorate_epoch" -> commitService.getCurrentEpoch();
             case "warning_count" -> (long) session.getWarningCount();
-            case "identity", "last_insert_id" -> Conversions.fromUnsigned(getLastInsertId());
+            case "identity", "last_insert_id" -> Numbers.fromUnsigned(getLastInsertId());
             case "collation_database" -> Text.of(getDatabaseCollation().getSqlName());
             case "character_set_database" ->
                 Text.of(getDatabaseCollation().getCharacterSet().getSqlName());

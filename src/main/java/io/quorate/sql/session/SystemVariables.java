@@ -8,6 +8,7 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.expression.Arithmetic;
@@ -70,7 +71,7 @@ final class SystemVariables {
         define(DEFAULT_SQL_MODE, SystemVariables::parseSqlMode, "sql_mode");
         define("SYSTEM", SystemVariables::parseTimeZone, "time_zone");
         define("REPEATABLE-READ", SystemVariables::parseIsolation, "transaction_isolation");
-        define(Conversions.fromUnsigned(-1), createIntegerParser(0, Long.MAX_VALUE), "sql_select_limit");
+        define(Numbers.fromUnsigned(-1), createIntegerParser(0, Long.MAX_VALUE), "sql_select_limit");
         define(1024L, createIntegerParser(4, Long.MAX_VALUE), "group_concat_max_len");
         define(50L, createIntegerParser(1, 1L << 30), "innodb_lock_wait_timeout");
         define(0L, createIntegerParser(0, (1L << 32) - 1), "max_execution_time");

@@ -2,6 +2,7 @@ package io.quorate.sql.transaction;
 
 import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowCodec;
@@ -17,12 +18,14 @@ public final class TableLayout {
     private final TableDefinition definition;
     private final long version;
     private final RowCodec rowCodec;
+    private final @Nullable RowCodec numberedRowCodec;
     private final KeyCodec[] keyCodecs;
     private final int[][] columnPositions;
     private final int autoIncrementPosition;
 
-    public TableLayout(Catalog catalog, TableDefinition definition) {
-        this.definition = definition;
+    public TableLayout(Catalog catalog, TableDefinition storedDefinition) {
+        definition = RowNumberColumn.removeFrom(storedDefinition);
+        numberedRowCodec = RowNumberColumn.findIn(storedDefinition).isPresent() ? new RowCodec(storedDefinition) : null;
         version = catalog.getLayoutVersion(definition.id());
         rowCodec = new RowCodec(definition);
         keyCodecs = definition.indexes().stream()
@@ -50,6 +53,18 @@ public final class TableLayout {
 
     public RowCodec getRowCodec() {
         return rowCodec;
+    }
+
+    /** Returns the codec that includes the table's {@link RowNumberColumn}, or null if it has none. */
+    @Nullable
+    RowCodec getNumberedRowCodec() {
+        return numberedRowCodec;
+    }
+
+    /** Returns the value of the {@link RowNumberColumn} in {@code image}, if the table and the row have one. */
+    @Nullable
+    Object readRowNumber(byte[] image) {
+        return numberedRowCodec == null ? null : numberedRowCodec.decodeRow(image)[getColumnCount()];
     }
 
     public KeyCodec getKeyCodec(int indexNumber) {

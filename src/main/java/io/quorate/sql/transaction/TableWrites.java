@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.codec.KeyCodec;
+import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.value.Numbers;
 import io.quorate.sql.SqlLimits;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.syntax.Statement;
@@ -14,6 +16,7 @@ import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +134,7 @@ public final class TableWrites {
         added[TableLayout.PRIMARY] = null;
         writeValues(removed, KeyLock.ABSENT);
         writeValues(added, rowLock.key.bytes());
-        transaction.writeValue(this, rowLock, encodeRow(values));
+        transaction.writeValue(this, rowLock, encodeRow(previous, values));
         return null;
     }
 
@@ -189,8 +192,21 @@ public final class TableWrites {
         writer.leave();
     }
 
-    private byte[] encodeRow(@Nullable Object[] values) {
-        byte[] image = table.getRowCodec().encodeRow(values);
+    /** A row keeps its number, and gets one at its first write after the table has gained the column. */
+    private @Nullable Object[] appendRowNumber(@Nullable LockedRow previous, @Nullable Object[] values) {
+        Object number = previous == null ? null : table.readRowNumber(previous.getImage());
+        @Nullable Object[] numbered = Arrays.copyOf(values, values.length + 1);
+        numbered[values.length] = number != null
+                ? number
+                : Numbers.fromUnsigned(getAutoIncrementCounter().reserveValues(1));
+        return numbered;
+    }
+
+    private byte[] encodeRow(@Nullable LockedRow previous, @Nullable Object[] values) {
+        RowCodec numberedCodec = table.getNumberedRowCodec();
+        byte[] image = numberedCodec == null
+                ? table.getRowCodec().encodeRow(values)
+                : numberedCodec.encodeRow(appendRowNumber(previous, values));
         if (image.length > SqlLimits.MAX_ROW_BYTES) {
             throw new SqlException(
                     ErrorCode.ROW_TOO_LARGE,

@@ -7,8 +7,8 @@ import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Coercion;
+import io.quorate.schema.value.Numbers;
 import io.quorate.sql.UpdateResult;
-import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.plan.SqlMode;
 import io.quorate.sql.syntax.Statement;
@@ -134,7 +134,7 @@ final class Insertion {
                         || (Objects.equals(row[counterPosition], 0L)
                                 && !context.hasSqlMode(SqlMode.NO_AUTO_VALUE_ON_ZERO)))) {
             generatedId = generateId(rowIndex);
-            row[counterPosition] = Conversions.fromUnsigned(generatedId);
+            row[counterPosition] = Numbers.fromUnsigned(generatedId);
         }
         TableWrites.Conflict conflict;
         do {

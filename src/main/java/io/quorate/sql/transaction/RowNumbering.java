@@ -1,0 +1,133 @@
+package io.quorate.sql.transaction;
+
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.KeyCodec;
+import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.sql.runtime.Suspension;
+import io.quorate.sql.syntax.Statement;
+import io.quorate.store.Cursor;
+import io.quorate.store.ReadView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives every row of one table a value in its {@link io.quorate.schema.RowNumberColumn}, in primary key order, on the
+ * primary of one epoch. Every write numbers its row, so no row behind the scan can lack a number.
+ *
+ * <p>Each batch is a transaction that never waits for a lock, and so causes no deadlock. The rows that it skips are
+ * visited in a further pass. One batch may run at a time, and the getters may be called between batches.
+ */
+public final class RowNumbering {
+    private static final Statement.Locking SKIP_LOCKED = new Statement.Locking(true, Statement.LockWait.SKIP_LOCKED);
+    private static final int MAX_WRITTEN_BYTES = 128 << 10;
+    private static final int MAX_SCANNED_BYTES = 2 << 20;
+
+    private final TransactionManager manager;
+    private final Executor executor;
+    private final TableLayout table;
+    private final long epoch;
+
+    // The rest of the current pass, and the range of the rows that it has skipped. Ends are exclusive.
+    private byte @Nullable [] startKey;
+    private byte @Nullable [] endKey;
+    private byte @Nullable [] skippedStartKey;
+    private byte @Nullable [] skippedEndKey;
+    private boolean isComplete;
+
+    /** The table must have the column. Batches run on {@code executor}. */
+    public RowNumbering(TransactionManager manager, Executor executor, TableDefinition table, long epoch) {
+        this.manager = manager;
+        this.executor = executor;
+        this.table = new TableLayout(manager.store.getCatalog(), table);
+        this.epoch = epoch;
+    }
+
+    /** Returns the next number that a row will get, as an unsigned value. Thread-safe. */
+    public long getNextNumber() {
+        return manager.store.getNextAutoIncrement(table.getDefinition().id());
+    }
+
+    public boolean isComplete() {
+        return isComplete;
+    }
+
+    /**
+     * Numbers up to {@code maxRowCount} rows, and completes with their count once they are committed. After a failure,
+     * the next batch visits the same rows.
+     */
+    public CompletableFuture<Integer> numberBatch(int maxRowCount) {
+        return CompletableFuture.supplyAsync(() -> scanBatch(maxRowCount), executor)
+                .thenComposeAsync(this::commitBatch, executor);
+    }
+
+    /** {@code nextKey} is the first key after the batch, or null at the end of the pass. */
+    private record Batch(List<byte[]> unnumberedKeys, byte @Nullable [] nextKey) {}
+
+    private Batch scanBatch(int maxRowCount) {
+        List<byte[]> keys = new ArrayList<>();
+        long writtenBytes = 0;
+        long scannedBytes = 0;
+        try (ReadView view = manager.store.openReadView();
+                Cursor cursor =
+                        view.openCursor(table.getIndex(TableLayout.PRIMARY).keyspaceId(), startKey, endKey, false)) {
+            while (cursor.next()) {
+                if (keys.size() == maxRowCount
+                        || writtenBytes >= MAX_WRITTEN_BYTES
+                        || scannedBytes >= MAX_SCANNED_BYTES) {
+                    return new Batch(keys, cursor.getKey());
+                }
+                byte[] image = cursor.getValue();
+                scannedBytes += image.length;
+                if (table.readRowNumber(image) == null) {
+                    keys.add(cursor.getKey());
+                    writtenBytes += image.length;
+                }
+            }
+        }
+        return new Batch(keys, null);
+    }
+
+    private CompletableFuture<Integer> commitBatch(Batch batch) {
+        Transaction transaction = new Transaction(manager, this, false, false);
+        List<byte[]> skippedKeys = new ArrayList<>();
+        try {
+            TableWrites writes = transaction.openWrites(table, epoch, new ExecutionControl(), Duration.ZERO);
+            for (byte[] key : batch.unnumberedKeys()) {
+                LockedRow row = writes.lockRow(key, SKIP_LOCKED);
+                if (row == null) {
+                    skippedKeys.add(key);
+                } else {
+                    writes.writeRow(row, row.getValues());
+                }
+            }
+        } catch (Suspension tableIsLocked) {
+            transaction.rollback();
+            return CompletableFuture.completedFuture(0);
+        } catch (RuntimeException e) {
+            transaction.rollback();
+            throw e;
+        }
+        return transaction.commit(null, executor).thenApply(_ -> {
+            advanceScan(batch, skippedKeys);
+            return batch.unnumberedKeys().size() - skippedKeys.size();
+        });
+    }
+
+    private void advanceScan(Batch batch, List<byte[]> skippedKeys) {
+        if (!skippedKeys.isEmpty()) {
+            skippedStartKey = skippedStartKey == null ? skippedKeys.getFirst() : skippedStartKey;
+            skippedEndKey = KeyCodec.getPrefixEnd(skippedKeys.getLast());
+        }
+        startKey = batch.nextKey();
+        if (startKey == null) {
+            isComplete = skippedStartKey == null;
+            startKey = skippedStartKey;
+            endKey = skippedEndKey;
+            skippedStartKey = null;
+        }
+    }
+}
