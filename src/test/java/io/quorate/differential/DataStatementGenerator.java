@@ -58,9 +58,10 @@ final class DataStatementGenerator {
             case 4 ->
                 "SELECT SQL_BIG_RESULT COUNT(*) a%s FROM t GROUP BY %s HAVING a > %d ORDER BY %s"
                         .formatted(generateAggregates(), column, random.nextInt(2), column);
-            // MySQL returns a BIT as an integer if its plan has a temporary table.
+
             case 5 ->
-                chooseColumn(kind -> hasUniqueRepresentation(kind) && kind != TypeKind.BIT)
+                chooseColumn(DataStatementGenerator::hasUniqueRepresentation)
+                        .map(this::convertBitToInteger)
                         .map(name -> "SELECT DISTINCT " + name + " FROM t ORDER BY 1 DESC")
                         .orElseGet(this::getFullScan);
             default ->
@@ -128,9 +129,16 @@ final class DataStatementGenerator {
     }
 
     private String generateFilter() {
-        return Stream.generate(expressions::generateColumnPredicate)
+        return Stream.generate(() -> expressions.generateColumnPredicate(false))
                 .limit(random.nextInt(1, 3))
                 .collect(joining(random.nextBoolean() ? " AND " : " OR "));
+    }
+
+    /** In a temporary table, MySQL turns a BIT into an integer. */
+    private String convertBitToInteger(String columnName) {
+        TypeKind kind =
+                table.columns().get(table.findColumnPosition(columnName)).type().kind();
+        return kind == TypeKind.BIT ? columnName + " + 0" : columnName;
     }
 
     private String generateIndexHint() {

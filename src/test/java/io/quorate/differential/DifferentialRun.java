@@ -41,10 +41,8 @@ final class DifferentialRun {
     ServerPair.Result compareServers() throws SQLException {
         try {
             runRounds();
-        } catch (AssertionError driverError) {
-            if (!servers.getResult().lostReference()) {
-                throw driverError;
-            }
+        } catch (ServerPair.ReferenceLostException e) {
+            System.err.println("seed " + seed + ": " + e.getMessage());
         }
         return servers.getResult();
     }
@@ -61,7 +59,7 @@ final class DifferentialRun {
                 compareChange(new DataStatementGenerator(readTable(), random).getFullScan(), false);
             }
         }
-        compareStatement("DROP DATABASE seed" + seed, false);
+        servers.compareStatement("DROP DATABASE seed" + seed, false, describeContext());
     }
 
     private void runDataStatements(TableDefinition table) {
@@ -76,10 +74,11 @@ final class DifferentialRun {
         }
         for (int i = 0; i < QUERIES_PER_ROUND && !hasDiverged; i++) {
             String query = statements.generateQuery();
-            boolean prepared = random.nextBoolean();
-            if (!isMysql9 || !Mysql9Changes.mayAffectQuery(query, table)) {
-                compareStatement(query, prepared);
-            }
+            servers.compareStatement(
+                    query,
+                    random.nextBoolean(),
+                    isMysql9 && Mysql9Changes.mayAffectQuery(query, table),
+                    describeContext());
         }
     }
 
@@ -99,7 +98,7 @@ final class DifferentialRun {
             return null;
         }
         int differenceCount = servers.getDifferenceCount();
-        Outcome outcome = compareStatement(sql, prepared);
+        Outcome outcome = servers.compareStatement(sql, prepared, describeContext());
         hasDiverged = servers.getDifferenceCount() > differenceCount;
         if (!(outcome instanceof Outcome.Rows)) {
             lastChange = (prepared ? "(prepared) " : "") + sql;
@@ -107,11 +106,8 @@ final class DifferentialRun {
         return outcome;
     }
 
-    private Outcome compareStatement(String sql, boolean prepared) {
-        return servers.compareStatement(
-                sql,
-                prepared,
-                "last change: %s%n  table of seed %d: %s"
-                        .formatted(lastChange.replace("\n", " "), seed, tableStatement.replace("\n ", "")));
+    private String describeContext() {
+        return "last change: %s%n  table of seed %d: %s"
+                .formatted(lastChange.replace("\n", " "), seed, tableStatement.replace("\n ", ""));
     }
 }

@@ -8,12 +8,28 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs statements on Quorate and on MySQL, and collects the differences between their outcomes. */
 final class ServerPair {
-    record Result(List<String> differences, int comparedCount, int unsupportedCount, boolean lostReference) {}
+    /** {@code versionChangeCount} is the number of queries whose rows differed as {@link Mysql9Changes} allows. */
+    record Result(
+            List<String> differences,
+            int comparedCount,
+            int unsupportedCount,
+            int versionChangeCount,
+            boolean lostReference) {}
+
+    /** MySQL has crashed or closed its connection. */
+    static final class ReferenceLostException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        ReferenceLostException(String sql, Throwable cause) {
+            super("lost the connection to MySQL in " + sql, cause);
+        }
+    }
 
     /** The errors that MySQL gives for some parameters but not for equal literals. Quorate treats both alike. */
     private static final Set<Integer> PARAMETER_ERRORS = Set.of(1264, 1267, 1364, 3854, 3988);
@@ -23,6 +39,7 @@ final class ServerPair {
     private final List<String> differences = new ArrayList<>();
     private int comparedCount;
     private int unsupportedCount;
+    private int versionChangeCount;
 
     /** Creates and selects {@code database} on both servers. */
     ServerPair(Connection quorate, Connection mysql, String database) {
@@ -51,8 +68,17 @@ final class ServerPair {
         return differences.size();
     }
 
-    Result getResult() throws SQLException {
-        return new Result(List.copyOf(differences), comparedCount, unsupportedCount, !mysql.isValid(0));
+    Result getResult() {
+        return new Result(
+                List.copyOf(differences), comparedCount, unsupportedCount, versionChangeCount, isReferenceLost());
+    }
+
+    private boolean isReferenceLost() {
+        try {
+            return !mysql.isValid(0);
+        } catch (SQLException e) {
+            throw new AssertionError("cannot check the connection to MySQL", e);
+        }
     }
 
     /**
@@ -61,20 +87,28 @@ final class ServerPair {
      * @param context is added to the description of a difference
      */
     Outcome compareStatement(String sql, boolean prepared, String context) {
+        return compareStatement(sql, prepared, false, context);
+    }
+
+    /** If {@code rowsDependOnVersion}, result sets that differ only in their rows are counted instead of reported. */
+    Outcome compareStatement(String sql, boolean prepared, boolean rowsDependOnVersion, String context) {
         Outcome actual = executeStatement(quorate, sql, prepared);
         if (actual.hasErrorCode(ErrorCode.NOT_SUPPORTED.getNumber())) {
             unsupportedCount++;
             return actual;
         }
         comparedCount++;
-        Outcome expected = executeStatement(mysql, removeIndexAccess(sql), prepared);
-        if (expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) {
-            return compareStatement(sql, false, context);
+        Outcome expected = callReference(sql, () -> executeStatement(mysql, removeIndexAccess(sql), prepared));
+        if (prepared && actual instanceof Outcome.Rows && expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) {
+            return compareStatement(sql, false, rowsDependOnVersion, context);
         }
         if (prepared && !expected.matches(actual) && PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode)) {
-            expected = new ParameterizedStatement(removeIndexAccess(sql), List.of()).executeOn(mysql);
+            expected = callReference(
+                    sql, () -> new ParameterizedStatement(removeIndexAccess(sql), List.of()).executeOn(mysql));
         }
-        if (!expected.matches(actual)
+        if (rowsDependOnVersion && differOnlyInRows(expected, actual)) {
+            versionChangeCount++;
+        } else if (!expected.matches(actual)
                 && !isAcceptedConversion(expected, actual)
                 && !areEquivalentDdlOutcomes(sql, expected, actual)) {
             differences.add("statement: %s%s%n  mysql:   %s%n  quorate: %s%n  %s"
@@ -86,6 +120,24 @@ final class ServerPair {
                             context));
         }
         return actual;
+    }
+
+    private Outcome callReference(String sql, Supplier<Outcome> call) {
+        try {
+            return call.get();
+        } catch (AssertionError driverError) {
+            if (isReferenceLost()) {
+                throw new ReferenceLostException(sql, driverError);
+            }
+            throw driverError;
+        }
+    }
+
+    private static boolean differOnlyInRows(Outcome expected, Outcome actual) {
+        return expected instanceof Outcome.Rows first
+                && actual instanceof Outcome.Rows second
+                && first.columns().equals(second.columns())
+                && !first.equals(second);
     }
 
     /** MySQL's index lookups contradict its {@code =} operator, for example on -0 and on prefixes of "ß" and "ss". */

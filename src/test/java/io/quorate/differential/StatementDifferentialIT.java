@@ -24,6 +24,8 @@ class StatementDifferentialIT {
     /** Error 1235 is an accepted answer, so its frequency is bounded for the comparison to mean something. */
     private static final double MAX_UNSUPPORTED_FRACTION = 0.05;
 
+    private static final double MAX_VERSION_CHANGE_FRACTION = 0.002;
+
     private static final int CONCURRENT_SEED_COUNT =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 6);
 
@@ -47,16 +49,19 @@ class StatementDifferentialIT {
                 results.stream().mapToInt(ServerPair.Result::comparedCount).sum();
         int unsupportedCount =
                 results.stream().mapToInt(ServerPair.Result::unsupportedCount).sum();
+        int versionChangeCount =
+                results.stream().mapToInt(ServerPair.Result::versionChangeCount).sum();
         long incompleteCount =
                 results.stream().filter(ServerPair.Result::lostReference).count();
         System.out.printf(
-                "compared=%d unsupported=%d differences=%d incomplete_seeds=%d%n",
-                comparedCount, unsupportedCount, differences.size(), incompleteCount);
+                "compared=%d unsupported=%d version_changes=%d differences=%d incomplete_seeds=%d%n",
+                comparedCount, unsupportedCount, versionChangeCount, differences.size(), incompleteCount);
 
         assertThat(differences)
                 .withFailMessage(() -> String.join("\n", differences))
                 .isEmpty();
         assertThat((double) unsupportedCount / comparedCount).isLessThan(MAX_UNSUPPORTED_FRACTION);
+        assertThat((double) versionChangeCount / comparedCount).isLessThan(MAX_VERSION_CHANGE_FRACTION);
         assertThat(incompleteCount).isLessThanOrEqualTo(results.size() / 10);
     }
 
