@@ -39,3 +39,18 @@ INSERT INTO sessions () VALUES (), (), ();
 SELECT COUNT(DISTINCT token) tokens, SUM(day = DATE(created)) dates, SUM(TIMESTAMPDIFF(SECOND, created, seen)) seconds FROM sessions;
 TRUNCATE sessions;
 ALTER TABLE sessions DROP PRIMARY KEY, ADD COLUMN number SERIAL FIRST, ADD PRIMARY KEY (number);
+CREATE TABLE `app_country` (`code` varchar(2) NOT NULL PRIMARY KEY, `rank` integer UNSIGNED NOT NULL CHECK (`rank` >= 0));
+INSERT INTO `app_country` VALUES ('fr', 1), ('DE', 2), ('at', 3);
+ALTER TABLE `app_country` ADD CONSTRAINT `app_country_rank_check` CHECK ((`rank` >= 0));
+ALTER TABLE `app_country` DROP PRIMARY KEY, ADD COLUMN `id` bigint AUTO_INCREMENT NOT NULL PRIMARY KEY, ADD UNIQUE (`code`), ALGORITHM=COPY, LOCK=SHARED;
+CREATE TABLE events (
+  id BINARY(16) DEFAULT (UUID_TO_BIN(UUID(), 1)),
+  position INT,
+  created DATETIME DEFAULT (UTC_TIMESTAMP),
+  seconds BIGINT DEFAULT (UNIX_TIMESTAMP()),
+  PRIMARY KEY `PRIMARY` (id)
+);
+SHOW CREATE TABLE events;
+INSERT INTO events (position) VALUES (1), (2), (3);
+SELECT position, SUBSTRING(BIN_TO_UUID(id, 1), 15, 1) version, UNIX_TIMESTAMP(created) - seconds skew FROM events ORDER BY id;
+TRUNCATE events;

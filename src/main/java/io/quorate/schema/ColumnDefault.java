@@ -6,6 +6,7 @@ import io.quorate.schema.value.ValueFormat;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,11 @@ public sealed interface ColumnDefault {
             return switch (function) {
                 case NOW -> Text.of(ValueFormat.format(statementTime, scale, zone));
                 case CURDATE -> LocalDate.ofInstant(statementTime, zone);
+                case UTC_TIMESTAMP -> Text.of(ValueFormat.format(statementTime, 0, ZoneOffset.UTC));
+                case UNIX_TIMESTAMP -> statementTime.getEpochSecond();
                 case UUID -> Text.of(Uuids.generateUuid().toString());
                 case BINARY_UUID -> Uuids.toBinary(Uuids.generateUuid());
+                case ORDERED_UUID -> Uuids.toBinary(Uuids.swapTimeFields(Uuids.generateUuid()));
             };
         }
     }
@@ -47,8 +51,11 @@ public sealed interface ColumnDefault {
     enum Function {
         NOW("now(%s)"),
         CURDATE("curdate()"),
+        UTC_TIMESTAMP("utc_timestamp()"),
+        UNIX_TIMESTAMP("unix_timestamp()"),
         UUID("uuid()"),
-        BINARY_UUID("uuid_to_bin(uuid())");
+        BINARY_UUID("uuid_to_bin(uuid())"),
+        ORDERED_UUID("uuid_to_bin(uuid(),1)");
 
         private final String format;
 
@@ -58,7 +65,7 @@ public sealed interface ColumnDefault {
 
         /** Returns whether all calls in one statement have the same result. */
         public boolean isConstantInStatement() {
-            return this == NOW || this == CURDATE;
+            return this != UUID && this != BINARY_UUID && this != ORDERED_UUID;
         }
     }
 

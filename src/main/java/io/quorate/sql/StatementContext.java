@@ -49,6 +49,12 @@ public interface StatementContext {
 
     LexicalMode getLexicalMode();
 
+    boolean hasSqlMode(SqlMode mode);
+
+    default boolean isStrictMode() {
+        return hasSqlMode(SqlMode.STRICT_TRANS_TABLES) || hasSqlMode(SqlMode.STRICT_ALL_TABLES);
+    }
+
     /** Returns the system variables as SHOW VARIABLES prints them. */
     SortedMap<String, String> listSystemVariables(boolean global);
 

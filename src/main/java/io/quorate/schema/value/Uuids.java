@@ -21,6 +21,12 @@ public final class Uuids {
         return new UUID((time << 32) | ((time >>> 16) & 0xFFFF_0000L) | 0x1000 | (time >>> 48), NODE_BITS);
     }
 
+    /** Exchanges the low and the high time field, so that later UUIDs sort higher. */
+    public static UUID swapTimeFields(UUID uuid) {
+        long bits = uuid.getMostSignificantBits();
+        return new UUID((bits << 48) | ((bits & 0xFFFF_0000L) << 16) | (bits >>> 32), uuid.getLeastSignificantBits());
+    }
+
     public static Binary toBinary(UUID uuid) {
         ByteWriter output = new ByteWriter(2 * Long.BYTES);
         output.writeLong(uuid.getMostSignificantBits());

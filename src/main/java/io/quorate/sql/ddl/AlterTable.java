@@ -28,6 +28,9 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
      * @param zone the time zone of TIMESTAMP defaults and of {@code now}
      */
     public AlterPlan planChange(TableDefinition source, Instant now, ZoneId zone) {
+        clauses.findOtherEngine().ifPresent(engine -> {
+            throw SqlException.unsupported("ENGINE=" + engine);
+        });
         Collation collation = clauses.resolveCollation(source.collation());
         List<Column> columns = new ColumnListEditor(source, clauses, collation, zone).editColumns();
         IndexListEditor indexEditor = new IndexListEditor(columns, clauses);
@@ -47,7 +50,8 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
                 .map(column -> assignInitialValue(source, column, now, zone))
                 .toList();
         TableDefinition target = new TableChange(source, edited.withColumns(completedColumns))
-                .planTarget(clauses.contains(TableClause.ForceRewrite.class));
+                .planTarget(clauses.contains(TableClause.ForceRewrite.class)
+                        || clauses.contains(TableClause.SetEngine.class));
         if (clauses.contains(TableClause.RequireInstant.class)
                 && target.indexes().stream().anyMatch(index -> index.keyspaceId() == IndexDefinition.UNASSIGNED)) {
             throw new SqlException(

@@ -5,6 +5,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.SqlMode;
 import io.quorate.sql.StatementContext;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
@@ -17,6 +18,14 @@ import java.util.Set;
 
 /** Resolves one DDL statement against a catalog. Apply checks each change again, against the catalog of that moment. */
 final class CatalogChangePlanner {
+    /** The errors in a definition that MySQL can reduce to warnings outside strict mode, as for a default of '0000-00-00'. */
+    private static final Set<ErrorCode> STRICT_MODE_ERRORS = Set.of(
+            ErrorCode.INVALID_DEFAULT,
+            ErrorCode.BLOB_CANNOT_HAVE_DEFAULT,
+            ErrorCode.COLUMN_LENGTH_TOO_BIG,
+            ErrorCode.KEY_TOO_LONG,
+            ErrorCode.DUPLICATE_ENUM_VALUE);
+
     private final Catalog catalog;
     private final StatementContext context;
 
@@ -35,11 +44,7 @@ final class CatalogChangePlanner {
                         collation.resolveCollation(catalog.getDatabase(name).collation()))));
             case DdlStatement.DropDatabase drop -> planDropDatabase(drop);
             case CreateTable create ->
-                planCreateTable(
-                        create.buildDefinition(
-                                catalog.getDatabase(create.table().database()).collation(), context.getTimeZone()),
-                        create.clauses().getAutoIncrement(),
-                        create.ifNotExists());
+                planCreateTable(buildDefinition(create), create.clauses().getAutoIncrement(), create.ifNotExists());
             case DdlStatement.CreateTableLike(TableName table, boolean ifNotExists, TableName source) ->
                 planCreateTable(
                         RowNumberColumn.removeFrom(getTable(source)).withName(table.database(), table.name()),
@@ -76,6 +81,27 @@ final class CatalogChangePlanner {
                         drop.ifExists(),
                         ErrorCode.DROP_UNKNOWN_DATABASE,
                         "Can't drop database '" + drop.name() + "'; database doesn't exist");
+    }
+
+    private TableDefinition buildDefinition(CreateTable create) {
+        create.clauses().findOtherEngine().ifPresent(engine -> substituteEngine(engine, create.table()));
+        try {
+            return create.buildDefinition(
+                    catalog.getDatabase(create.table().database()).collation(), context.getTimeZone());
+        } catch (SqlException e) {
+            throw !context.isStrictMode() && STRICT_MODE_ERRORS.contains(e.getCode())
+                    ? SqlException.unsupported("a definition that is invalid in strict mode: " + e.getMessage())
+                    : e;
+        }
+    }
+
+    /** Acts as a MySQL server that lacks {@code engine}. The sql_mode of a dump allows the substitution. */
+    private void substituteEngine(String engine, TableName table) {
+        if (context.hasSqlMode(SqlMode.NO_ENGINE_SUBSTITUTION)) {
+            throw SqlException.unsupported("ENGINE=" + engine + " while sql_mode has NO_ENGINE_SUBSTITUTION");
+        }
+        context.addWarning(new SqlException(
+                ErrorCode.ENGINE_SUBSTITUTED, "Using storage engine InnoDB for table '" + table.name() + "'"));
     }
 
     private List<CatalogChange> planCreateTable(TableDefinition table, long autoIncrement, boolean ifNotExists) {

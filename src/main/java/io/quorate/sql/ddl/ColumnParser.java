@@ -50,8 +50,6 @@ final class ColumnParser {
             "generated columns",
             "AS",
             "generated columns",
-            "CHECK",
-            "CHECK constraints",
             "CONSTRAINT",
             "CHECK constraints",
             "REFERENCES",
@@ -73,12 +71,12 @@ final class ColumnParser {
         name = DdlTokens.checkName(cursor.readIdentifier(), "column", ErrorCode.INVALID_COLUMN_NAME);
     }
 
-    /** Reads a column's name, type and attributes, and passes the indexes that they declare to {@code indexes}. */
-    static ColumnSpecification readColumn(TokenCursor cursor, Consumer<TableClause> indexes) {
-        return new ColumnParser(cursor).readDefinition(indexes);
+    /** Reads a column's name, type and attributes, and passes the constraints that they declare to {@code constraints}. */
+    static ColumnSpecification readColumn(TokenCursor cursor, Consumer<TableClause> constraints) {
+        return new ColumnParser(cursor).readDefinition(constraints);
     }
 
-    private ColumnSpecification readDefinition(Consumer<TableClause> indexes) {
+    private ColumnSpecification readDefinition(Consumer<TableClause> constraints) {
         TypeSpecification type = readType();
         boolean hasAttribute = true;
         while (hasAttribute) {
@@ -87,13 +85,14 @@ final class ColumnParser {
             hasAttribute = acceptValueAttribute()
                     || acceptKeyAttribute()
                     || acceptCollation()
+                    || acceptCheck(constraints)
                     || cursor.acceptKeywords("VISIBLE");
         }
         if (primaryKey) {
-            indexes.accept(TableClause.AddIndex.ofColumnAttribute(IndexDefinition.PRIMARY_NAME, name));
+            constraints.accept(TableClause.AddIndex.ofColumnAttribute(IndexDefinition.PRIMARY_NAME, name));
         }
         if (uniqueKey) {
-            indexes.accept(TableClause.AddIndex.ofColumnAttribute(null, name));
+            constraints.accept(TableClause.AddIndex.ofColumnAttribute(null, name));
         }
         return new ColumnSpecification(name, type, collation, nullable, defaultValue, onUpdate, autoIncrement, comment);
     }
@@ -136,7 +135,7 @@ final class ColumnParser {
         if (token.hasText("DOUBLE")) {
             cursor.acceptKeywords("PRECISION");
         }
-        return kind == TypeKind.CHAR && cursor.acceptKeywords("VARYING") ? TypeKind.VARCHAR : kind;
+        return kind == TypeKind.CHAR && cursor.acceptAny("VARYING", "VARCHAR") ? TypeKind.VARCHAR : kind;
     }
 
     private TypeSpecification readTypeArguments(TypeKind kind) {
@@ -145,7 +144,7 @@ final class ColumnParser {
                 ? DdlTokens.readParenthesizedList(cursor, () -> DdlTokens.readUnsignedInteger(cursor))
                 : List.of();
         if (kind.isFloatingPoint() && arguments.size() == 2) {
-            throw SqlException.unsupported("data type " + kind + "(M,D)");
+            throw SqlException.unsupported("data type %s(M,D); use DECIMAL(M,D) or %1$s".formatted(kind));
         }
         boolean hasValidCount = switch (kind) {
             case DECIMAL -> arguments.size() <= 2;
@@ -197,6 +196,14 @@ final class ColumnParser {
         }
         boolean accepted = cursor.acceptKeywords("PRIMARY", "KEY") || cursor.acceptKeywords("KEY");
         primaryKey |= accepted;
+        return accepted;
+    }
+
+    private boolean acceptCheck(Consumer<TableClause> constraints) {
+        boolean accepted = cursor.acceptKeywords("CHECK");
+        if (accepted) {
+            constraints.accept(CheckParser.readCondition(cursor));
+        }
         return accepted;
     }
 

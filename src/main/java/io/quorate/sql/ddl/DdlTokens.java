@@ -23,7 +23,7 @@ final class DdlTokens {
     /** Options that tune MySQL's physical storage and have no effect on any result. */
     private static final Set<String> STORAGE_HINTS = ReservedWords.splitWords("""
             ROW_FORMAT KEY_BLOCK_SIZE COMPRESSION AVG_ROW_LENGTH MAX_ROWS MIN_ROWS PACK_KEYS CHECKSUM DELAY_KEY_WRITE
-            STATS_PERSISTENT STATS_AUTO_RECALC STATS_SAMPLE_PAGES""");
+            STATS_PERSISTENT STATS_AUTO_RECALC STATS_SAMPLE_PAGES TABLESPACE""");
 
     private DdlTokens() {}
 

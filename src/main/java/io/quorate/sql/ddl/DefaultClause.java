@@ -28,7 +28,9 @@ public sealed interface DefaultClause {
     }
 
     private static SqlException createInvalidDefaultError(Column column, @Nullable SqlException cause) {
-        return new SqlException(ErrorCode.INVALID_DEFAULT, "Invalid default value for '" + column.name() + "'", cause);
+        String reason = cause == null ? "" : ": " + cause.getMessage();
+        return new SqlException(
+                ErrorCode.INVALID_DEFAULT, "Invalid default value for '" + column.name() + "'" + reason, cause);
     }
 
     record CurrentTimestamp(int scale) implements DefaultClause {

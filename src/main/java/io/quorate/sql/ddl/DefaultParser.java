@@ -21,13 +21,26 @@ import java.util.stream.Stream;
 final class DefaultParser {
     /** The supported expressions without arguments, by their tokens. */
     private static final Map<String, DefaultClause> EXPRESSIONS = Map.of(
-            "CURDATE ( ) )", new DefaultClause.Call(ColumnDefault.Function.CURDATE, 0),
-            "CURRENT_DATE ( ) )", new DefaultClause.Call(ColumnDefault.Function.CURDATE, 0),
-            "CURRENT_DATE )", new DefaultClause.Call(ColumnDefault.Function.CURDATE, 0),
-            "UUID ( ) )", new DefaultClause.Call(ColumnDefault.Function.UUID, 0),
-            "UUID_TO_BIN ( UUID ( ) ) )", new DefaultClause.Call(ColumnDefault.Function.BINARY_UUID, 0),
-            "JSON_OBJECT ( ) )", new DefaultClause.ConstantExpression("json_object()", Text.of("{}")),
-            "JSON_ARRAY ( ) )", new DefaultClause.ConstantExpression("json_array()", Text.of("[]")));
+            "CURDATE ( ) )",
+            new DefaultClause.Call(ColumnDefault.Function.CURDATE, 0),
+            "CURRENT_DATE ( ) )",
+            new DefaultClause.Call(ColumnDefault.Function.CURDATE, 0),
+            "CURRENT_DATE )",
+            new DefaultClause.Call(ColumnDefault.Function.CURDATE, 0),
+            "UUID ( ) )",
+            new DefaultClause.Call(ColumnDefault.Function.UUID, 0),
+            "UUID_TO_BIN ( UUID ( ) ) )",
+            new DefaultClause.Call(ColumnDefault.Function.BINARY_UUID, 0),
+            "UTC_TIMESTAMP ( ) )",
+            new DefaultClause.Call(ColumnDefault.Function.UTC_TIMESTAMP, 0),
+            "UTC_TIMESTAMP )",
+            new DefaultClause.Call(ColumnDefault.Function.UTC_TIMESTAMP, 0),
+            "UNIX_TIMESTAMP ( ) )",
+            new DefaultClause.Call(ColumnDefault.Function.UNIX_TIMESTAMP, 0),
+            "JSON_OBJECT ( ) )",
+            new DefaultClause.ConstantExpression("json_object()", Text.of("{}")),
+            "JSON_ARRAY ( ) )",
+            new DefaultClause.ConstantExpression("json_array()", Text.of("[]")));
 
     private DefaultParser() {}
 
@@ -36,7 +49,7 @@ final class DefaultParser {
             return readExpression(cursor)
                     .orElseThrow(
                             () -> SqlException.unsupported(
-                                    "default expressions other than a literal, NOW(), CURDATE(), UUID(), UUID_TO_BIN(UUID()), JSON_OBJECT() and JSON_ARRAY()"));
+                                    "default expressions other than a literal, NOW(), CURDATE(), UTC_TIMESTAMP(), UNIX_TIMESTAMP(), UUID(), UUID_TO_BIN(UUID()), JSON_OBJECT() and JSON_ARRAY()"));
         }
         return acceptCurrentTimestamp(cursor).map(DefaultClause.class::cast).orElseGet(() -> readLiteral(cursor));
     }
@@ -47,6 +60,11 @@ final class DefaultParser {
             if (cursor.acceptKeywords(expression.getKey().split(" ", -1))) {
                 return Optional.of(expression.getValue());
             }
+        }
+        if (cursor.acceptKeywords("UUID_TO_BIN", "(", "UUID", "(", ")", ",")) {
+            return readLiteral(cursor).equals(new DefaultClause.Literal(1L)) && cursor.acceptKeywords(")", ")")
+                    ? Optional.of(new DefaultClause.Call(ColumnDefault.Function.ORDERED_UUID, 0))
+                    : Optional.empty();
         }
         Optional<DefaultClause> clause = acceptCurrentTimestamp(cursor)
                 .filter(now -> now.scale() >= 0 && now.scale() <= ColumnType.MAX_TEMPORAL_SCALE)

@@ -29,12 +29,15 @@ final class IndexParser {
     }
 
     /** Reads an index or constraint definition, if one is next. */
-    Optional<TableClause.AddIndex> acceptDefinition() {
+    Optional<TableClause> acceptDefinition() {
         boolean isConstraint = cursor.acceptKeywords("CONSTRAINT");
-        String name = isConstraint && TokenCursor.isIdentifier(cursor.peekToken(0)) ? cursor.readIdentifier() : null;
+        String name = isConstraint ? acceptIdentifier().orElse(null) : null;
+        if (cursor.acceptKeywords("CHECK")) {
+            return Optional.of(CheckParser.readCondition(cursor));
+        }
         DdlTokens.refuseFeatures(cursor, TableClauseParser.UNSUPPORTED_ELEMENTS);
         if (cursor.acceptKeywords("PRIMARY", "KEY")) {
-            acceptName(null);
+            acceptIdentifier();
             return Optional.of(readBody(IndexDefinition.PRIMARY_NAME, true));
         }
         boolean unique = cursor.acceptKeywords("UNIQUE");
@@ -72,8 +75,12 @@ final class IndexParser {
     }
 
     private @Nullable String acceptName(@Nullable String constraintName) {
-        String name = TokenCursor.isIdentifier(cursor.peekToken(0)) ? cursor.readIdentifier() : constraintName;
+        String name = acceptIdentifier().orElse(constraintName);
         return name == null ? null : checkName(name);
+    }
+
+    private Optional<String> acceptIdentifier() {
+        return TokenCursor.isIdentifier(cursor.peekToken(0)) ? Optional.of(cursor.readIdentifier()) : Optional.empty();
     }
 
     private TableClause.KeyColumn readKeyColumn() {

@@ -1,5 +1,6 @@
 package io.quorate.sql.ddl;
 
+import io.quorate.schema.SqlException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,15 @@ public sealed interface TableClause {
 
     /** Gives every text column the table's new collation. */
     record ConvertColumns() implements TableClause {}
+
+    record SetEngine(String name) implements TableClause {}
+
+    /** CHECK (column >= 0), which Django adds to every unsigned column. */
+    record CheckNonNegative(String columnName) implements TableClause {
+        static SqlException createUnsupportedError() {
+            return SqlException.unsupported("CHECK constraints");
+        }
+    }
 
     record SetComment(String comment) implements TableClause {}
 

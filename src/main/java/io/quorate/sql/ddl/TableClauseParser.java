@@ -39,8 +39,12 @@ final class TableClauseParser {
             ORDER DISCARD IMPORT COALESCE REORGANIZE EXCHANGE ANALYZE OPTIMIZE REBUILD REPAIR REMOVE TRUNCATE WITH
             WITHOUT SECONDARY_LOAD SECONDARY_UNLOAD""");
     private static final Set<String> UNSUPPORTED_OPTIONS = ReservedWords.splitWords("""
-            TABLESPACE DATA INDEX CONNECTION UNION INSERT_METHOD PASSWORD STORAGE ENGINE_ATTRIBUTE SECONDARY_ENGINE
+            DATA INDEX CONNECTION UNION INSERT_METHOD PASSWORD STORAGE ENGINE_ATTRIBUTE SECONDARY_ENGINE
             SECONDARY_ENGINE_ATTRIBUTE AUTOEXTEND_SIZE""");
+
+    /** The engines that store their own rows, so that a table can keep its meaning under another of them. */
+    private static final Set<String> ROW_STORE_ENGINES =
+            Set.of("INNODB", "MYISAM", "ARIA", "MEMORY", "HEAP", "ROCKSDB");
 
     private final TokenCursor cursor;
     private final IndexParser indexParser;
@@ -63,7 +67,7 @@ final class TableClauseParser {
     private void readElement() {
         int start = cursor.getPosition();
         try {
-            if (!acceptIndex()) {
+            if (!acceptIndexOrConstraint()) {
                 clauses.add(new TableClause.AddColumn(readColumn(), null));
             }
         } catch (SqlException e) {
@@ -135,7 +139,7 @@ final class TableClauseParser {
     }
 
     private void readAdd() {
-        if (acceptIndex()) {
+        if (acceptIndexOrConstraint()) {
             return;
         }
         cursor.acceptKeywords("COLUMN");
@@ -207,10 +211,10 @@ final class TableClauseParser {
                 : new TableClause.RenameIndex(IndexParser.checkName(name), IndexParser.checkName(newName));
     }
 
-    private boolean acceptIndex() {
-        Optional<TableClause.AddIndex> index = indexParser.acceptDefinition();
-        index.ifPresent(clauses::add);
-        return index.isPresent();
+    private boolean acceptIndexOrConstraint() {
+        Optional<TableClause> definition = indexParser.acceptDefinition();
+        definition.ifPresent(clauses::add);
+        return definition.isPresent();
     }
 
     private void readAlgorithmAndLock() {
@@ -223,8 +227,8 @@ final class TableClauseParser {
         if (DdlTokens.acceptOption(cursor, "LOCK")) {
             String lock = cursor.readName().toUpperCase(Locale.ROOT);
             return switch (lock) {
-                case "NONE", "DEFAULT" -> true;
-                case "SHARED", "EXCLUSIVE" -> throw SqlException.unsupported("LOCK=" + lock);
+                // Other sessions see the change as one that was made at the cut-over, as they would under any lock.
+                case "NONE", "DEFAULT", "SHARED", "EXCLUSIVE" -> true;
                 default -> throw new SqlException(ErrorCode.UNKNOWN_ALTER_LOCK, "Unknown LOCK type '" + lock + "'");
             };
         }
@@ -247,9 +251,10 @@ final class TableClauseParser {
         DdlTokens.refuseKeywords(cursor, "table option", UNSUPPORTED_OPTIONS);
         if (DdlTokens.acceptOption(cursor, "ENGINE")) {
             String engine = cursor.readName();
-            if (!engine.equalsIgnoreCase("InnoDB")) {
+            if (!ROW_STORE_ENGINES.contains(engine.toUpperCase(Locale.ROOT))) {
                 throw SqlException.unsupported("ENGINE=" + engine);
             }
+            clauses.add(new TableClause.SetEngine(engine));
         } else if (DdlTokens.acceptOption(cursor, "AUTO_INCREMENT")) {
             clauses.add(new TableClause.SetAutoIncrement(DdlTokens.readUnsignedInteger(cursor)));
         } else if (DdlTokens.acceptOption(cursor, "COMMENT")) {

@@ -33,6 +33,13 @@ public record TableClauses(List<TableClause> clauses) {
                 .orElse(inherited);
     }
 
+    /** Returns the engine that the statement names, unless that is InnoDB. */
+    Optional<String> findOtherEngine() {
+        return findLast(TableClause.SetEngine.class)
+                .map(TableClause.SetEngine::name)
+                .filter(name -> !name.equalsIgnoreCase("InnoDB"));
+    }
+
     /** Returns the value of the AUTO_INCREMENT option, or 0. */
     long getAutoIncrement() {
         return findLast(TableClause.SetAutoIncrement.class)

@@ -42,7 +42,7 @@ final class TableValidator {
             }
         }
         if (!names.contains(IndexDefinition.PRIMARY_NAME)) {
-            throw SqlException.unsupported("tables without a primary key");
+            throw SqlException.unsupported("tables without a primary key; declare or add one in the same statement");
         }
     }
 
@@ -65,6 +65,7 @@ final class TableValidator {
                 .toList());
 
         validateAutoIncrement(table);
+        clauses.listAll(TableClause.CheckNonNegative.class).forEach(check -> validateCheck(table, check));
         long nullBitmapSize =
                 Math.ceilDiv(table.columns().stream().filter(Column::nullable).count(), Byte.SIZE);
         long rowSize = nullBitmapSize
@@ -77,6 +78,13 @@ final class TableValidator {
                 ErrorCode.ROW_TOO_LARGE,
                 "Row size in bytes, not counting TEXT and BLOB columns, is too large");
         return table;
+    }
+
+    private static void validateCheck(TableDefinition table, TableClause.CheckNonNegative check) {
+        int position = table.findColumnPosition(check.columnName());
+        if (position < 0 || !table.columns().get(position).type().unsigned()) {
+            throw TableClause.CheckNonNegative.createUnsupportedError();
+        }
     }
 
     private static void validateIndex(TableDefinition table, IndexDefinition index) {

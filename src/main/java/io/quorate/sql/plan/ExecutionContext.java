@@ -1,5 +1,6 @@
 package io.quorate.sql.plan;
 
+import io.quorate.sql.SqlMode;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.transaction.TableLayout;

@@ -1,6 +1,7 @@
 package io.quorate.sql.session;
 
 import io.quorate.schema.Collation;
+import io.quorate.sql.SqlMode;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.parse.ParsedStatement;
 import io.quorate.sql.parse.StatementParser;
@@ -8,7 +9,6 @@ import io.quorate.sql.parse.StatementText;
 import io.quorate.sql.plan.Plan;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.QueryPlanner;
-import io.quorate.sql.plan.SqlMode;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.write.DeletePlan;
 import io.quorate.sql.write.InsertPlan;

@@ -6,6 +6,7 @@ import io.quorate.sql.CommitTag;
 import io.quorate.sql.ResultColumn;
 import io.quorate.sql.SessionOptions;
 import io.quorate.sql.SqlLimits;
+import io.quorate.sql.SqlMode;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.expression.Binding;
@@ -17,7 +18,6 @@ import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.plan.Plan;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.Scope;
-import io.quorate.sql.plan.SqlMode;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.syntax.Statement;
@@ -96,7 +96,7 @@ final class Execution implements ExecutionContext, StatementContext {
 
     /** Makes invalid data an error if the session is in strict mode. */
     void enforceStrictMode() {
-        strict = hasSqlMode(SqlMode.STRICT_TRANS_TABLES) || hasSqlMode(SqlMode.STRICT_ALL_TABLES);
+        strict = isStrictMode();
     }
 
     @Nullable

@@ -50,7 +50,7 @@ class DumpCheckerTest {
                         "3 'data type SET'",
                         "3 'FULLTEXT indexes'",
                         "3 'foreign keys'",
-                        "3 'tables without a primary key'",
+                        "3 'tables without a primary key; declare or add one in the same statement'",
                         "9 'zero dates in DATE, DATETIME and TIMESTAMP columns'",
                         "11 'triggers'",
                         "15 'views'");

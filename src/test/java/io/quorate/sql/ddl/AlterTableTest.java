@@ -50,6 +50,8 @@ class AlterTableTest {
             ADD KEY by_prefix (reference(4))                            | by_prefix
             DROP PRIMARY KEY, ADD PRIMARY KEY (id DESC)                 | PRIMARY by_reference by_customer
             MODIFY id INT, MODIFY customer_id INT AUTO_INCREMENT        | PRIMARY by_reference by_customer
+            ADD uses INT UNSIGNED CHECK (uses >= 0), LOCK=SHARED        | ""
+            ENGINE=InnoDB                                               | PRIMARY by_reference by_customer
             ALGORITHM=COPY                                              | PRIMARY by_reference by_customer
             """)
     void buildsOnlyAffectedIndexes(String actions, String expectedIndexNames) {
@@ -74,7 +76,9 @@ class AlterTableTest {
                 "ADD c INT ZEROFILL",
                 "ADD c INT AS (id + 1)",
                 "ADD c INT DEFAULT (1 + 1)",
-                "ADD c INT CHECK (c > 0)",
+                "ADD c INT CHECK (c >= 0)",
+                "ADD c INT UNSIGNED CHECK (c > 0)",
+                "ADD c INT UNSIGNED, ADD CHECK ((c >= 0) AND (c < 9))",
                 "ADD c INT REFERENCES other (id)",
                 "ADD c FLOAT(5,2)",
                 "ADD c SET('a')",

@@ -1,4 +1,4 @@
-package io.quorate.sql.plan;
+package io.quorate.sql;
 
 /** The supported flags of {@code sql_mode}, in the order in which MySQL prints them. */
 public enum SqlMode {
