@@ -8,7 +8,7 @@ import io.quorate.schema.TypeKind;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.KeyPart;
 import io.quorate.sql.expression.Expression;
-import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;

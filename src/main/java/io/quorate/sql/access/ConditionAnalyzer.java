@@ -4,7 +4,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.sql.expression.Comparison;
 import io.quorate.sql.expression.Expression;
-import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.syntax.Node;
 import java.util.ArrayList;
 import java.util.List;

@@ -11,7 +11,7 @@ import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.Expression;
-import io.quorate.sql.expression.LikePattern;
+import io.quorate.sql.function.LikePattern;
 import io.quorate.sql.transaction.TableLayout;
 import java.util.ArrayList;
 import java.util.Arrays;

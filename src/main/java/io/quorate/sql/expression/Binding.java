@@ -42,12 +42,11 @@ public final class Binding {
     }
 
     /** Returns the value that a constant has in the execution for which the plan is bound. */
-    @Nullable
-    Object evaluateConstant(Expression constant) {
+    public @Nullable Object evaluateConstant(Expression constant) {
         return constant.evaluate(context);
     }
 
-    Expression bindInput(Coercibility stringCoercibility, Function<EvaluationContext, @Nullable Object> source) {
+    public Expression bindInput(Coercibility stringCoercibility, Function<EvaluationContext, @Nullable Object> source) {
         Object value = source.apply(context);
         ColumnType type = Types.inferParameterType(
                 value,
@@ -62,7 +61,7 @@ public final class Binding {
     }
 
     /** Binds a user variable that the statement itself can assign, and whose type can therefore change. */
-    Expression bindAssignedVariable(Expression variable) {
+    public Expression bindAssignedVariable(Expression variable) {
         Class<?> valueClass = guards.getLast().valueClass();
         return variable.mapValue(variable.type(), (value, _) -> {
                     if (value.getClass() != valueClass) {
@@ -75,7 +74,7 @@ public final class Binding {
                 .markVolatile();
     }
 
-    static Expression createConstant(
+    public static Expression createConstant(
             ColumnType type, boolean isNull, Coercibility stringCoercibility, Evaluator evaluator) {
         Coercibility coercibility = Types.isStringLike(type) ? stringCoercibility : Coercibility.NUMERIC;
         return new Expression(type, isNull, true, isNull ? Coercibility.IGNORABLE : coercibility, evaluator);

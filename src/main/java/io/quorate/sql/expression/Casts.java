@@ -13,6 +13,7 @@ import io.quorate.schema.value.JsonText;
 import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
+import io.quorate.schema.value.Utf8;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -21,10 +22,10 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** CAST, CONVERT and COLLATE. */
-final class Casts {
+public final class Casts {
     private Casts() {}
 
-    static Expression bindCast(Expression operand, ColumnType type) {
+    public static Expression bindCast(Expression operand, ColumnType type) {
         checkTargetType(type);
         return switch (type.kind()) {
             case BIGINT -> bindIntegerCast(operand, type);
@@ -34,14 +35,14 @@ final class Casts {
             case DOUBLE -> Conversions.toDouble(operand);
             case FLOAT ->
                 Conversions.toDouble(operand).mapValue(type, (value, _) ->
-                        (float) Arithmetic.checkFinite(((Double) value).floatValue(), "CAST"));
+                        (float) ResultLimits.checkFinite(((Double) value).floatValue(), "CAST"));
             case DATE ->
                 Conversions.toDateTime(operand).mapValue(type, (value, _) -> ((LocalDateTime) value).toLocalDate());
             case DATETIME ->
                 Conversions.toDateTime(operand)
                         .mapValue(
                                 type,
-                                (value, context) -> Intervals.checkDateRange(
+                                (value, context) -> ResultLimits.checkDateRange(
                                         Temporals.roundDateTime((LocalDateTime) value, type.scale()), context));
             case TIME ->
                 Conversions.toTime(operand)
@@ -51,7 +52,7 @@ final class Casts {
         };
     }
 
-    static Expression bindCollate(Expression operand, Collation collation) {
+    public static Expression bindCollate(Expression operand, Collation collation) {
         CharacterSet characterSet = operand.type().collation().getCharacterSet();
         if (Types.isStringLike(operand.type()) && characterSet != collation.getCharacterSet()) {
             throw new SqlException(
@@ -123,7 +124,7 @@ final class Casts {
         if (value.bytes().length > length) {
             context.reportInvalidData(Conversions.createTruncationError("BINARY(" + length + ")", value));
         }
-        return FunctionCall.checkResultLength(length, context)
+        return ResultLimits.checkResultLength(length, context)
                 ? new Binary(Arrays.copyOf(value.bytes(), length))
                 : null;
     }
@@ -144,6 +145,7 @@ final class Casts {
             return value;
         }
         context.reportInvalidData(Conversions.createTruncationError("CHAR(" + length + ")", value));
-        return Text.of(StringFunctions.getSubstring(value.toString(), 0, length));
+        return new Text(
+                Arrays.copyOf(value.bytes(), Utf8.getPrefixSize(value.bytes(), 0, value.bytes().length, length)));
     }
 }

@@ -39,7 +39,7 @@ public final class CollationRules {
     }
 
     /** Gives concatenated columns with different case-insensitive utf8mb4 collations the binary one, as MySQL does. */
-    static List<Expression> resolveConflicts(List<Expression> operands) {
+    public static List<Expression> resolveConflicts(List<Expression> operands) {
         Predicate<Expression> isCandidate = operand -> operand.coercibility() == Coercibility.IMPLICIT
                 && operand.type().collation().getCharacterSet() == CharacterSet.UTF8MB4;
         List<Collation> collations = operands.stream()

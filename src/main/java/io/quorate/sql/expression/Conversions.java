@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** MySQL's implicit conversions, as expressions of the target type. */
 public final class Conversions {
-    static final Long TRUE = 1L;
-    static final Long FALSE = 0L;
+    public static final Long TRUE = 1L;
+    public static final Long FALSE = 0L;
     private static final BigInteger MIN_LONG = BigInteger.valueOf(Long.MIN_VALUE);
 
     private static final Pattern INTEGER_PREFIX = Pattern.compile("\\s*+[-+]?\\d++\\s*+");
@@ -42,7 +42,7 @@ public final class Conversions {
         return value ? TRUE : FALSE;
     }
 
-    static boolean isNonZero(Object number) {
+    public static boolean isNonZero(Object number) {
         return number instanceof Long integer ? integer != 0 : ((Number) number).doubleValue() != 0;
     }
 
@@ -84,7 +84,7 @@ public final class Conversions {
 
     /** Gives a temporal number the scale that it has in MySQL, which decides how many digits a quotient gets. */
     private static BigDecimal padFraction(BigDecimal number) {
-        return number.setScale(number.stripTrailingZeros().scale() > 0 ? Arithmetic.DIGIT_GROUP_SIZE : 0);
+        return number.setScale(number.stripTrailingZeros().scale() > 0 ? Types.DIGIT_GROUP_SIZE : 0);
     }
 
     public static Expression toDouble(Expression operand) {
@@ -94,7 +94,7 @@ public final class Conversions {
                 : number.mapValue(ColumnType.DOUBLE, (value, _) -> ((Number) value).doubleValue());
     }
 
-    static Expression toDecimal(Expression operand) {
+    public static Expression toDecimal(Expression operand) {
         if (isNumericString(operand)) {
             return operand.mapValue(
                             Types.createDecimalType(ColumnType.MAX_DECIMAL_PRECISION, ColumnType.MAX_DECIMAL_SCALE),
@@ -213,29 +213,23 @@ public final class Conversions {
         return collation == Collation.BINARY ? new Binary(bytes) : new Text(bytes);
     }
 
-    static Expression toDateTime(Expression operand) {
+    public static Expression toDateTime(Expression operand) {
         return toTemporal(operand, TypeKind.DATETIME, (value, context) -> {
             LocalDateTime dateTime = Temporals.toDateTime(value, context.getTimeZone());
             return dateTime == null ? null : Temporals.roundDateTime(dateTime, ColumnType.MAX_TEMPORAL_SCALE);
         });
     }
 
-    static Expression toTime(Expression operand) {
+    public static Expression toTime(Expression operand) {
         return toTemporal(operand, TypeKind.TIME, (value, context) -> {
             Duration time = Temporals.toTime(value, context.getTimeZone());
             if (time == null) {
                 Temporals.refusePartialTime(value);
             }
-            return time == null ? null : clampTime(Temporals.roundTime(time, ColumnType.MAX_TEMPORAL_SCALE), context);
+            return time == null
+                    ? null
+                    : ResultLimits.clampTime(Temporals.roundTime(time, ColumnType.MAX_TEMPORAL_SCALE), context);
         });
-    }
-
-    static Duration clampTime(Duration time, EvaluationContext context) {
-        if (time.abs().compareTo(Temporals.MAX_TIME) <= 0) {
-            return time;
-        }
-        context.reportInvalidData(createTruncationError("time", time.toHours() + " hours"));
-        return time.isNegative() ? Temporals.MAX_TIME.negated() : Temporals.MAX_TIME;
     }
 
     private static Expression toTemporal(
@@ -316,7 +310,7 @@ public final class Conversions {
         }
     }
 
-    static SqlException createTruncationError(String typeName, Object value) {
+    public static SqlException createTruncationError(String typeName, Object value) {
         return new SqlException(
                 ErrorCode.TRUNCATED_INCORRECT_VALUE,
                 "Truncated incorrect " + typeName + " value: '" + ValueFormat.describeValue(value, 0) + "'");

@@ -71,25 +71,25 @@ public record Expression(
         return new Expression(type, nullable, constant, coercibility, newEvaluator);
     }
 
-    Expression mapEvaluator(UnaryOperator<Evaluator> function) {
+    public Expression mapEvaluator(UnaryOperator<Evaluator> function) {
         return withEvaluator(function.apply(evaluator));
     }
 
-    Expression withNullable(boolean newNullable) {
+    public Expression withNullable(boolean newNullable) {
         return new Expression(type, newNullable, constant, coercibility, evaluator);
     }
 
-    Expression withCoercibility(Coercibility newCoercibility) {
+    public Expression withCoercibility(Coercibility newCoercibility) {
         return new Expression(type, nullable, constant, newCoercibility, evaluator);
     }
 
     /** Returns this expression marked for evaluation at every use. */
-    Expression markVolatile() {
+    public Expression markVolatile() {
         return new Expression(type, nullable, false, coercibility, evaluator);
     }
 
     /** Returns an expression that applies {@code function} to each value that is not NULL. */
-    Expression mapValue(ColumnType newType, BiFunction<Object, EvaluationContext, @Nullable Object> function) {
+    public Expression mapValue(ColumnType newType, BiFunction<Object, EvaluationContext, @Nullable Object> function) {
         return deriveFrom(List.of(this), newType, (row, context) -> {
                     Object value = evaluator.evaluate(row, context);
                     return value == null ? null : function.apply(value, context);

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** MySQL's rules for the types and collations of computed values. */
 public final class Types {
-    static final int MAX_VARCHAR_LENGTH = 16_383;
+    public static final int MAX_VARCHAR_LENGTH = 16_383;
+    /** MySQL computes decimals in groups of this many digits. */
+    public static final int DIGIT_GROUP_SIZE = 9;
+
     private static final int MAX_SCALAR_TEXT_LENGTH = 67;
 
     /** The kinds whose common type with FLOAT is always DOUBLE. */
@@ -28,7 +31,7 @@ public final class Types {
 
     private Types() {}
 
-    static boolean isStringLike(ColumnType type) {
+    public static boolean isStringLike(ColumnType type) {
         return !type.kind().isNumeric() && !type.kind().isTemporal();
     }
 
@@ -53,7 +56,7 @@ public final class Types {
     }
 
     /** Returns an upper bound of the number of characters in the text of a value. */
-    static long getTextLength(ColumnType type) {
+    public static long getTextLength(ColumnType type) {
         if (type.kind().isLargeObject()) {
             return type.getMaxByteLength();
         }
@@ -63,14 +66,14 @@ public final class Types {
     }
 
     /** Returns the fractional second digits of a value of {@code type} after its conversion to a time. */
-    static int getTemporalScale(ColumnType type) {
+    public static int getTemporalScale(ColumnType type) {
         return type.kind().isTemporal() || type.kind().isExactNumeric()
                 ? Math.min(type.scale(), ColumnType.MAX_TEMPORAL_SCALE)
                 : ColumnType.MAX_TEMPORAL_SCALE;
     }
 
     /** Returns the type of a literal; NULL is an empty byte string. */
-    static ColumnType inferLiteralType(@Nullable Object value, Collation collation) {
+    public static ColumnType inferLiteralType(@Nullable Object value, Collation collation) {
         return switch (value) {
             case null -> createStringType(0, Collation.BINARY);
             case Long number ->
@@ -139,9 +142,8 @@ public final class Types {
     }
 
     private static ColumnType findCommonNumericType(List<ColumnType> types, int scale) {
-        if (types.stream()
-                .anyMatch(type ->
-                        type.kind().isFloatingPoint())) { // MySQL's rule for BIGINT and FLOAT depends on their order.
+        if (types.stream().anyMatch(type -> type.kind().isFloatingPoint())) {
+            // MySQL's rule for BIGINT and FLOAT depends on their order.
             boolean hasEarlierBigint = types.stream()
                     .takeWhile(type -> type.kind() != TypeKind.FLOAT)
                     .anyMatch(type -> type.kind() == TypeKind.BIGINT);

@@ -1,4 +1,4 @@
-/** Typed, executable expressions with MySQL's conversion rules, operators and functions. */
+/** Bound expressions, and MySQL's rules for their types, conversions and comparisons. */
 @NullMarked
 package io.quorate.sql.expression;
 

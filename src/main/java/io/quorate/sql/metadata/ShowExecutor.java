@@ -12,7 +12,7 @@ import io.quorate.sql.ResultColumn;
 import io.quorate.sql.RowSet;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.ddl.TableName;
-import io.quorate.sql.expression.LikePattern;
+import io.quorate.sql.function.LikePattern;
 import io.quorate.sql.parse.Token;
 import io.quorate.sql.parse.TokenCursor;
 import io.quorate.sql.parse.TokenType;

@@ -5,13 +5,14 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Numbers;
-import io.quorate.sql.expression.Arithmetic;
 import io.quorate.sql.expression.CollationRules;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
-import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.SortKeys;
 import io.quorate.sql.expression.Types;
+import io.quorate.sql.function.Arithmetic;
+import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;
 import java.util.List;
@@ -113,7 +114,7 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
             return createReduction(
                     ColumnType.DOUBLE,
                     Conversions.toDouble(number),
-                    (sum, value) -> Arithmetic.checkFinite((Double) sum + (Double) value, "SUM"),
+                    (sum, value) -> ResultLimits.checkFinite((Double) sum + (Double) value, "SUM"),
                     (sum, count) -> sum == null || !average ? sum : (Object) ((Double) sum / count));
         }
         int digits = Types.getIntegerDigits(number.type());

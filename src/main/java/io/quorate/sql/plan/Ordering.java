@@ -1,8 +1,8 @@
 package io.quorate.sql.plan;
 
 import io.quorate.sql.expression.Expression;
-import io.quorate.sql.expression.ExpressionBinder;
 import io.quorate.sql.expression.SortKeys;
+import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.syntax.Statement;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.ResultColumn;
 import io.quorate.sql.expression.Expression;
-import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.transaction.TableLayout;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.SqlMode;
-import io.quorate.sql.expression.TemporalFunctions;
+import io.quorate.sql.function.TemporalFunctions;
 import io.quorate.sql.parse.LexicalMode;
 import java.time.Duration;
 import java.time.ZoneId;

@@ -8,7 +8,7 @@ import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
-import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.plan.Scope;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;

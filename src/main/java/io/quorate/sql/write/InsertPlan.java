@@ -7,7 +7,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
-import io.quorate.sql.expression.ExpressionBinder;
+import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.QueryPlan;

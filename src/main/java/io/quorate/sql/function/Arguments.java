@@ -1,5 +1,7 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.EvaluationContext;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDateTime;

@@ -1,4 +1,4 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
@@ -6,6 +6,13 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
+import io.quorate.sql.expression.Binding;
+import io.quorate.sql.expression.Casts;
+import io.quorate.sql.expression.Coercibility;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.Types;
 import io.quorate.sql.syntax.Node;
 import java.util.ArrayList;
 import java.util.List;

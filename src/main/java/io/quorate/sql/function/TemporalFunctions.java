@@ -1,18 +1,22 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
-import static io.quorate.sql.expression.ArgumentType.BYTES;
-import static io.quorate.sql.expression.ArgumentType.DATETIME;
-import static io.quorate.sql.expression.ArgumentType.DECIMAL;
-import static io.quorate.sql.expression.ArgumentType.INTEGER;
-import static io.quorate.sql.expression.ArgumentType.STRING;
-import static io.quorate.sql.expression.ArgumentType.TIME;
+import static io.quorate.sql.function.ArgumentType.BYTES;
+import static io.quorate.sql.function.ArgumentType.DATETIME;
+import static io.quorate.sql.function.ArgumentType.DECIMAL;
+import static io.quorate.sql.function.ArgumentType.INTEGER;
+import static io.quorate.sql.function.ArgumentType.STRING;
+import static io.quorate.sql.function.ArgumentType.TIME;
 
 import io.quorate.schema.ColumnType;
-import io.quorate.schema.ErrorCode;
-import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
+import io.quorate.sql.expression.Casts;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ResultLimits;
+import io.quorate.sql.expression.Types;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -25,7 +29,6 @@ import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
@@ -33,7 +36,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The clock, and functions that take dates and times apart or convert them. */
+/** Functions that take dates and times apart or convert them. */
 public final class TemporalFunctions {
     private static final long DAYS_BEFORE_1970 = 719_528;
     private static final BigDecimal MAX_UNIX_TIME = BigDecimal.valueOf(32_536_771_199L);
@@ -56,25 +59,13 @@ public final class TemporalFunctions {
     }
 
     static void registerAll(FunctionRegistry registry) {
-        registry.define(
-                "NOW,CURRENT_TIMESTAMP,LOCALTIME,LOCALTIMESTAMP,UTC_TIMESTAMP",
-                0,
-                1,
-                call -> bindClock(call, TypeKind.DATETIME, EvaluationContext::getStartTime));
-        registry.define(
-                "SYSDATE",
-                0,
-                1,
-                call -> bindClock(call, TypeKind.DATETIME, _ -> Instant.now()).markVolatile());
-        registry.define(
-                "CURDATE,CURRENT_DATE,UTC_DATE",
-                0,
-                call -> bindClock(call, TypeKind.DATE, EvaluationContext::getStartTime));
-        registry.define(
-                "CURTIME,CURRENT_TIME,UTC_TIME",
-                0,
-                1,
-                call -> bindClock(call, TypeKind.TIME, EvaluationContext::getStartTime));
+        registerConversions(registry);
+        registerTimeZoneFunctions(registry);
+        registerFormats(registry);
+        registerFields(registry);
+    }
+
+    private static void registerConversions(FunctionRegistry registry) {
         registry.define("DATE", 1, call -> Casts.bindCast(call.getArgument(0), ColumnType.DATE));
         registry.define("TIME", 1, call -> Casts.bindCast(call.getArgument(0), createType(call, TypeKind.TIME)));
         registry.define(
@@ -113,8 +104,11 @@ public final class TemporalFunctions {
                 1,
                 call -> call.bindFunction(
                         createType(call, TypeKind.TIME),
-                        arguments -> Conversions.clampTime(toDuration(arguments.getDecimal(0)), arguments.context()),
+                        arguments -> ResultLimits.clampTime(toDuration(arguments.getDecimal(0)), arguments.context()),
                         DECIMAL));
+    }
+
+    private static void registerTimeZoneFunctions(FunctionRegistry registry) {
         registry.define("UNIX_TIMESTAMP", 0, 1, TemporalFunctions::bindUnixTimestamp);
         registry.define(
                 "FROM_UNIXTIME",
@@ -132,6 +126,9 @@ public final class TemporalFunctions {
                         TemporalFunctions::convertTimeZone,
                         DATETIME,
                         BYTES));
+    }
+
+    private static void registerFormats(FunctionRegistry registry) {
         registry.define(
                 "DATE_FORMAT",
                 2,
@@ -149,7 +146,6 @@ public final class TemporalFunctions {
                 1,
                 call -> call.bindStringFunction(
                         arguments -> DateFormats.formatDateTime(arguments.getDateTime(0), "%M"), DATETIME));
-        registerFields(registry);
     }
 
     private static void registerFields(FunctionRegistry registry) {
@@ -223,32 +219,6 @@ public final class TemporalFunctions {
                         .orElseThrow());
     }
 
-    private static Expression bindClock(FunctionCall call, TypeKind kind, Function<EvaluationContext, Instant> clock) {
-        if (!((call.arguments().isEmpty() ? (Object) 0L : call.findLiteral(0)) instanceof Long scale) || scale < 0) {
-            throw new SqlException(
-                    ErrorCode.PARSE_ERROR,
-                    "You have an error in your SQL syntax: the precision of " + call.getName()
-                            + " must be an integer literal");
-        }
-        if (scale > ColumnType.MAX_TEMPORAL_SCALE) {
-            throw new SqlException(
-                    ErrorCode.PRECISION_TOO_BIG,
-                    "Too-big precision " + scale + " specified for '" + call.getName() + "'. Maximum is 6.");
-        }
-        boolean utc = call.getName().startsWith("UTC_");
-
-        return call.createResult(ColumnType.of(kind, 0, scale.intValue()), (_, context) -> {
-            LocalDateTime truncated = LocalDateTime.ofInstant(
-                    Temporals.truncateInstant(clock.apply(context), scale.intValue()),
-                    utc ? ZoneOffset.UTC : context.getTimeZone());
-            return switch (kind) {
-                case DATE -> truncated.toLocalDate();
-                case TIME -> Duration.ofNanos(truncated.toLocalTime().toNanoOfDay());
-                default -> truncated;
-            };
-        });
-    }
-
     private static Expression bindUnixTimestamp(FunctionCall call) {
         if (call.arguments().isEmpty()) {
             return call.createResult(
@@ -265,7 +235,7 @@ public final class TemporalFunctions {
                             : (Instant) value;
                     BigDecimal seconds = BigDecimal.valueOf(
                             ChronoUnit.MICROS.between(Instant.EPOCH, instant), ColumnType.MAX_TEMPORAL_SCALE);
-                    return Arithmetic.fitExactResult(
+                    return ResultLimits.fitExactResult(
                             isUnixTime(seconds) ? seconds : BigDecimal.ZERO, type, call.getName());
                 })
                 .mapEvaluator(Evaluator.UnixTime::new);
@@ -312,7 +282,7 @@ public final class TemporalFunctions {
                     Duration start = parseElapsedTime(arguments.getString(1), hasDate.test(right));
                     return end == null || start == null
                             ? null
-                            : Conversions.clampTime(end.minus(start), arguments.context());
+                            : ResultLimits.clampTime(end.minus(start), arguments.context());
                 },
                 BYTES);
     }

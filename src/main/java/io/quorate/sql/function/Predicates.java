@@ -1,7 +1,14 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
+import io.quorate.sql.expression.Comparison;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.KeySet;
+import io.quorate.sql.expression.SortKeys;
+import io.quorate.sql.expression.Types;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

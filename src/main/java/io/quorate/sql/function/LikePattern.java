@@ -1,4 +1,4 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

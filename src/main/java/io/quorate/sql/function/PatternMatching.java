@@ -1,4 +1,4 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
@@ -6,6 +6,9 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.SqlLimits;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.expression.Expression;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;

@@ -1,10 +1,10 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
-import static io.quorate.sql.expression.ArgumentType.BYTES;
-import static io.quorate.sql.expression.ArgumentType.DATETIME;
-import static io.quorate.sql.expression.ArgumentType.DECIMAL;
-import static io.quorate.sql.expression.ArgumentType.INTEGER;
-import static io.quorate.sql.expression.ArgumentType.TIME;
+import static io.quorate.sql.function.ArgumentType.BYTES;
+import static io.quorate.sql.function.ArgumentType.DATETIME;
+import static io.quorate.sql.function.ArgumentType.DECIMAL;
+import static io.quorate.sql.function.ArgumentType.INTEGER;
+import static io.quorate.sql.function.ArgumentType.TIME;
 
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
@@ -13,6 +13,12 @@ import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.expression.Casts;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ResultLimits;
+import io.quorate.sql.expression.Types;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -81,20 +87,6 @@ final class Intervals {
                         .mapValue(ColumnType.BIGINT, (value, _) -> Math.abs((Long) value)));
     }
 
-    /** Returns {@code dateTime}, or null with MySQL's warning if its year is out of range. */
-    static @Nullable LocalDateTime checkDateRange(LocalDateTime dateTime, EvaluationContext context) {
-        if (dateTime.getYear() >= 0 && dateTime.getYear() <= Temporals.MAX_YEAR) {
-            return dateTime;
-        }
-        reportOverflow(context);
-        return null;
-    }
-
-    private static void reportOverflow(EvaluationContext context) {
-        context.reportInvalidData(
-                new SqlException(ErrorCode.DATETIME_OVERFLOW, "Datetime function: datetime field overflow"));
-    }
-
     private static Unit parseUnit(String name) {
         return Arrays.stream(Unit.values())
                 .filter(unit -> unit.name().equals(name))
@@ -154,7 +146,7 @@ final class Intervals {
         LocalDateTime sum = addInterval(origin.plus(arguments.getTime(0)), arguments, fields, sign);
         Duration time = sum == null ? null : Duration.between(origin, sum);
         if (time != null && time.abs().compareTo(Temporals.MAX_TIME) > 0) {
-            reportOverflow(arguments.context());
+            ResultLimits.reportDateOverflow(arguments.context());
             return null;
         }
         return time;
@@ -184,9 +176,9 @@ final class Intervals {
                 default ->
                     operand.plus(sign * arguments.getLong(1), fields.getFirst().toTemporalUnit());
             };
-            return checkDateRange(sum, arguments.context());
+            return ResultLimits.checkDateRange(sum, arguments.context());
         } catch (DateTimeException | ArithmeticException | NumberFormatException overflow) {
-            reportOverflow(arguments.context());
+            ResultLimits.reportDateOverflow(arguments.context());
             return null;
         }
     }

@@ -1,8 +1,15 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
+import io.quorate.sql.expression.Comparison;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.SortKeys;
+import io.quorate.sql.expression.Types;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;

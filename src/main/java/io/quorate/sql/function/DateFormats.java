@@ -1,4 +1,4 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import java.time.DayOfWeek;
 import java.time.LocalDateTime;

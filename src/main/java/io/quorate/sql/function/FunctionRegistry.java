@@ -1,7 +1,8 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.sql.expression.Expression;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,7 +23,9 @@ final class FunctionRegistry {
         ConditionalFunctions.registerAll(this);
         NumericFunctions.registerAll(this);
         StringFunctions.registerAll(this);
+        StringSearchFunctions.registerAll(this);
         EncodingFunctions.registerAll(this);
+        ClockFunctions.registerAll(this);
         TemporalFunctions.registerAll(this);
         Intervals.registerAll(this);
         SessionFunctions.registerAll(this);

@@ -1,10 +1,14 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Numbers;
+import io.quorate.sql.expression.Coercibility;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.SessionAccess;
+import io.quorate.sql.expression.Types;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Locale;
@@ -53,6 +57,10 @@ final class SessionFunctions {
                 1,
                 call -> call.bindFunction(ColumnType.BIGINT, SessionFunctions::sleep, ArgumentType.DOUBLE)
                         .markVolatile());
+        registerLockFunctions(registry);
+    }
+
+    private static void registerLockFunctions(FunctionRegistry registry) {
         defineLockFunction(
                 registry,
                 "GET_LOCK",

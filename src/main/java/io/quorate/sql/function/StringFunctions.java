@@ -1,26 +1,22 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
-import static io.quorate.sql.expression.ArgumentType.INTEGER;
-import static io.quorate.sql.expression.ArgumentType.STRING;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.quorate.sql.function.ArgumentType.INTEGER;
+import static io.quorate.sql.function.ArgumentType.STRING;
 
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
-import io.quorate.schema.SqlException;
-import io.quorate.schema.collation.CollationKeys;
 import io.quorate.schema.value.Binary;
-import io.quorate.schema.value.Text;
-import io.quorate.sql.SqlLimits;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ResultLimits;
+import io.quorate.sql.expression.Types;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import java.util.function.ToIntBiFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions on the characters of strings. */
@@ -71,7 +67,11 @@ final class StringFunctions {
                 3,
                 call -> call.bindStringFunction(arguments -> padString(arguments, false), STRING, INTEGER, STRING));
         registerSubstrings(registry);
-        registerMeasurements(registry);
+        registry.define(
+                "CHAR_LENGTH,CHARACTER_LENGTH",
+                1,
+                call -> call.bindFunction(
+                        ColumnType.BIGINT, arguments -> countCharacters(arguments.getString(0)), STRING));
     }
 
     private static void registerSubstrings(FunctionRegistry registry) {
@@ -108,27 +108,8 @@ final class StringFunctions {
                         arguments -> trimString(arguments.getString(0), " ", "TRAILING"), STRING));
     }
 
-    private static void registerMeasurements(FunctionRegistry registry) {
-        registry.define(
-                "CHAR_LENGTH,CHARACTER_LENGTH",
-                1,
-                call -> call.bindFunction(
-                        ColumnType.BIGINT, arguments -> countCharacters(arguments.getString(0)), STRING));
-        registry.define("LOCATE", 2, 3, call -> bindLocate(call, 1));
-        registry.define("INSTR", 2, call -> bindLocate(call, 0));
-        registry.define(
-                "STRCMP",
-                2,
-                call -> bindSearch(
-                        call,
-                        (arguments, order) ->
-                                Integer.signum(order.compare(arguments.getString(0), arguments.getString(1)))));
-        registry.define("FIND_IN_SET", 2, call -> bindSearch(call, StringFunctions::findInSet));
-        registry.define("FIELD", 2, FunctionRegistry.UNLIMITED, StringFunctions::bindField);
-    }
-
     /** Returns at most {@code count} characters from the zero-based {@code start}. */
-    static String getSubstring(String text, long start, long count) {
+    private static String getSubstring(String text, long start, long count) {
         int length = countCharacters(text);
         if (start < 0 || start >= length || count <= 0) {
             return "";
@@ -184,7 +165,7 @@ final class StringFunctions {
         for (Object string : strings) {
             length += Conversions.getBytes(string).length;
         }
-        if (!FunctionCall.checkResultLength(length, context)) {
+        if (!ResultLimits.checkResultLength(length, context)) {
             return null;
         }
         ByteBuffer output = ByteBuffer.allocate((int) length);
@@ -243,14 +224,14 @@ final class StringFunctions {
             return text;
         }
         long occurrenceCount = ((long) text.length() - text.replace(target, "").length()) / target.length();
-        return FunctionCall.checkResultLength(occurrenceCount * replacement.length(), arguments.context())
+        return ResultLimits.checkResultLength(occurrenceCount * replacement.length(), arguments.context())
                 ? text.replace(target, replacement)
                 : null;
     }
 
     private static @Nullable String repeatString(String text, int count, Arguments arguments) {
         int repetitions = Math.max(count, 0);
-        return FunctionCall.checkResultLength((long) text.length() * repetitions, arguments.context())
+        return ResultLimits.checkResultLength((long) text.length() * repetitions, arguments.context())
                 ? text.repeat(repetitions)
                 : null;
     }
@@ -287,96 +268,5 @@ final class StringFunctions {
             end -= affix.length();
         }
         return text.substring(start, end);
-    }
-
-    private static Expression bindSearch(FunctionCall call, ToIntBiFunction<Arguments, Comparator<String>> search) {
-        if (call.getName().equals("STRCMP")
-                && !call.arguments().stream().map(Expression::type).allMatch(Types::isStringLike)) {
-            throw SqlException.unsupported("STRCMP of values other than strings without CAST");
-        }
-        Collation collation = call.mergeCollations(call.arguments().subList(0, 2));
-        CollationKeys keys = CollationKeys.of(collation);
-        Comparator<String> order = (left, right) -> keys.compare(left.getBytes(UTF_8), right.getBytes(UTF_8));
-        return call.bindFunction(
-                ColumnType.BIGINT, arguments -> search.applyAsInt(arguments, order), STRING, STRING, INTEGER);
-    }
-
-    private static Expression bindLocate(FunctionCall call, int textIndex) {
-        Collation collation = call.mergeCollations(call.arguments());
-        return call.bindFunction(
-                ColumnType.BIGINT,
-                arguments -> locateSubstring(arguments, textIndex, collation),
-                STRING,
-                STRING,
-                INTEGER);
-    }
-
-    /** As in MySQL, a match has as many bytes as the target, whatever else the collation finds equal to it. */
-    private static int locateSubstring(Arguments arguments, int textIndex, Collation collation) {
-        CharacterSet characterSet = collation.getCharacterSet();
-        CollationKeys keys = CollationKeys.of(collation);
-        byte[] text = characterSet.encodeText(new Text(arguments.getBytes(textIndex)));
-        byte[] target = arguments.getBytes(1 - textIndex);
-        int targetLength = characterSet.encodeText(new Text(target)).length;
-        int firstPosition = arguments.getCount() == 2 ? 1 : arguments.getInt(2);
-        IntPredicate isBoundary = offset ->
-                offset == text.length || characterSet.getMaxBytesPerCharacter() == 1 || (text[offset] & 0xC0) != 0x80;
-        int position = 0;
-        for (int start = 0; firstPosition > 0 && start <= text.length - targetLength; start++) {
-            arguments.context().recordWork(targetLength / SqlLimits.BYTES_PER_WORK_UNIT);
-            int end = start + targetLength;
-            // The UCA collations ignore an incomplete last character.
-            while (collation.usesUnicodeAlgorithm() && end > start && !isBoundary.test(end)) {
-                end--;
-            }
-            if (isBoundary.test(start)
-                    && ++position >= firstPosition
-                    && isBoundary.test(end)
-                    && keys.isEqualWithoutPadding(
-                            characterSet
-                                    .decodeText(Arrays.copyOfRange(text, start, end))
-                                    .bytes(),
-                            target)) {
-                return position;
-            }
-        }
-        return 0;
-    }
-
-    private static int findInSet(Arguments arguments, Comparator<String> order) {
-        String target = arguments.getString(0);
-        String[] members = arguments.getString(1).isEmpty()
-                ? new String[0]
-                : arguments.getString(1).split(",", -1);
-        // The comma makes trailing spaces significant, as they are in MySQL.
-        return 1
-                + IntStream.range(0, members.length)
-                        .filter(index -> order.compare(members[index] + ",", target + ",") == 0)
-                        .findFirst()
-                        .orElse(-1);
-    }
-
-    private static Expression bindField(FunctionCall call) {
-        // MySQL compares strings in the collation of the first one.
-        Collation collation = call.getArgument(0).type().collation();
-        boolean comparesStrings =
-                call.arguments().stream().map(Expression::type).allMatch(Types::isStringLike);
-        Expression[] keys = Predicates.createKeys(
-                call.arguments().stream()
-                        .map(argument -> comparesStrings
-                                ? Conversions.toStringOf(argument, collation)
-                                : Conversions.toNumber(argument))
-                        .toList(),
-                call.getName());
-        return call.createResult(ColumnType.BIGINT, (row, context) -> {
-                    Object target = keys[0].evaluate(row, context);
-                    for (int i = 1; target != null && i < keys.length; i++) {
-                        if (SortKeys.compareKeys(target, keys[i].evaluate(row, context)) == 0) {
-                            return (long) i;
-                        }
-                    }
-                    return 0L;
-                })
-                .withNullable(false);
     }
 }

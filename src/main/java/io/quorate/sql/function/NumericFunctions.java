@@ -1,10 +1,17 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Numbers;
+import io.quorate.sql.expression.Casts;
+import io.quorate.sql.expression.Coercibility;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ResultLimits;
+import io.quorate.sql.expression.Types;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -53,17 +60,23 @@ final class NumericFunctions {
                         ColumnType.BIGINT,
                         arguments -> (long) Math.signum(arguments.getDouble(0)),
                         ArgumentType.DOUBLE));
+        registerFloatingPointFunctions(registry);
+        registerBitOperators(registry);
+    }
+
+    private static void registerFloatingPointFunctions(FunctionRegistry registry) {
         registry.define(
                 "POW,POWER",
                 2,
                 call -> bindDouble(
                         call,
-                        arguments -> Arithmetic.checkFinite(
+                        arguments -> ResultLimits.checkFinite(
                                 Math.pow(arguments.getDouble(0), arguments.getDouble(1)), "POW")));
         registry.define(
                 "EXP",
                 1,
-                call -> bindDouble(call, arguments -> Arithmetic.checkFinite(Math.exp(arguments.getDouble(0)), "EXP")));
+                call -> bindDouble(
+                        call, arguments -> ResultLimits.checkFinite(Math.exp(arguments.getDouble(0)), "EXP")));
         registry.define(
                 "SQRT",
                 1,
@@ -73,7 +86,6 @@ final class NumericFunctions {
         registry.define("LOG", 1, 2, call -> bindLogarithm(call, Math::log));
         registry.define("LOG10", 1, call -> bindLogarithm(call, Math::log10));
         registry.define("RAND", 0, 1, NumericFunctions::bindRandom);
-        registerBitOperators(registry);
     }
 
     private static void registerBitOperators(FunctionRegistry registry) {
@@ -180,7 +192,7 @@ final class NumericFunctions {
         ColumnType type = exactResultType.apply(operand.type());
         return operand.mapValue(
                 type,
-                (value, _) -> Arithmetic.fitExactResult(
+                (value, _) -> ResultLimits.fitExactResult(
                         onExact.apply(Numbers.toDecimal((Number) value)), type, call.getName()));
     }
 
@@ -205,7 +217,7 @@ final class NumericFunctions {
                         Types.getIntegerDigits(operandType) + (mode == RoundingMode.DOWN ? 0 : 1), scale);
         return call.bindFunction(
                 type,
-                arguments -> Arithmetic.fitExactResult(
+                arguments -> ResultLimits.fitExactResult(
                         arguments.getDecimal(0).setScale(Math.min(digits.applyAsInt(arguments), scale), mode),
                         type,
                         call.getName()),
@@ -216,7 +228,7 @@ final class NumericFunctions {
     private static double roundDouble(double value, int digits, DoubleUnaryOperator roundToInteger) {
         double factor = Math.pow(10, Math.abs(digits));
         if (digits < 0) {
-            return Arithmetic.checkFinite(roundToInteger.applyAsDouble(value / factor) * factor, "ROUND");
+            return ResultLimits.checkFinite(roundToInteger.applyAsDouble(value / factor) * factor, "ROUND");
         }
         return Double.isFinite(value * factor) ? roundToInteger.applyAsDouble(value * factor) / factor : value;
     }

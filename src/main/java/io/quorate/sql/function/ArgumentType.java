@@ -1,4 +1,4 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 /** The conversion that a function applies to an argument. */
 enum ArgumentType {

@@ -1,7 +1,8 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
+import io.quorate.sql.expression.Expression;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

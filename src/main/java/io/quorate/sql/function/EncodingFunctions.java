@@ -1,7 +1,7 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
-import static io.quorate.sql.expression.ArgumentType.BYTES;
-import static io.quorate.sql.expression.ArgumentType.INTEGER;
+import static io.quorate.sql.function.ArgumentType.BYTES;
+import static io.quorate.sql.function.ArgumentType.INTEGER;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
@@ -10,6 +10,9 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Uuids;
 import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.expression.Coercibility;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.Types;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
@@ -67,6 +70,10 @@ final class EncodingFunctions {
                 call -> bindEncoder(call, Base64.getMimeEncoder(76, new byte[] {'\n'})::encodeToString));
         registry.define(
                 "FROM_BASE64", 1, call -> call.bindFunction(BYTE_STRING, EncodingFunctions::parseBase64, BYTES));
+        registerDigestsAndUuids(registry);
+    }
+
+    private static void registerDigestsAndUuids(FunctionRegistry registry) {
         registry.define("MD5", 1, call -> bindEncoder(call, bytes -> computeDigest("MD5", bytes)));
         registry.define("SHA,SHA1", 1, call -> bindEncoder(call, bytes -> computeDigest("SHA-1", bytes)));
         registry.define(

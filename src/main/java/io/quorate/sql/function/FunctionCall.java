@@ -1,14 +1,19 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
-import io.quorate.schema.ErrorCode;
-import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
-import io.quorate.sql.SqlLimits;
+import io.quorate.sql.expression.Binding;
+import io.quorate.sql.expression.CollationRules;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ResultLimits;
+import io.quorate.sql.expression.Types;
 import io.quorate.sql.syntax.Node;
 import java.util.Arrays;
 import java.util.List;
@@ -132,19 +137,6 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
         });
     }
 
-    /** Returns whether a string of {@code length} bytes may be built, and otherwise adds MySQL's warning. */
-    static boolean checkResultLength(long length, EvaluationContext context) {
-        if (length > SqlLimits.MAX_STRING_BYTES) {
-            context.reportInvalidData(new SqlException(
-                    ErrorCode.RESULT_EXCEEDS_PACKET_SIZE,
-                    "Result of a string function was larger than " + SqlLimits.MAX_STRING_BYTES
-                            + " bytes - truncated"));
-            return false;
-        }
-        context.recordWork((int) (length / SqlLimits.BYTES_PER_WORK_UNIT));
-        return true;
-    }
-
     private Collation findCollation(ArgumentType[] signature) {
         return mergeCollations(IntStream.range(0, arguments.size())
                 .filter(index -> getArgumentType(signature, index) == ArgumentType.STRING)
@@ -176,7 +168,9 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
             case String value ->
                 convertResult(value.getBytes(collation == Collation.BINARY ? ISO_8859_1 : UTF_8), collation, context);
             case byte[] value ->
-                checkResultLength(value.length, context) ? Conversions.createString(value, collation) : null;
+                ResultLimits.checkResultLength(value.length, context)
+                        ? Conversions.createString(value, collation)
+                        : null;
             case null, default -> result;
         };
     }

@@ -1,10 +1,15 @@
-package io.quorate.sql.expression;
+package io.quorate.sql.function;
 
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Numbers;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ResultLimits;
+import io.quorate.sql.expression.Types;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -18,11 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class Arithmetic {
     /** MySQL's default {@code div_precision_increment}. */
     public static final int DIVISION_SCALE_INCREMENT = 4;
-
-    /** MySQL computes decimals in groups of this many digits. */
-    static final int DIGIT_GROUP_SIZE = 9;
-
-    private static final int MAX_INTERMEDIATE_DIGITS = 81;
 
     @FunctionalInterface
     private interface Operation {
@@ -65,9 +65,10 @@ public final class Arithmetic {
         int dividendScale = Math.max(dividend.scale(), 0);
         int divisorScale = Math.max(divisor.scale(), 0);
         int groupCount = Math.max(
-                Math.ceilDiv(dividendScale, DIGIT_GROUP_SIZE) + Math.ceilDiv(divisorScale, DIGIT_GROUP_SIZE),
-                Math.ceilDiv(dividendScale + divisorScale + DIVISION_SCALE_INCREMENT, DIGIT_GROUP_SIZE));
-        return dividend.divide(divisor, groupCount * DIGIT_GROUP_SIZE, RoundingMode.DOWN);
+                Math.ceilDiv(dividendScale, Types.DIGIT_GROUP_SIZE)
+                        + Math.ceilDiv(divisorScale, Types.DIGIT_GROUP_SIZE),
+                Math.ceilDiv(dividendScale + divisorScale + DIVISION_SCALE_INCREMENT, Types.DIGIT_GROUP_SIZE));
+        return dividend.divide(divisor, groupCount * Types.DIGIT_GROUP_SIZE, RoundingMode.DOWN);
     }
 
     private static Expression bindOperator(
@@ -80,9 +81,9 @@ public final class Arithmetic {
         Expression right = Conversions.toNumber(call.getArgument(1));
         ColumnType type = findResultType(name, left.type(), right.type());
         Operation general = type.kind() == TypeKind.DOUBLE
-                ? (first, second, _) ->
-                        checkFinite(onDoubles.applyAsDouble(first.doubleValue(), second.doubleValue()), name)
-                : (first, second, _) -> fitExactResult(
+                ? (first, second, _) -> ResultLimits.checkFinite(
+                        onDoubles.applyAsDouble(first.doubleValue(), second.doubleValue()), name)
+                : (first, second, _) -> ResultLimits.fitExactResult(
                         onDecimals.apply(Numbers.toDecimal(first), Numbers.toDecimal(second)), type, name);
         Operation operation =
                 type.kind().isInteger() ? createIntegerOperation(onIntegers, type.unsigned(), general) : general;
@@ -166,36 +167,7 @@ public final class Arithmetic {
                 type,
                 (value, _) -> value instanceof Long integer && integer != Long.MIN_VALUE && !exceedsBigint
                         ? (Object) (-integer)
-                        : fitExactResult(Numbers.toDecimal((Number) value).negate(), type, "-"));
-    }
-
-    /** Returns {@code result} in the representation of an integer or decimal type, or throws error 1690. */
-    static Object fitExactResult(BigDecimal result, ColumnType type, String operation) {
-        if (type.kind() == TypeKind.DECIMAL) {
-            if (result.precision() - result.scale() > ColumnType.MAX_DECIMAL_PRECISION
-                    || (type.unsigned() && result.signum() < 0)) {
-                throw createRangeError("DECIMAL", operation);
-            }
-            return result.setScale(Math.clamp(result.scale(), 0, MAX_INTERMEDIATE_DIGITS), RoundingMode.DOWN);
-        }
-        BigInteger integer = result.toBigInteger();
-        if (type.unsigned()
-                ? (integer.signum() < 0 || integer.bitLength() > Long.SIZE)
-                : integer.bitLength() >= Long.SIZE) {
-            throw createRangeError(type.unsigned() ? "BIGINT UNSIGNED" : "BIGINT", operation);
-        }
-        return Numbers.narrowInteger(integer);
-    }
-
-    public static double checkFinite(double result, String operation) {
-        if (!Double.isFinite(result)) {
-            throw createRangeError("DOUBLE", operation);
-        }
-        return result;
-    }
-
-    private static SqlException createRangeError(String typeName, String operation) {
-        return new SqlException(
-                ErrorCode.EXPRESSION_OUT_OF_RANGE, typeName + " value is out of range in '" + operation + "'");
+                        : ResultLimits.fitExactResult(
+                                Numbers.toDecimal((Number) value).negate(), type, "-"));
     }
 }

@@ -1,0 +1,67 @@
+package io.quorate.sql.function;
+
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Temporals;
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.expression.Expression;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.function.Function;
+
+/** Functions that return the current date or time. */
+final class ClockFunctions {
+    private ClockFunctions() {}
+
+    static void registerAll(FunctionRegistry registry) {
+        registry.define(
+                "NOW,CURRENT_TIMESTAMP,LOCALTIME,LOCALTIMESTAMP,UTC_TIMESTAMP",
+                0,
+                1,
+                call -> bindClock(call, TypeKind.DATETIME, EvaluationContext::getStartTime));
+        registry.define(
+                "SYSDATE",
+                0,
+                1,
+                call -> bindClock(call, TypeKind.DATETIME, _ -> Instant.now()).markVolatile());
+        registry.define(
+                "CURDATE,CURRENT_DATE,UTC_DATE",
+                0,
+                call -> bindClock(call, TypeKind.DATE, EvaluationContext::getStartTime));
+        registry.define(
+                "CURTIME,CURRENT_TIME,UTC_TIME",
+                0,
+                1,
+                call -> bindClock(call, TypeKind.TIME, EvaluationContext::getStartTime));
+    }
+
+    private static Expression bindClock(FunctionCall call, TypeKind kind, Function<EvaluationContext, Instant> clock) {
+        if (!((call.arguments().isEmpty() ? (Object) 0L : call.findLiteral(0)) instanceof Long scale) || scale < 0) {
+            throw new SqlException(
+                    ErrorCode.PARSE_ERROR,
+                    "You have an error in your SQL syntax: the precision of " + call.getName()
+                            + " must be an integer literal");
+        }
+        if (scale > ColumnType.MAX_TEMPORAL_SCALE) {
+            throw new SqlException(
+                    ErrorCode.PRECISION_TOO_BIG,
+                    "Too-big precision " + scale + " specified for '" + call.getName() + "'. Maximum is 6.");
+        }
+        boolean utc = call.getName().startsWith("UTC_");
+
+        return call.createResult(ColumnType.of(kind, 0, scale.intValue()), (_, context) -> {
+            LocalDateTime truncated = LocalDateTime.ofInstant(
+                    Temporals.truncateInstant(clock.apply(context), scale.intValue()),
+                    utc ? ZoneOffset.UTC : context.getTimeZone());
+            return switch (kind) {
+                case DATE -> truncated.toLocalDate();
+                case TIME -> Duration.ofNanos(truncated.toLocalTime().toNanoOfDay());
+                default -> truncated;
+            };
+        });
+    }
+}

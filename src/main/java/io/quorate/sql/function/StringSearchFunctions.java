@@ -1,0 +1,133 @@
+package io.quorate.sql.function;
+
+import static io.quorate.sql.function.ArgumentType.INTEGER;
+import static io.quorate.sql.function.ArgumentType.STRING;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.collation.CollationKeys;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.SqlLimits;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.SortKeys;
+import io.quorate.sql.expression.Types;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntBiFunction;
+import java.util.stream.IntStream;
+
+/** Functions that compare strings, or find one in others, under a collation. */
+final class StringSearchFunctions {
+    private StringSearchFunctions() {}
+
+    static void registerAll(FunctionRegistry registry) {
+
+        registry.define("LOCATE", 2, 3, call -> bindLocate(call, 1));
+        registry.define("INSTR", 2, call -> bindLocate(call, 0));
+        registry.define(
+                "STRCMP",
+                2,
+                call -> bindSearch(
+                        call,
+                        (arguments, order) ->
+                                Integer.signum(order.compare(arguments.getString(0), arguments.getString(1)))));
+        registry.define("FIND_IN_SET", 2, call -> bindSearch(call, StringSearchFunctions::findInSet));
+        registry.define("FIELD", 2, FunctionRegistry.UNLIMITED, StringSearchFunctions::bindField);
+    }
+
+    private static Expression bindSearch(FunctionCall call, ToIntBiFunction<Arguments, Comparator<String>> search) {
+        if (call.getName().equals("STRCMP")
+                && !call.arguments().stream().map(Expression::type).allMatch(Types::isStringLike)) {
+            throw SqlException.unsupported("STRCMP of values other than strings without CAST");
+        }
+        Collation collation = call.mergeCollations(call.arguments().subList(0, 2));
+        CollationKeys keys = CollationKeys.of(collation);
+        Comparator<String> order = (left, right) -> keys.compare(left.getBytes(UTF_8), right.getBytes(UTF_8));
+        return call.bindFunction(
+                ColumnType.BIGINT, arguments -> search.applyAsInt(arguments, order), STRING, STRING, INTEGER);
+    }
+
+    private static Expression bindLocate(FunctionCall call, int textIndex) {
+        Collation collation = call.mergeCollations(call.arguments());
+        return call.bindFunction(
+                ColumnType.BIGINT,
+                arguments -> locateSubstring(arguments, textIndex, collation),
+                STRING,
+                STRING,
+                INTEGER);
+    }
+
+    /** As in MySQL, a match has as many bytes as the target, whatever else the collation finds equal to it. */
+    private static int locateSubstring(Arguments arguments, int textIndex, Collation collation) {
+        CharacterSet characterSet = collation.getCharacterSet();
+        CollationKeys keys = CollationKeys.of(collation);
+        byte[] text = characterSet.encodeText(new Text(arguments.getBytes(textIndex)));
+        byte[] target = arguments.getBytes(1 - textIndex);
+        int targetLength = characterSet.encodeText(new Text(target)).length;
+        int firstPosition = arguments.getCount() == 2 ? 1 : arguments.getInt(2);
+        IntPredicate isBoundary = offset ->
+                offset == text.length || characterSet.getMaxBytesPerCharacter() == 1 || (text[offset] & 0xC0) != 0x80;
+        int position = 0;
+        for (int start = 0; firstPosition > 0 && start <= text.length - targetLength; start++) {
+            arguments.context().recordWork(targetLength / SqlLimits.BYTES_PER_WORK_UNIT);
+            int end = start + targetLength;
+            // The UCA collations ignore an incomplete last character.
+            while (collation.usesUnicodeAlgorithm() && end > start && !isBoundary.test(end)) {
+                end--;
+            }
+            if (isBoundary.test(start)
+                    && ++position >= firstPosition
+                    && isBoundary.test(end)
+                    && keys.isEqualWithoutPadding(
+                            characterSet
+                                    .decodeText(Arrays.copyOfRange(text, start, end))
+                                    .bytes(),
+                            target)) {
+                return position;
+            }
+        }
+        return 0;
+    }
+
+    private static int findInSet(Arguments arguments, Comparator<String> order) {
+        String target = arguments.getString(0);
+        String[] members = arguments.getString(1).isEmpty()
+                ? new String[0]
+                : arguments.getString(1).split(",", -1);
+        // The comma makes trailing spaces significant, as they are in MySQL.
+        return 1
+                + IntStream.range(0, members.length)
+                        .filter(index -> order.compare(members[index] + ",", target + ",") == 0)
+                        .findFirst()
+                        .orElse(-1);
+    }
+
+    private static Expression bindField(FunctionCall call) {
+        // MySQL compares strings in the collation of the first one.
+        Collation collation = call.getArgument(0).type().collation();
+        boolean comparesStrings =
+                call.arguments().stream().map(Expression::type).allMatch(Types::isStringLike);
+        Expression[] keys = Predicates.createKeys(
+                call.arguments().stream()
+                        .map(argument -> comparesStrings
+                                ? Conversions.toStringOf(argument, collation)
+                                : Conversions.toNumber(argument))
+                        .toList(),
+                call.getName());
+        return call.createResult(ColumnType.BIGINT, (row, context) -> {
+                    Object target = keys[0].evaluate(row, context);
+                    for (int i = 1; target != null && i < keys.length; i++) {
+                        if (SortKeys.compareKeys(target, keys[i].evaluate(row, context)) == 0) {
+                            return (long) i;
+                        }
+                    }
+                    return 0L;
+                })
+                .withNullable(false);
+    }
+}
