@@ -15,3 +15,7 @@
 | `LOCK TABLES ... READ` blocked no writer, and a session could use tables that it had not locked | Independent comparison with MySQL |
 | `IF` and `CASE` lacked trailing zeros under `DISTINCT`, `GROUP BY` and `GROUP_CONCAT` | Independent comparison with MySQL |
 | `mysqldump` 8.4 failed, because it calls `JSON_EXTRACT` on `COLUMN_STATISTICS` | `MysqldumpIT` with the 8.4 client |
+| `UPDATE`, `DELETE` and locking reads matched no row if `IN` lists on a composite primary key had over 100,000 combinations: key prefixes were looked up as whole keys | Review; now `AccessPathTest` |
+| `SELECT s, MAX(d) ... WHERE s = 'x'` returned NULL for `s` if every `d` was NULL | The same |
+| Grouping in index order counted the memory of finished groups, and failed with error 1038 | Review; now `SessionTest` |
+| Savepoints, aliases, warning messages and one system variable had no size limit | The same |

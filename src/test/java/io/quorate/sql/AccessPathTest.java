@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,23 @@ class AccessPathTest extends EngineTestBase {
                     "SET @examined = 0", "SELECT * FROM skewed WHERE (@examined := @examined + 1) AND " + predicate);
             assertThat(first.execute("SELECT @examined")).as(predicate).isEqualTo("1");
         }
+    }
+
+    @Test
+    void locksRowsWhenPrimaryKeyHasTooManyCombinationsToEnumerate() {
+        String values = IntStream.range(0, 400).mapToObj(Integer::toString).collect(Collectors.joining(",", "(", ")"));
+        String predicate = " WHERE a IN " + values + " AND b IN " + values;
+        first.executeAll("INSERT INTO k (a, b) VALUES (1, 2), (3, 4), (3, 400)");
+        assertThat(first.execute("SELECT a, b FROM k" + predicate + " FOR UPDATE"))
+                .isEqualTo("1|2; 3|4");
+        assertThat(first.execute("UPDATE k SET d = 1" + predicate)).isEqualTo("ok 2");
+        assertThat(first.execute("DELETE FROM k" + predicate)).isEqualTo("ok 2");
+    }
+
+    @Test
+    void returnsDeterminedColumnWithExtremumOfOnlyNullValues() {
+        first.executeAll("INSERT INTO k (a, b, s) VALUES (1, 2, 'x')");
+        assertThat(first.execute("SELECT s, MAX(d) FROM k WHERE s = 'x'")).isEqualTo("x|NULL");
     }
 
     private static String generateWrite(Random random) {

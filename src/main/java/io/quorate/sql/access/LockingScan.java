@@ -46,8 +46,10 @@ public final class LockingScan {
     }
 
     public List<LockedRow> lockRows() {
-        if (path.isPrimaryLookup()) {
-            lockPrimaryKeys();
+        List<KeyRange> ranges = path.isPrimaryLookup() ? path.buildRanges(context) : null;
+        // A lookup with too many combinations of values has ranges of key prefixes instead of whole keys.
+        if (ranges != null && ranges.stream().allMatch(KeyRange::unique)) {
+            lockPrimaryKeys(ranges);
         } else if (maxRowCount > 0) {
             writes.awaitAcknowledgedWrites();
             while (!tryScan()) {
@@ -60,8 +62,8 @@ public final class LockingScan {
         return rows;
     }
 
-    private void lockPrimaryKeys() {
-        for (KeyRange range : path.buildRanges(context)) {
+    private void lockPrimaryKeys(List<KeyRange> ranges) {
+        for (KeyRange range : ranges) {
             if (rows.size() == maxRowCount) {
                 return;
             }

@@ -27,24 +27,36 @@ final class Aggregation {
     private final List<Expression> groupKeys;
     private final List<Node.Aggregate> calls = new ArrayList<>();
     private final List<AggregateFunction> functions = new ArrayList<>();
+    /** Whether an expression outside the aggregates may read the first input row of a group. */
+    private boolean readsFirstRow;
 
     /** The state of one group. */
-    private record Group(@Nullable Object[] firstRow, AggregateFunction.Accumulator[] accumulators) {
-        static Group of(@Nullable Object[] firstRow, List<AggregateFunction> functions, ExecutionContext context) {
-            AggregateFunction.Accumulator[] accumulators = new AggregateFunction.Accumulator[functions.size()];
+    private static final class Group {
+        private final @Nullable Object[] firstRow;
+        private final AggregateFunction.Accumulator[] accumulators;
+        private final MemoryAccount memory;
+        private long accumulatedBytes;
+
+        Group(@Nullable Object[] firstRow, List<AggregateFunction> functions, ExecutionContext context) {
+            this.firstRow = firstRow;
+            memory = context.getMemory();
+            accumulators = new AggregateFunction.Accumulator[functions.size()];
             Arrays.setAll(accumulators, index -> functions.get(index).factory().apply(context));
-            return new Group(firstRow, accumulators);
         }
 
         boolean addRow(@Nullable Object[] row) {
+            long previousBytes = memory.getUsedBytes();
             for (AggregateFunction.Accumulator accumulator : accumulators) {
                 accumulator.addRow(row);
             }
+            accumulatedBytes += memory.getUsedBytes() - previousBytes;
             return true;
         }
 
+        /** Returns the group's row, and releases the memory of its accumulators. */
         @Nullable
-        Object[] toRow() {
+        Object[] finishRow() {
+            memory.addBytes(-accumulatedBytes);
             @Nullable Object[] row = Arrays.copyOf(firstRow, firstRow.length + accumulators.length);
             for (int i = 0; i < accumulators.length; i++) {
                 row[firstRow.length + i] = accumulators[i].getResult();
@@ -70,15 +82,18 @@ final class Aggregation {
                                         + MemoryAccount.estimateRowBytes(key)
                                         + (long) ACCUMULATOR_BYTES * functions.size());
                     } else if (!groups.isEmpty()
-                            && !consumer.test(groups.pollFirstEntry().getValue().toRow())) {
+                            && !consumer.test(groups.pollFirstEntry().getValue().finishRow())) {
                         return false;
                     }
-                    group = Group.of(row, functions, context);
+                    group = new Group(row, functions, context);
                     groups.put(Arrays.asList(key), group);
                 }
                 return group.addRow(row);
             });
-            return exhausted && groups.values().stream().map(Group::toRow).allMatch(consumer);
+            while (exhausted && !groups.isEmpty()) {
+                exhausted = consumer.test(groups.pollFirstEntry().getValue().finishRow());
+            }
+            return exhausted;
         }
     }
 
@@ -96,9 +111,13 @@ final class Aggregation {
 
     /** Returns a binder that also accepts aggregates. */
     ExpressionBinder createBinder(String clause) {
-        return scope.createBinder((node, binder) -> node instanceof Node.Aggregate call
-                ? bindAggregate(call, clause)
-                : scope.resolveNode(node, binder, clause));
+        return scope.createBinder((node, binder) -> {
+            if (node instanceof Node.Aggregate call) {
+                return bindAggregate(call, clause);
+            }
+            readsFirstRow = true;
+            return scope.resolveNode(node, binder, clause);
+        });
     }
 
     boolean isGrouped() {
@@ -109,9 +128,10 @@ final class Aggregation {
         return groupBy.stream().map(key -> new Statement.OrderItem(key, false)).toList();
     }
 
-    /** Returns the order that puts the value of each aggregate first, if all are MIN or MAX of a column without groups. */
+    /** Returns the order that puts the value of each aggregate first, if the query has only MIN and MAX of columns. */
     List<Statement.OrderItem> listExtremumOrders() {
         boolean onlyExtrema = groupBy.isEmpty()
+                && !readsFirstRow
                 && calls.stream()
                         .allMatch(call -> List.of("MIN", "MAX").contains(call.name())
                                 && call.arguments().getFirst() instanceof Node.ColumnName column
@@ -135,12 +155,13 @@ final class Aggregation {
             List<Group> groups = new ArrayList<>(1);
             input.produceRows(context, row -> {
                 if (groups.isEmpty()) {
-                    groups.add(Group.of(row, functions, context));
+                    groups.add(new Group(row, functions, context));
                 }
                 return groups.getFirst().addRow(row);
             });
             return consumer.test(
-                    (groups.isEmpty() ? Group.of(new Object[width], functions, context) : groups.getFirst()).toRow());
+                    (groups.isEmpty() ? new Group(new Object[width], functions, context) : groups.getFirst())
+                            .finishRow());
         };
     }
 
