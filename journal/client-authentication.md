@@ -30,10 +30,21 @@ MariaDB Connector/J accepts an unknown certificate if the final OK packet has a 
 and the certificate. That fast hash is stored encrypted with further output of the same PBKDF2 call, so only a right
 answer reveals it.
 
-The costs are one more round trip for `mysql_native_password`, and that an answer can be replayed. It is therefore treated
+The costs are one more round trip for `mysql_native_password`, and that the answer never changes. It is therefore treated
 like the password in MySQL's full authentication, and requested only over TLS or on loopback. Someone who impersonates the
 server to a client that does not verify certificates gets a reusable credential. With the first design they got one
 session; with MySQL's scheme they get the password.
+
+## Replay
+
+A right answer decrypts `SHA1(SHA1(password))`, which is all that a server needs to check a `mysql_native_password` answer to
+any challenge. Such clients already answer the greeting's random nonce in their first packet. The node now checks that answer
+too, so a captured login is useless on another connection, at no further round trip and with the same stored hashes. A client
+that sends no such answer, and every `COM_CHANGE_USER`, is switched to `caching_sha2_password`, whose hash is a different one.
+
+The `caching_sha2_password` answer can still be replayed. A client that prefers it does not answer a greeting that names the other
+plugin, and the greeting must name that one for MariaDB's connectors. A second challenge was not built, because it would protect
+nothing: an impersonator can ask such a client for the password itself, as MySQL's full authentication does.
 
 ## Iteration count
 

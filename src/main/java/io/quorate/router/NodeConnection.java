@@ -19,6 +19,7 @@ import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketAssembler;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
+import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.LoginRequest;
 import io.quorate.mysql.multiplex.Multiplexer;
 import io.quorate.mysql.relay.RelayMessage;
@@ -48,11 +49,12 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     private final RouterContext router;
     private final Route route;
     private final Consumer<NodeConnection> evictionAction;
-    private final LoginRequest loginRequest;
+
     private final Multiplexer multiplexer;
     private final PacketAssembler assembler =
             new PacketAssembler(size -> PacketAssembler.checkLimit(size, MAX_LOGIN_PACKET_BYTES));
     private @Nullable Channel channel;
+    private @Nullable LoginRequest loginRequest;
     private ExpectedPacket expectedPacket = ExpectedPacket.GREETING;
     private boolean closed;
 
@@ -62,7 +64,6 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         this.router = router;
         this.route = route;
         this.evictionAction = evictionAction;
-        loginRequest = LoginRequest.create(RelayMessage.ROUTER_USER, route.nodeId());
         multiplexer = new Multiplexer(eventLoop, this);
     }
 
@@ -96,7 +97,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             if (packet.getType() == Responses.ERROR) {
                 closeConnection(Responses.readError(packet));
             } else {
-                continueLogin(context, new PacketWriter().setSequenceId(packet.nextSequenceId()));
+                continueLogin(context, packet);
             }
         }
     }
@@ -129,30 +130,34 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         });
     }
 
-    private void continueLogin(ChannelHandlerContext context, PacketWriter out) {
+    private void continueLogin(ChannelHandlerContext context, Packet packet) {
+        PacketWriter out = new PacketWriter().setSequenceId(packet.nextSequenceId());
+        String adminToken = router.credentials().adminToken();
         switch (expectedPacket) {
             case GREETING -> {
                 expectedPacket = ExpectedPacket.CHALLENGE;
-                answerGreeting(out);
+                loginRequest = LoginRequest.create(
+                        Greeting.read(packet), RelayMessage.ROUTER_USER, adminToken, route.nodeId());
+                answerGreeting(loginRequest, out);
             }
             case CHALLENGE -> {
                 expectedPacket = ExpectedPacket.ACCEPTANCE;
-                loginRequest.writeProof(out, router.credentials().adminToken());
+                requireNonNull(loginRequest).writeProof(out, adminToken);
                 sendPackets(out);
             }
             case ACCEPTANCE -> context.pipeline().addBefore(context.name(), null, multiplexer);
         }
     }
 
-    private void answerGreeting(PacketWriter out) {
+    private void answerGreeting(LoginRequest request, PacketWriter out) {
         Runnable sendLogin = () -> {
-            loginRequest.writeHandshakeResponse(out);
+            request.writeHandshakeResponse(out);
             sendPackets(out);
         };
         if (((InetSocketAddress) getChannel().remoteAddress()).getAddress().isLoopbackAddress()) {
             sendLogin.run();
         } else {
-            loginRequest.writeTlsRequest(out);
+            request.writeTlsRequest(out);
             sendPackets(out);
             startTls(sendLogin);
         }

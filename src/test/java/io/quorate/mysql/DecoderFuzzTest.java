@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.quorate.mysql.auth.AuthenticationPlugin;
+import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.LoginRequest;
 import io.quorate.mysql.auth.PasswordProof;
@@ -72,7 +73,8 @@ class DecoderFuzzTest {
     @Test
     void decodesMutatedLoginRequests() {
         PacketWriter out = new PacketWriter();
-        LoginRequest.create("user", "shop").writeHandshakeResponse(out);
+        LoginRequest.create(new Greeting(1, new byte[20]), "user", "password", "shop")
+                .writeHandshakeResponse(out);
         int refusedCount = fuzzDecoder(List.of(out.drainBytes()), frames -> {
             Packet packet = new PacketAssembler(size -> PacketAssembler.checkLimit(size, 1024))
                     .readPacket(Unpooled.wrappedBuffer(frames));
@@ -130,8 +132,8 @@ class DecoderFuzzTest {
     @Test
     void decodesMutatedRelayMessages() {
         SessionState state = new SessionState(true, false, 7, 900, Map.of(3L, new byte[] {1, 2}));
-        PasswordProof proof =
-                new PasswordProof(AuthenticationPlugin.NATIVE_PASSWORD, new byte[20], new byte[20], new byte[3]);
+        PasswordProof proof = new PasswordProof(
+                AuthenticationPlugin.NATIVE_PASSWORD, new byte[20], new byte[20], new byte[20], new byte[3]);
         List<byte[]> payloads = Stream.of(
                         new RelayMessage.Watch(),
                         new RelayMessage.NodeState(4, true, 900, 12, Map.of("n1", "descriptor")),

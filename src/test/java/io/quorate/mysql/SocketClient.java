@@ -2,6 +2,7 @@ package io.quorate.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.LoginRequest;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,9 +18,10 @@ public final class SocketClient implements AutoCloseable {
     public SocketClient(int port, String user, String password, String database) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(READ_TIMEOUT_MILLIS);
-        LoginRequest request = LoginRequest.create(user, database);
+        Packet greeting = readPacket();
+        LoginRequest request = LoginRequest.create(Greeting.read(greeting), user, password, database);
         PacketWriter out = new PacketWriter();
-        request.writeHandshakeResponse(out.setSequenceId(readPacket().nextSequenceId()));
+        request.writeHandshakeResponse(out.setSequenceId(greeting.nextSequenceId()));
         sendBytes(out.drainBytes());
         request.writeProof(out.setSequenceId(readPacket().nextSequenceId()), password);
         sendBytes(out.drainBytes());

@@ -46,8 +46,17 @@ public enum AuthenticationPlugin {
 
     /** Computes what a client sends to prove that it knows the password. */
     public byte[] computeProof(String user, String password) {
-        return applyMask(
-                computeHash(password.getBytes(UTF_8)), computeMask(computeVerifier(password), computeChallenge(user)));
+        return computeResponse(computeChallenge(user), password);
+    }
+
+    byte[] computeResponse(byte[] challenge, String password) {
+        return applyMask(computeHash(password.getBytes(UTF_8)), computeMask(computeVerifier(password), challenge));
+    }
+
+    /** Returns whether {@code response} answers {@code challenge} for the password that has {@code verifier}. */
+    boolean verifyResponse(byte[] challenge, byte[] response, byte[] verifier) {
+        return response.length == verifier.length
+                && MessageDigest.isEqual(verifier, computeHash(applyMask(response, computeMask(verifier, challenge))));
     }
 
     byte[] computeVerifier(String password) {

@@ -1,10 +1,13 @@
 package io.quorate.mysql.auth;
 
 import io.quorate.mysql.Capabilities;
+import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketWriter;
+import io.quorate.mysql.PayloadReader;
 import io.quorate.mysql.ServerStatus;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ServerProperties;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
@@ -20,12 +23,25 @@ public record Greeting(int connectionId, byte[] nonce) {
     private static final int NONCE_PREFIX_BYTES = 8;
 
     private static final int RESERVED_BYTES = 10;
+    /** The filler, capabilities, collation, status and nonce length between the two parts of the nonce. */
+    private static final int SERVER_PROPERTY_BYTES = 9;
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public static Greeting create(int connectionId) {
         byte[] entropy = new byte[NONCE_BYTES];
         RANDOM.nextBytes(entropy);
         return new Greeting(connectionId, encodeNonce(entropy));
+    }
+
+    public static Greeting read(Packet packet) {
+        PayloadReader reader = packet.readBody();
+        reader.readTerminatedString();
+        int connectionId = reader.readInt();
+        ByteBuffer nonce = ByteBuffer.allocate(NONCE_BYTES).put(reader.readBytes(NONCE_PREFIX_BYTES));
+        reader.skipBytes(SERVER_PROPERTY_BYTES + RESERVED_BYTES);
+        return new Greeting(
+                connectionId, nonce.put(reader.readBytes(nonce.remaining())).array());
     }
 
     /** Converts {@code entropy} to a nonce of printable characters, since some clients read it as text. */

@@ -10,20 +10,24 @@ import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
 
 /**
- * The content of a handshake response or of COM_CHANGE_USER, without its answer to the greeting's nonce, which cannot
- * be checked against a salted hash. {@code database} may be empty.
+ * The content of a handshake response or of COM_CHANGE_USER.
+ *
+ * @param nonceResponse the answer to the greeting's nonce; empty in COM_CHANGE_USER, where clients answer different nonces
+ * @param database the initial database, or empty
  */
-public record LoginRequest(int capabilities, int collationId, String user, String database, String pluginName) {
+public record LoginRequest(
+        int capabilities, int collationId, String user, byte[] nonceResponse, String database, String pluginName) {
     private static final int RESERVED_BYTES = 23;
     private static final int TLS_REQUEST_BYTES = 32;
     private static final int REQUIRED_CAPABILITIES = Capabilities.PROTOCOL_41 | Capabilities.SECURE_CONNECTION;
 
     /** Returns the smallest request with which a client can log in. It selects mysql_native_password. */
-    public static LoginRequest create(String user, String database) {
+    public static LoginRequest create(Greeting greeting, String user, String password, String database) {
         return new LoginRequest(
                 REQUIRED_CAPABILITIES | Capabilities.CONNECT_WITH_DB | Capabilities.PLUGIN_AUTH,
                 Collation.DEFAULT.getId(),
                 user,
+                AuthenticationPlugin.NATIVE_PASSWORD.computeResponse(greeting.nonce(), password),
                 database,
                 AuthenticationPlugin.NATIVE_PASSWORD.getProtocolName());
     }
@@ -44,14 +48,13 @@ public record LoginRequest(int capabilities, int collationId, String user, Strin
         int collationId = reader.readByte();
         reader.skipBytes(RESERVED_BYTES);
         String user = reader.readTerminatedString();
-        if (Capabilities.hasFlag(capabilities, Capabilities.PLUGIN_AUTH_LENENC_DATA)) {
-            reader.readLengthEncodedBytes();
-        } else {
-            reader.skipBytes(reader.readByte());
-        }
+        byte[] nonceResponse = Capabilities.hasFlag(capabilities, Capabilities.PLUGIN_AUTH_LENENC_DATA)
+                ? reader.readLengthEncodedBytes()
+                : reader.readBytes(reader.readByte());
         String database =
                 Capabilities.hasFlag(capabilities, Capabilities.CONNECT_WITH_DB) ? reader.readTerminatedString() : "";
-        return new LoginRequest(capabilities, collationId, user, database, readPluginName(reader, capabilities));
+        return new LoginRequest(
+                capabilities, collationId, user, nonceResponse, database, readPluginName(reader, capabilities));
     }
 
     public static LoginRequest readChangeUser(Packet packet, int capabilities) {
@@ -60,7 +63,15 @@ public record LoginRequest(int capabilities, int collationId, String user, Strin
         reader.skipBytes(reader.readByte());
         String database = reader.readTerminatedString();
         int collationId = reader.hasRemaining() ? reader.readShort() : Collation.DEFAULT.getId();
-        return new LoginRequest(capabilities, collationId, user, database, readPluginName(reader, capabilities));
+        return new LoginRequest(
+                capabilities, collationId, user, new byte[0], database, readPluginName(reader, capabilities));
+    }
+
+    /** Returns the plugin of the challenge. mysql_native_password also needs an answer to the greeting's nonce. */
+    public AuthenticationPlugin selectPlugin() {
+        return nonceResponse.length > 0 && pluginName.equals(AuthenticationPlugin.NATIVE_PASSWORD.getProtocolName())
+                ? AuthenticationPlugin.NATIVE_PASSWORD
+                : AuthenticationPlugin.CACHING_SHA2_PASSWORD;
     }
 
     public void writeTlsRequest(PacketWriter out) {
@@ -69,7 +80,7 @@ public record LoginRequest(int capabilities, int collationId, String user, Strin
 
     /** Writes a request from {@link #create} as a handshake response. */
     public void writeHandshakeResponse(PacketWriter out) {
-        writeFixedFields(out, capabilities).writeTerminatedString(user).writeLengthEncodedString("");
+        writeFixedFields(out, capabilities).writeTerminatedString(user).writeLengthEncodedBytes(nonceResponse);
         out.writeTerminatedString(database).writeTerminatedString(pluginName).endPacket();
     }
 

@@ -18,8 +18,8 @@ import javax.crypto.spec.PBEKeySpec;
 
 /**
  * The stored form of a password: for each {@link AuthenticationPlugin}, the salted PBKDF2-HMAC-SHA512 of the proof
- * that a client sends. The first 32 bytes of a hash check the proof. The other 20 encrypt the key of {@link
- * PasswordProof#signCertificate}, which is a fast hash of the password and must therefore not be stored as it is.
+ * that a client sends. The first 32 bytes of a hash check the proof. The other 20 encrypt the verifier of
+ * mysql_native_password, which is a fast hash of the password and must therefore not be stored as it is.
  */
 public record PasswordHash(int iterationCount, byte[] salt, byte[] nativeHash, byte[] sha2Hash) {
     private static final int ITERATION_COUNT = 10_000;
@@ -65,7 +65,7 @@ public record PasswordHash(int iterationCount, byte[] salt, byte[] nativeHash, b
                 HEX.formatHex(sha2Hash));
     }
 
-    /** Returns the key for {@link PasswordProof#signCertificate} if {@code proof} is right. Too slow for an event loop. */
+    /** Returns the verifier of mysql_native_password if {@code proof} is valid. Too slow for an event loop. */
     public Optional<byte[]> verifyProof(PasswordProof proof) {
         byte[] plaintext = AuthenticationPlugin.applyMask(
                 proof.plugin() == NATIVE_PASSWORD ? nativeHash : sha2Hash,
@@ -77,7 +77,7 @@ public record PasswordHash(int iterationCount, byte[] salt, byte[] nativeHash, b
 
     public boolean matchesPassword(String user, String password) {
         byte[] response = NATIVE_PASSWORD.computeProof(user, password);
-        return verifyProof(new PasswordProof(NATIVE_PASSWORD, new byte[0], response, new byte[0]))
+        return verifyProof(new PasswordProof(NATIVE_PASSWORD, new byte[0], new byte[0], response, new byte[0]))
                 .isPresent();
     }
 

@@ -171,6 +171,7 @@ public final class RelayCodec {
     private static void writeProof(PasswordProof proof, ByteWriter out) {
         out.writeString(proof.plugin().getProtocolName());
         out.writeSizedBytes(proof.nonce());
+        out.writeSizedBytes(proof.nonceResponse());
         out.writeSizedBytes(proof.response());
         out.writeSizedBytes(proof.serverCertificate());
     }
@@ -178,7 +179,8 @@ public final class RelayCodec {
     private static PasswordProof readProof(ByteReader in) {
         AuthenticationPlugin plugin = AuthenticationPlugin.findByName(in.readString())
                 .orElseThrow(() -> new IllegalArgumentException("unknown authentication plugin"));
-        return new PasswordProof(plugin, in.readSizedBytes(), in.readSizedBytes(), in.readSizedBytes());
+        return new PasswordProof(
+                plugin, in.readSizedBytes(), in.readSizedBytes(), in.readSizedBytes(), in.readSizedBytes());
     }
 
     private static void writeSessionState(SessionState state, ByteWriter out) {

@@ -77,8 +77,7 @@ public final class Handshake implements CommandHandler {
 
     @Override
     public void start() {
-        loginTimeout = channel.eventLoop().schedule(connection::close, LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        connection.setLargePacketsAllowed(false);
+        applyLoginLimits();
         PacketWriter out = new PacketWriter();
         greeting.write(out);
         connection.finishCommand(out.drainBytes());
@@ -94,6 +93,7 @@ public final class Handshake implements CommandHandler {
             connection.sendAndClose(new byte[0]);
         } else if (packet.getType() == Command.CHANGE_USER) {
             closeSession();
+            applyLoginLimits();
             sendChallenge(LoginRequest.readChangeUser(packet, request.capabilities()));
         } else {
             session.handleCommand(packet);
@@ -104,6 +104,11 @@ public final class Handshake implements CommandHandler {
     public void close() {
         requireNonNull(loginTimeout).cancel(false);
         closeSession();
+    }
+
+    private void applyLoginLimits() {
+        loginTimeout = channel.eventLoop().schedule(connection::close, LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        connection.setLargePacketsAllowed(false);
     }
 
     private void handleHandshakeResponse(Packet packet) {
@@ -141,13 +146,13 @@ public final class Handshake implements CommandHandler {
                 current.database(),
                 current.capabilities(),
                 current.collationId());
-        PasswordProof proof = new PasswordProof(getPlugin(), greeting.nonce(), response, encodeServerCertificate());
+        PasswordProof proof = new PasswordProof(
+                getPlugin(), greeting.nonce(), current.nonceResponse(), response, encodeServerCertificate());
         settings.loginHandler().startLogin(this, login, proof);
     }
 
     private AuthenticationPlugin getPlugin() {
-        return AuthenticationPlugin.findByName(requireNonNull(request).pluginName())
-                .orElse(AuthenticationPlugin.CACHING_SHA2_PASSWORD);
+        return requireNonNull(request).selectPlugin();
     }
 
     private void closeSession() {

@@ -76,9 +76,9 @@ public final class Authenticator implements AutoCloseable {
         limiter.checkLimit(login);
         return createOutcome(key.account(), proof, results.get(key, (_, _) -> {
             limiter.acquireToken(login);
-            return verifyProof(key.account(), proof).thenApply(signingKey -> {
-                signingKey.ifPresent(_ -> limiter.releaseToken(login));
-                return signingKey;
+            return verifyProof(key.account(), proof).thenApply(verifier -> {
+                verifier.ifPresent(_ -> limiter.releaseToken(login));
+                return verifier;
             });
         }));
     }
@@ -108,9 +108,9 @@ public final class Authenticator implements AutoCloseable {
     private static CompletableFuture<Optional<Acceptance>> createOutcome(
             @Nullable Account account, PasswordProof proof, CompletableFuture<Optional<byte[]>> result) {
         long denialNanos = System.nanoTime() + DENIAL_DELAY.toNanos();
-        return result.thenCompose(signingKey -> signingKey.isPresent()
+        return result.thenCompose(verifier -> verifier.isPresent() && !proof.isReplayed(verifier.get())
                 ? CompletableFuture.completedFuture(
-                        Optional.of(new Acceptance(requireNonNull(account), proof.signCertificate(signingKey.get()))))
+                        Optional.of(new Acceptance(requireNonNull(account), proof.signCertificate(verifier.get()))))
                 : new CompletableFuture<Optional<Acceptance>>()
                         .completeOnTimeout(Optional.empty(), denialNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
     }

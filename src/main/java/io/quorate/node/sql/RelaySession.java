@@ -2,6 +2,7 @@ package io.quorate.node.sql;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
@@ -21,6 +22,7 @@ import io.quorate.sql.Session;
 import io.quorate.sql.UpdateResult;
 import io.quorate.store.Store;
 import io.quorate.store.payload.SessionResult;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RelaySession implements ResponseTarget {
     /** How long named locks are kept for a router that lost its connection. */
-    private static final int LOCK_RETENTION_SECONDS = 2;
+    static final Duration LOCK_RETENTION = Duration.ofSeconds(2);
 
     private final ListenerContext context;
     private final ClientConnection connection;
@@ -57,7 +59,6 @@ final class RelaySession implements ResponseTarget {
     /** The query whose remaining statements the router will request. */
     private byte[] commandPayload = new byte[0];
 
-    /** Whether the client has yet to learn that its transaction ended with an earlier attachment. */
     private boolean transactionLost;
 
     /** The writable epoch on which the running command relies; a read on the primary relies on it too. */
@@ -69,7 +70,7 @@ final class RelaySession implements ResponseTarget {
     private boolean running;
     private boolean terminated;
 
-    RelaySession(ListenerContext context, ClientConnection connection, Attach attach, Account account) {
+    private RelaySession(ListenerContext context, ClientConnection connection, Attach attach, Account account) {
         this.context = context;
         this.connection = connection;
         this.attach = attach;
@@ -84,9 +85,22 @@ final class RelaySession implements ResponseTarget {
     }
 
     /** Restores the session's state, replaces its previous attachment, and then answers the router. */
-    void start(Authenticator.Acceptance acceptance) {
-        restoreState();
-        replacePredecessor();
+    static RelaySession open(
+            ListenerContext context, ClientConnection connection, Attach attach, Authenticator.Acceptance acceptance) {
+        // The check is atomic with the restoration, which takes over the connection id and the named locks.
+        RelaySession opened = context.relaySessions().compute(attach.sessionId(), (_, predecessor) -> {
+            if (predecessor != null && predecessor.attach.generation() >= attach.generation()) {
+                throw new SqlException(ErrorCode.QUERY_INTERRUPTED, "The router has attached this session again");
+            }
+            RelaySession successor = new RelaySession(context, connection, attach, acceptance.account());
+            successor.replacePredecessor(predecessor);
+            return successor;
+        });
+        opened.acceptAttachment(acceptance);
+        return opened;
+    }
+
+    private void acceptAttachment(Authenticator.Acceptance acceptance) {
         context.openLogins().addLogin(connection, new OpenLogins.Entry(acceptance.account(), true));
         var _ = predecessorReleased.thenRunAsync(
                 () -> {
@@ -122,7 +136,7 @@ final class RelaySession implements ResponseTarget {
 
     void handleDisconnect() {
         if (!terminated && session.holdsNamedLocks()) {
-            var _ = eventLoop.schedule(this::terminate, LOCK_RETENTION_SECONDS, TimeUnit.SECONDS);
+            var _ = eventLoop.schedule(this::terminate, LOCK_RETENTION.toNanos(), TimeUnit.NANOSECONDS);
         } else {
             terminate();
         }
@@ -140,6 +154,11 @@ final class RelaySession implements ResponseTarget {
                 releaseAttachment();
             }
         }
+    }
+
+    @Override
+    public boolean hasLostTransaction() {
+        return transactionLost;
     }
 
     @Override
@@ -188,17 +207,18 @@ final class RelaySession implements ResponseTarget {
         transactionLost = state.inTransaction();
     }
 
-    private void replacePredecessor() {
-        context.relaySessions().compute(attach.sessionId(), (_, predecessor) -> {
-            if (predecessor != null) {
-                if (predecessor.attach.generation() >= attach.generation()) {
-                    throw new SqlException(ErrorCode.QUERY_INTERRUPTED, "The router has attached this session again");
-                }
-                predecessorReleased = predecessor.released;
-                predecessor.eventLoop.execute(predecessor::terminate);
-            }
-            return this;
-        });
+    private void replacePredecessor(@Nullable RelaySession predecessor) {
+        try {
+            restoreState();
+        } catch (RuntimeException e) {
+            session.close();
+            processor.closeStatements();
+            throw e;
+        }
+        if (predecessor != null) {
+            predecessorReleased = predecessor.released;
+            predecessor.eventLoop.execute(predecessor::terminate);
+        }
     }
 
     private void releaseAttachment() {
@@ -215,6 +235,9 @@ final class RelaySession implements ResponseTarget {
         }
         if (request.command().payload().length > 0) {
             commandPayload = request.command().payload();
+        }
+        if (request.command().getType() == Command.RESET_CONNECTION) {
+            transactionLost = false;
         }
         running = true;
         resultExpired = false;

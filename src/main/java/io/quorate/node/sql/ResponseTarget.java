@@ -18,6 +18,11 @@ interface ResponseTarget {
             int nextStatementOffset,
             @Nullable SqlException error) {}
 
+    /** Returns whether the client has yet to learn that its transaction ended with an earlier attachment. */
+    default boolean hasLostTransaction() {
+        return false;
+    }
+
     /** Sends the leading packets of a large response. Called on a worker thread. */
     ChannelFuture sendPart(byte[] packets);
 

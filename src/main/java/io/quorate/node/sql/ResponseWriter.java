@@ -125,7 +125,9 @@ final class ResponseWriter {
     }
 
     private Responses.Status getStatus() {
-        int flags = (session.isInTransaction() ? ServerStatus.IN_TRANSACTION : 0)
+        // Some drivers send no COMMIT, and report success, if the last status showed no transaction.
+        boolean inTransaction = session.isInTransaction() || target.hasLostTransaction();
+        int flags = (inTransaction ? ServerStatus.IN_TRANSACTION : 0)
                 | (session.isAutocommit() ? ServerStatus.AUTOCOMMIT : 0)
                 | (session.isNoBackslashEscapes() ? ServerStatus.NO_BACKSLASH_ESCAPES : 0)
                 | (nextStatementOffset != 0 ? ServerStatus.MORE_RESULTS : 0);

@@ -2,15 +2,12 @@ package io.quorate.node.sql;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.quorate.mysql.auth.AuthenticationPlugin;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.PasswordProof;
 import io.quorate.mysql.multiplex.Multiplexer;
-import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.server.Handshake;
 import io.quorate.mysql.server.LoginHandler;
-import java.security.MessageDigest;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,20 +17,19 @@ final class RouterConnections implements LoginHandler {
     private final ListenerContext context;
     private final NodeStatePublisher publisher;
     private final String nodeId;
-    private final byte[] expectedProof;
+    private final String adminToken;
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
 
     RouterConnections(ListenerContext context, NodeStatePublisher publisher, String nodeId, String adminToken) {
         this.context = context;
         this.publisher = publisher;
         this.nodeId = nodeId;
-        expectedProof = AuthenticationPlugin.NATIVE_PASSWORD.computeProof(RelayMessage.ROUTER_USER, adminToken);
+        this.adminToken = adminToken;
     }
 
     @Override
     public void startLogin(Handshake handshake, Login login, PasswordProof proof) {
-        if (!MessageDigest.isEqual(expectedProof, proof.response())
-                || !login.database().equals(nodeId)) {
+        if (!proof.matchesSecret(adminToken) || !login.database().equals(nodeId)) {
             throw context.denyLogin(login);
         }
         Channel channel = handshake.getConnection().getChannel();

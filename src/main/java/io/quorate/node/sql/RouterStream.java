@@ -50,10 +50,11 @@ final class RouterStream implements CommandHandler {
             return;
         }
         context.authenticateClient(
-                connection, attach.login(), attach.proof(), attach.state().isNewSession(), acceptance -> {
-                    session = new RelaySession(context, connection, attach, acceptance.account());
-                    session.start(acceptance);
-                });
+                connection,
+                attach.login(),
+                attach.proof(),
+                attach.state().isNewSession(),
+                acceptance -> session = RelaySession.open(context, connection, attach, acceptance));
     }
 
     private @Nullable String findRefusal(RelayMessage.Attach attach) {

@@ -12,19 +12,19 @@ class PasswordHashTest {
     private static final String USER = "shop";
     private static final String PASSWORD = "correct password";
     private static final PasswordHash HASH = PasswordHash.fromPassword(USER, PASSWORD);
-    private static final byte[] SIGNING_KEY = AuthenticationPlugin.NATIVE_PASSWORD.computeVerifier(PASSWORD);
+    private static final byte[] VERIFIER = AuthenticationPlugin.NATIVE_PASSWORD.computeVerifier(PASSWORD);
 
     private static Optional<byte[]> verifyResponse(AuthenticationPlugin plugin, byte[] response) {
         return PasswordHash.parseText(HASH.formatText())
-                .verifyProof(new PasswordProof(plugin, new byte[20], response, new byte[0]));
+                .verifyProof(new PasswordProof(plugin, new byte[20], new byte[0], response, new byte[0]));
     }
 
     @ParameterizedTest
     @EnumSource
     void acceptsOnlyProofOfSameUserAndPassword(AuthenticationPlugin plugin) {
-        assertThat(verifyResponse(plugin, plugin.computeProof(USER, PASSWORD))).contains(SIGNING_KEY);
+        assertThat(verifyResponse(plugin, plugin.computeProof(USER, PASSWORD))).contains(VERIFIER);
         assertThat(verifyResponse(plugin, plugin.computeProof(USER + "@g1", PASSWORD)))
-                .contains(SIGNING_KEY);
+                .contains(VERIFIER);
         assertThat(verifyResponse(plugin, plugin.computeProof(USER, PASSWORD + " ")))
                 .isEmpty();
         assertThat(verifyResponse(plugin, plugin.computeProof("other", PASSWORD)))

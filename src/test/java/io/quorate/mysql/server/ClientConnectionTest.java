@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
+import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
 import io.quorate.mysql.TestPackets;
 import io.quorate.schema.ErrorCode;
@@ -74,6 +75,19 @@ class ClientConnectionTest {
         channel.advanceTimeBy(31, TimeUnit.SECONDS);
         channel.runPendingTasks();
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void closesConnectionThatDoesNotFinishChangeOfUser() {
+        EmbeddedClient client = connectAndLogIn();
+        PacketWriter request = new PacketWriter().writeByte(Command.CHANGE_USER).writeTerminatedString("other");
+        client.sendBytes(TestPackets.encodePacket(
+                request.writeLengthEncodedString("").writeTerminatedString("").drainBytes()));
+        assertThat(client.pollPacket().readBody().readTerminatedString()).isEqualTo("caching_sha2_password");
+
+        client.getChannel().advanceTimeBy(31, TimeUnit.SECONDS);
+        client.getChannel().runPendingTasks();
+        assertThat(client.getChannel().isOpen()).isFalse();
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
 import io.quorate.mysql.TestPackets;
+import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.LoginRequest;
 import io.quorate.schema.SqlException;
 import java.net.InetAddress;
@@ -35,9 +36,10 @@ public final class EmbeddedClient {
 
     /** Answers the greeting and the challenge, if there is one, and returns the server's last response. */
     public Packet sendLogin(String user, String password, String database) {
-        LoginRequest request = LoginRequest.create(user, database);
+        Packet greeting = pollPacket();
+        LoginRequest request = LoginRequest.create(Greeting.read(greeting), user, password, database);
         PacketWriter out = new PacketWriter();
-        request.writeHandshakeResponse(out.setSequenceId(pollPacket().nextSequenceId()));
+        request.writeHandshakeResponse(out.setSequenceId(greeting.nextSequenceId()));
         sendBytes(out.drainBytes());
         Packet response = pollPacket();
         if (response.getType() == Responses.ERROR) {

@@ -4,7 +4,9 @@ import static io.quorate.mysql.TestPackets.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.mysql.auth.AuthenticationPlugin;
+import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.Login;
+import io.quorate.mysql.auth.LoginRequest;
 import io.quorate.mysql.auth.PasswordHash;
 import io.quorate.mysql.auth.PasswordProof;
 import io.quorate.schema.ErrorCode;
@@ -82,6 +84,22 @@ class AuthenticatorTest {
         assertThat(startLogin(USER, HOST, "new password").join()).isTrue();
     }
 
+    @Test
+    void deniesNativePasswordAnswersOfAnotherConnection() {
+        Greeting original = Greeting.create(1);
+        byte[] nonceResponse = LoginRequest.create(original, USER, PASSWORD, "").nonceResponse();
+        assertThat(checkNativeLogin(original, nonceResponse)).isPresent();
+        assertThat(checkNativeLogin(Greeting.create(2), nonceResponse)).isEmpty();
+        assertThat(checkNativeLogin(original, new byte[0])).isEmpty();
+    }
+
+    private Optional<Authenticator.Acceptance> checkNativeLogin(Greeting greeting, byte[] nonceResponse) {
+        AuthenticationPlugin plugin = AuthenticationPlugin.NATIVE_PASSWORD;
+        PasswordProof proof = new PasswordProof(
+                plugin, greeting.nonce(), nonceResponse, plugin.computeProof(USER, PASSWORD), new byte[0]);
+        return authenticator.checkLogin(createLogin(USER, HOST), proof).join();
+    }
+
     private List<CompletableFuture<Boolean>> startLogins(int count, String user, IntFunction<String> passwords) {
         return IntStream.range(0, count)
                 .mapToObj(index -> startLogin(user, HOST, passwords.apply(index)))
@@ -106,6 +124,6 @@ class AuthenticatorTest {
 
     private static PasswordProof createProof(String user, String password) {
         AuthenticationPlugin plugin = AuthenticationPlugin.CACHING_SHA2_PASSWORD;
-        return new PasswordProof(plugin, new byte[20], plugin.computeProof(user, password), new byte[0]);
+        return new PasswordProof(plugin, new byte[20], new byte[0], plugin.computeProof(user, password), new byte[0]);
     }
 }

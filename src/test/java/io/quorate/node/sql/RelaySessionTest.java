@@ -13,8 +13,11 @@ import io.quorate.cluster.local.PortReservation;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.mysql.Capabilities;
+import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
+import io.quorate.mysql.PayloadReader;
 import io.quorate.mysql.Responses;
+import io.quorate.mysql.ServerStatus;
 import io.quorate.mysql.TestPackets;
 import io.quorate.mysql.auth.AuthenticationPlugin;
 import io.quorate.mysql.auth.Login;
@@ -194,7 +197,64 @@ class RelaySessionTest {
         assertThat(recovered.update().lastInsertId()).isEqualTo(expected);
     }
 
+    @Test
+    void keepsNamedLocksAndConnectionIdWhenDelayedAttachmentIsRefused() throws InterruptedException {
+        SessionState state = executeQuery(attachSession(2, 1), "DO GET_LOCK('job', 0)", Request.FIRST_ATTEMPT)
+                .update();
+        StreamClient delayed = sendAttach(1, 1, state);
+        assertThat(delayed.readPacket().getType()).isEqualTo(Responses.ERROR);
+        assertThat(delayed.readPacket()).isNull();
+
+        Thread.sleep(RelaySession.LOCK_RETENTION.plusMillis(500));
+        assertThat(
+                        engine.openSession()
+                                .execute(
+                                        "SELECT IS_USED_LOCK('job'), COUNT(*) FROM information_schema.PROCESSLIST WHERE ID = 100"))
+                .isEqualTo("100|1");
+    }
+
+    /** A driver such as MariaDB Connector/J sends no COMMIT if the last status showed no transaction. */
+    @Test
+    void reportsLostTransactionAsOpenUntilStatementFails() throws InterruptedException {
+        StreamClient connection = attachAfterLostTransaction();
+        assertThat(executeControlCommand(connection, Command.PING) & ServerStatus.IN_TRANSACTION)
+                .isNotZero();
+        Response commit = executeQuery(connection, "COMMIT", Request.FIRST_ATTEMPT);
+        assertThat(Responses.readError(TestPackets.decodePacket(commit.packets()))
+                        .getCode())
+                .isEqualTo(ErrorCode.DEADLOCK);
+        assertThat(executeControlCommand(connection, Command.PING) & ServerStatus.IN_TRANSACTION)
+                .isZero();
+    }
+
+    @Test
+    void discardsLostTransactionAtReset() throws InterruptedException {
+        StreamClient connection = attachAfterLostTransaction();
+        assertThat(executeControlCommand(connection, Command.RESET_CONNECTION) & ServerStatus.IN_TRANSACTION)
+                .isZero();
+        assertThat(retryIncrement(connection).getType()).isEqualTo(Responses.OK);
+    }
+
+    private StreamClient attachAfterLostTransaction() throws InterruptedException {
+        StreamClient connection = sendAttach(2, 1, new SessionState(true, false, 0, 0, Map.of()));
+        assertThat(readMessage(connection)).isInstanceOf(Attached.class);
+        return connection;
+    }
+
+    /** Returns the status flags of the OK packet. */
+    private static int executeControlCommand(StreamClient connection, int command) throws InterruptedException {
+        connection.sendMessage(new Request(2, Request.FIRST_ATTEMPT, 0, new Packet(new byte[] {(byte) command}, 1)));
+        PayloadReader body = TestPackets.decodePacket(((Response) readMessage(connection)).packets())
+                .readBody();
+        body.skipBytes(2);
+        return body.readShort();
+    }
+
     private StreamClient sendAttach(int generation, long epoch) {
+        return sendAttach(generation, epoch, new SessionState(false, false, INITIAL_LAST_INSERT_ID, 0, Map.of()));
+    }
+
+    private StreamClient sendAttach(int generation, long epoch, SessionState state) {
         StreamClient connection =
                 StreamClient.openStream(eventLoops.next(), ports.getLayout().nodeBasePort());
         AuthenticationPlugin plugin = AuthenticationPlugin.CACHING_SHA2_PASSWORD;
@@ -205,8 +265,12 @@ class RelaySessionTest {
                 new Login(
                         100, Credentials.ADMIN_USER, "host", "test", Capabilities.SUPPORTED, Collation.DEFAULT.getId()),
                 new PasswordProof(
-                        plugin, new byte[20], plugin.computeProof(Credentials.ADMIN_USER, PASSWORD), new byte[0]),
-                new SessionState(false, false, INITIAL_LAST_INSERT_ID, 0, Map.of())));
+                        plugin,
+                        new byte[20],
+                        new byte[0],
+                        plugin.computeProof(Credentials.ADMIN_USER, PASSWORD),
+                        new byte[0]),
+                state));
         return connection;
     }
 
