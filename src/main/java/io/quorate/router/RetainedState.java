@@ -4,11 +4,14 @@ import io.quorate.mysql.relay.SessionState;
 import io.quorate.mysql.server.MemoryPool;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The router's copy of a session's state, as of the last response. Not thread-safe. */
 final class RetainedState {
     /** The size up to which a state needs no reservation, so that other sessions' large requests cannot end it. */
     private static final int UNRESERVED_BYTES = 32 << 10;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 80;
 
     private final MemoryPool memory;
     private final Map<Long, byte[]> entries = new HashMap<>();
@@ -51,7 +54,11 @@ final class RetainedState {
 
     private void updateEntry(long key, byte[] value) {
         byte[] previous = value.length == 0 ? entries.remove(key) : entries.put(key, value);
-        sizeBytes += value.length - (previous == null ? 0 : previous.length);
+        sizeBytes += estimateBytes(value) - estimateBytes(previous);
+    }
+
+    private static int estimateBytes(byte @Nullable [] value) {
+        return value == null || value.length == 0 ? 0 : ENTRY_OVERHEAD_BYTES + value.length;
     }
 
     private void setReservation(int byteCount) {

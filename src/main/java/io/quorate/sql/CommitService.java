@@ -1,6 +1,7 @@
 package io.quorate.sql;
 
 import io.quorate.schema.SqlException;
+import io.quorate.sql.runtime.ExecutionControl;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +36,7 @@ public interface CommitService {
     /** Starts {@code request} and returns a future of the outcome that its callback receives. */
     static CompletableFuture<@Nullable Void> adaptCallback(Consumer<Callback> request) {
         CompletableFuture<@Nullable Void> outcome = new CompletableFuture<>();
-        request.accept(error -> {
-            if (error == null) {
-                outcome.complete(null);
-            } else {
-                outcome.completeExceptionally(error);
-            }
-        });
+        request.accept(error -> ExecutionControl.completeFuture(outcome, error));
         return outcome;
     }
 

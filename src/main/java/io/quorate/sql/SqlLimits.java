@@ -24,6 +24,12 @@ public final class SqlLimits {
     /** The user variables of one session. */
     public static final int MAX_USER_VARIABLE_BYTES = 4 << 20;
 
+    /** The savepoints of one transaction. */
+    public static final int MAX_SAVEPOINT_BYTES = 4 << 20;
+
+    /** The syntax trees and plans of the distinct statements that the sessions of a node have prepared. */
+    public static final long MAX_PREPARED_STATEMENT_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
     /** The amount of data whose processing counts as much as one scanned row. */
     public static final int BYTES_PER_WORK_UNIT = 512;
 

@@ -161,4 +161,37 @@ class SessionTest extends EngineTestBase {
                 .isEqualTo("error 1038");
         assertThat(first.execute("SELECT COUNT(*) FROM wide")).isEqualTo("0");
     }
+
+    @Test
+    void releasesMemoryOfEachGroupOfOrderedInput() {
+        first.executeAll("INSERT INTO t (n) VALUES (0)" + ", (0)".repeat(297));
+        assertThat(first.execute("SELECT COUNT(DISTINCT REPEAT(_binary'x', 1e6 + id)) FROM t GROUP BY id LIMIT 299, 1"))
+                .isEqualTo("1");
+    }
+
+    @Test
+    void limitsSavepointsOfTransaction() {
+        first.executeAll("BEGIN");
+        for (int number = 0; number < 1_000; number++) {
+            first.executeAll("SAVEPOINT " + "s".repeat(10_000), "SAVEPOINT other", "ROLLBACK TO other");
+        }
+        assertThat(first.execute("SAVEPOINT " + "s".repeat(4 << 20))).isEqualTo("error 1041");
+        first.executeAll("RELEASE SAVEPOINT other");
+    }
+
+    @Test
+    void retainsNoUnboundedTextOfStatement() {
+        String name = "x".repeat(100_000);
+        assertThat(first.execute("SET session_track_system_variables = '" + name + "'"))
+                .isEqualTo("error 1231");
+        assertThat(first.execute("SELECT " + name)).isEqualTo("error 1054");
+        assertThat(first.execute("SHOW WARNINGS").length()).isLessThan(1_000);
+        assertThat(first.startStatement("SELECT 1 AS " + name)
+                        .join()
+                        .columns()
+                        .getFirst()
+                        .name()
+                        .length())
+                .isEqualTo(255);
+    }
 }

@@ -4,7 +4,6 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
-import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.store.Store;
 import io.quorate.store.StoreOptions;
 import io.quorate.store.catalog.CatalogChange;
@@ -94,12 +93,9 @@ public final class TestEngine implements DdlService, AutoCloseable {
                 .toList();
         List<TableHold> holds = tableIds.stream().map(engine::holdWrites).toList();
         holds.forEach(hold -> hold.getDrained().join());
-        CompletableFuture<Void> commit = new CompletableFuture<>();
-        log.submit(
-                epoch,
-                new CatalogEntry(changes, tableIds, sessionResult).encode(),
-                error -> ExecutionControl.completeFuture(commit, error));
-        return commit.whenComplete((_, _) -> holds.forEach(TableHold::close));
+        byte[] payload = new CatalogEntry(changes, tableIds, sessionResult).encode();
+        return CommitService.adaptCallback(callback -> log.submit(epoch, payload, callback))
+                .whenComplete((_, _) -> holds.forEach(TableHold::close));
     }
 
     @Override

@@ -18,7 +18,7 @@ public final class ListenerLimits {
     public ListenerLimits(int maxConnections, int poolBytes) {
         this.maxConnections = maxConnections;
         connections = new Semaphore(maxConnections);
-        requestMemory = new MemoryPool("requests and prepared statements", poolBytes);
+        requestMemory = new MemoryPool("requests, prepared statements and cursors", poolBytes);
         responseMemory = new MemoryPool("unread responses", poolBytes);
     }
 

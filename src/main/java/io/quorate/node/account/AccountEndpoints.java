@@ -11,11 +11,10 @@ import io.quorate.node.account.AccountRegistry.Operation;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.Role;
+import io.quorate.sql.runtime.ExecutionControl;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Serves {@link AccountApi} by committing account entries. Its methods block the calling HTTP thread. */
 public final class AccountEndpoints {
@@ -77,10 +76,9 @@ public final class AccountEndpoints {
     }
 
     private static void awaitOutcome(Consumer<CommitService.Callback> request) {
-        CompletableFuture<@Nullable SqlException> outcome = new CompletableFuture<>();
-        request.accept(outcome::complete);
-        SqlException error = outcome.join();
-        if (error != null) {
+        try {
+            ExecutionControl.joinFuture(CommitService.adaptCallback(request));
+        } catch (SqlException error) {
             OperationException.Kind kind = switch (error.getCode()) {
                 case WRITE_REFUSED -> OperationException.Kind.NOT_PRIMARY;
                 case OUTCOME_UNKNOWN -> OperationException.Kind.OUTCOME_UNKNOWN;

@@ -13,10 +13,12 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.PreparedStatement;
+import io.quorate.sql.ResultColumn;
 import io.quorate.sql.ResultSink;
 import io.quorate.sql.Session;
 import io.quorate.sql.UpdateResult;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -185,7 +187,10 @@ final class CommandProcessor {
 
     private void listFields(String table) {
         byte[] query = ("SELECT * FROM " + SqlQuoting.quoteIdentifier(table)).getBytes(UTF_8);
-        response.sendFieldList(session.prepare(query, 0, query.length).getColumns());
+        PreparedStatement statement = session.prepare(query, 0, query.length);
+        List<ResultColumn> columns = statement.getColumns();
+        statement.close();
+        response.sendFieldList(columns);
     }
 
     private byte[] convertText(byte[] text) {

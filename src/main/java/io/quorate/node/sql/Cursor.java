@@ -1,6 +1,7 @@
 package io.quorate.node.sql;
 
 import io.quorate.mysql.PacketWriter;
+import io.quorate.mysql.server.MemoryPool;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
@@ -9,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -22,22 +24,33 @@ import org.jspecify.annotations.Nullable;
  * fetched.
  */
 final class Cursor implements AutoCloseable {
-    private static final int MAX_BUFFER_BYTES = 64 << 10;
+    private static final int MAX_BUFFER_BYTES = 16 << 10;
+    /** The capacity to which the buffer can grow, and the buffer for reading the file. */
+    private static final int RESERVED_BYTES = 2 * MAX_BUFFER_BYTES + (8 << 10);
+
     private static final long MAX_FILE_BYTES = 1L << 30;
     private static final int MAX_FETCH_BYTES = 1 << 20;
 
+    private final MemoryPool memory;
     private final ByteWriter buffer = new ByteWriter();
     private @Nullable FileChannel file;
     private @Nullable DataInputStream input;
     private long remainingRowCount;
 
+    /** Reserves memory until {@link #close}, or throws error 1041. */
+    Cursor(MemoryPool memory) {
+        memory.reserveMemory(RESERVED_BYTES);
+        this.memory = memory;
+    }
+
     void addRow(byte[] payload) {
         buffer.writeInt(payload.length);
-        buffer.writeBytes(payload);
         remainingRowCount++;
         try {
-            if (buffer.length() > MAX_BUFFER_BYTES) {
-                flushBuffer();
+            if (buffer.length() + payload.length > MAX_BUFFER_BYTES) {
+                flushBuffer(payload);
+            } else {
+                buffer.writeBytes(payload);
             }
         } catch (IOException e) {
             throw createFileError(e);
@@ -69,6 +82,7 @@ final class Cursor implements AutoCloseable {
 
     @Override
     public void close() {
+        memory.releaseMemory(RESERVED_BYTES);
         try {
             if (file != null) {
                 file.close();
@@ -78,7 +92,8 @@ final class Cursor implements AutoCloseable {
         }
     }
 
-    private void flushBuffer() throws IOException {
+    /** Moves the buffer, followed by {@code payload}, to the file. */
+    private void flushBuffer(byte[] payload) throws IOException {
         if (file == null) {
             file = FileChannel.open(
                     Files.createTempFile("quorate-cursor-", ".tmp"),
@@ -86,13 +101,15 @@ final class Cursor implements AutoCloseable {
                     StandardOpenOption.WRITE,
                     StandardOpenOption.DELETE_ON_CLOSE);
         }
-        if (file.position() + buffer.length() > MAX_FILE_BYTES) {
+        if (file.position() + buffer.length() + payload.length > MAX_FILE_BYTES) {
             throw new SqlException(
                     ErrorCode.OUT_OF_RESOURCES,
                     "The cursor's result exceeds limit=%d bytes; stream the result without a cursor"
                             .formatted(MAX_FILE_BYTES));
         }
-        Channels.newOutputStream(file).write(buffer.array(), 0, buffer.length());
+        OutputStream output = Channels.newOutputStream(file);
+        output.write(buffer.array(), 0, buffer.length());
+        output.write(payload);
         buffer.reset();
     }
 

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class ServerStatement {
     /** An estimate of the memory that a statement needs besides its text. */
     private static final int OVERHEAD_BYTES = 256;
+    /** An estimate of the encoded definition of a result column. */
+    private static final int BYTES_PER_COLUMN = 64;
 
     /** What is needed to prepare the statement again; {@code database} was the default database, or is empty. */
     record Definition(String database, byte[] text, int parameterCount) {}
@@ -57,10 +59,16 @@ final class ServerStatement {
     }
 
     static ServerStatement prepare(int id, byte[] text, Session session, Owner owner) {
-        PreparedStatement prepared = session.prepare(text, 0, text.length);
+        PreparedStatement prepared = reserveColumns(session.prepare(text, 0, text.length), owner);
         Definition definition =
                 new Definition(requireNonNullElse(session.getDatabase(), ""), text, prepared.getParameterCount());
-        ServerStatement statement = new ServerStatement(id, definition, new byte[0], owner);
+        ServerStatement statement;
+        try {
+            statement = new ServerStatement(id, definition, new byte[0], owner);
+        } catch (SqlException e) {
+            closePrepared(prepared, owner);
+            throw e;
+        }
         statement.prepared = prepared;
         statement.recordDefinition();
         return statement;
@@ -89,7 +97,7 @@ final class ServerStatement {
 
     PreparedStatement getPrepared(Session session) {
         if (prepared == null) {
-            prepared = prepareInOriginalDatabase(session);
+            prepared = reserveColumns(prepareInOriginalDatabase(session), owner);
         }
         return prepared;
     }
@@ -138,7 +146,7 @@ final class ServerStatement {
     }
 
     void openCursor() {
-        cursor = new Cursor();
+        cursor = new Cursor(owner.memory());
         owner.openCursors().add(cursor);
     }
 
@@ -168,6 +176,26 @@ final class ServerStatement {
         reset();
         owner.memory().releaseMemory(definition.text().length + OVERHEAD_BYTES);
         owner.recorder().removeEntry(getStateKey(0));
+        if (prepared != null) {
+            closePrepared(prepared, owner);
+        }
+    }
+
+    /** Returns {@code prepared} with memory reserved for its columns, or closes it and throws error 1041. */
+    private static PreparedStatement reserveColumns(PreparedStatement prepared, Owner owner) {
+        try {
+            owner.memory()
+                    .reserveMemory(BYTES_PER_COLUMN * prepared.getColumns().size());
+            return prepared;
+        } catch (SqlException e) {
+            prepared.close();
+            throw e;
+        }
+    }
+
+    private static void closePrepared(PreparedStatement prepared, Owner owner) {
+        owner.memory().releaseMemory(BYTES_PER_COLUMN * prepared.getColumns().size());
+        prepared.close();
     }
 
     private PreparedStatement prepareInOriginalDatabase(Session session) {

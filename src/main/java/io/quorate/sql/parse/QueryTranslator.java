@@ -128,17 +128,19 @@ final class QueryTranslator {
 
     private Statement.SelectItem translateItem(SQLSelectItem item, String text) {
         Node expression = expressions.translateExpression(item.getExpr());
-        if (item.getAlias() != null) {
-            return new Statement.SelectItem(expression, input.resolveName(item.getAlias()), true);
-        }
-        String name = switch (expression) {
+        boolean aliased = item.getAlias() != null;
+        String name = aliased ? input.resolveName(item.getAlias()) : deriveColumnName(expression, text);
+        return new Statement.SelectItem(
+                expression, name.substring(0, Math.min(name.length(), MAX_COLUMN_NAME_LENGTH)), aliased);
+    }
+
+    private static String deriveColumnName(Node expression, String sourceText) {
+        return switch (expression) {
             case Node.ColumnName column -> column.name();
             case Node.Literal literal when literal.value() instanceof Text string -> string.toString();
             case Node.Literal literal when literal.value() == null -> "NULL";
-            default -> text;
+            default -> sourceText;
         };
-        return new Statement.SelectItem(
-                expression, name.substring(0, Math.min(name.length(), MAX_COLUMN_NAME_LENGTH)), false);
     }
 
     Statement.Selection translateSelection(

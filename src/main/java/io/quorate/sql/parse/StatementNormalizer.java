@@ -189,7 +189,7 @@ public final class StatementNormalizer {
             values.clear();
             rowsEnd = rowLexer.getEnd();
         }
-        if (!rows.isEmpty() && rowLexer.getType() != TokenType.SYMBOL) {
+        if (!rows.isEmpty() && (rowLexer.getType() != TokenType.SYMBOL || rowLexer.isSymbol(';'))) {
             additionalRows = rows;
             flushPendingText(rowsEnd);
             lexer = new Lexer(text, rowsEnd, limit, mode);

@@ -29,7 +29,8 @@ public final class StatementParser {
         if (!cursor.isAtEnd()) {
             throw cursor.createSyntaxError(cursor.peekToken(0));
         }
-        return new ParsedStatement(statement, cursor.getParameterCount(), cursor.containsSymbol(":="));
+        return new ParsedStatement(
+                statement, cursor.getPosition(), cursor.getParameterCount(), cursor.containsSymbol(":="));
     }
 
     private Statement readStatement() {

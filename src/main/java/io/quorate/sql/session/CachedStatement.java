@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** A syntax tree and its most recent plans. Thread-safe. */
 final class CachedStatement {
     private static final int MAX_PLAN_COUNT = 8;
+    private static final int OVERHEAD_BYTES = 4096;
+    private static final int BYTES_PER_TOKEN = 128;
+    /** The text, and the values of its literals. */
+    private static final int BYTES_PER_CHARACTER = 2;
 
     /** A plan with everything that planning depended on. */
     private record Variant(
@@ -62,6 +66,11 @@ final class CachedStatement {
 
     ParsedStatement getParsed() {
         return parsed;
+    }
+
+    /** Returns approximately the memory of the syntax tree and its plans. */
+    int estimateBytes() {
+        return OVERHEAD_BYTES + BYTES_PER_TOKEN * parsed.tokenCount() + BYTES_PER_CHARACTER * text.bytes().length;
     }
 
     /** Returns a plan of {@code statement}, which is this statement or the one that it explains. */

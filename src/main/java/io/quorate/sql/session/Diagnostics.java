@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** The conditions of one statement, for SHOW WARNINGS. */
 final class Diagnostics {
     private static final int MAX_RETAINED_COUNT = 1024;
-    private static final ColumnType TEXT = ColumnType.ofVarchar(512, Collation.DEFAULT);
+    private static final int MAX_MESSAGE_LENGTH = 512;
+    private static final ColumnType TEXT = ColumnType.ofVarchar(MAX_MESSAGE_LENGTH, Collation.DEFAULT);
     private static final List<ResultColumn> COLUMNS = List.of(
             ResultColumn.of("Level", TEXT),
             ResultColumn.of("Code", ColumnType.INT.withUnsigned(true)),
@@ -31,14 +32,18 @@ final class Diagnostics {
         }
     }
 
-    private record Condition(Level level, SqlException cause) {}
+    private record Condition(Level level, long errorNumber, String message) {}
 
     private final List<Condition> conditions = new ArrayList<>();
     private int count;
 
     void addCondition(Level level, SqlException cause) {
         if (count++ < MAX_RETAINED_COUNT) {
-            conditions.add(new Condition(level, cause));
+            String message = cause.getMessage();
+            conditions.add(new Condition(
+                    level,
+                    cause.getCode().getNumber(),
+                    message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH))));
         }
     }
 
@@ -52,9 +57,7 @@ final class Diagnostics {
                 conditions.stream()
                         .filter(condition -> !errorsOnly || condition.level() == Level.ERROR)
                         .map(condition -> new @Nullable Object[] {
-                            Text.of(condition.level().label),
-                            (long) condition.cause().getCode().getNumber(),
-                            Text.of(condition.cause().getMessage())
+                            Text.of(condition.level().label), condition.errorNumber(), Text.of(condition.message())
                         })
                         .toList());
     }

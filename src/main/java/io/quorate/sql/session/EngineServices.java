@@ -30,7 +30,7 @@ public final class EngineServices {
     final CommitService commitService;
     final DdlExecutor ddl;
     final MetadataService metadata;
-    final StatementCache statements = new StatementCache();
+    final StatementCache statements = new StatementCache(SqlLimits.MAX_PREPARED_STATEMENT_BYTES);
     final NamedLocks namedLocks = new NamedLocks();
     final Semaphore memoryPool = MemoryAccount.createPool(Runtime.getRuntime().maxMemory() / MEMORY_POOL_DIVISOR);
     private final int memoryPoolSize = memoryPool.availablePermits();

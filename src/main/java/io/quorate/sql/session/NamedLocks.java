@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The locks of GET_LOCK on one node. They are reentrant and independent of transactions. Thread-safe. */
@@ -18,6 +18,8 @@ final class NamedLocks {
 
     private final Map<String, Holding> locks = new HashMap<>();
     private final Map<SqlSession, String> awaitedNames = new HashMap<>();
+    /** The counts of each session that holds a lock. Only {@link #holdsLocks} reads it without the monitor. */
+    private final Map<SqlSession, Map<String, Long>> countsBySession = new ConcurrentHashMap<>();
 
     boolean acquireLock(String name, SqlSession session, ExecutionControl control, Duration timeout) {
         long startNanos = System.nanoTime();
@@ -64,12 +66,12 @@ final class NamedLocks {
 
     /** Returns the number of acquisitions of each lock that {@code session} holds. */
     synchronized Map<String, Long> listLocks(SqlSession session) {
-        return locks.isEmpty()
-                ? Map.of()
-                : locks.entrySet().stream()
-                        .filter(entry -> entry.getValue().owner().equals(session))
-                        .collect(Collectors.toMap(
-                                Map.Entry::getKey, entry -> entry.getValue().count()));
+        return Map.copyOf(countsBySession.getOrDefault(session, Map.of()));
+    }
+
+    /** Takes no lock, because every relayed response calls it. */
+    boolean holdsLocks(SqlSession session) {
+        return countsBySession.containsKey(session);
     }
 
     /** Gives {@code session} exactly these locks, taking over those of an earlier session with its connection id. */
@@ -96,7 +98,7 @@ final class NamedLocks {
             }
             return holding;
         }
-        if (holding == null && listLocks(session).size() >= MAX_LOCKS_PER_SESSION) {
+        if (holding == null && countsBySession.getOrDefault(session, Map.of()).size() >= MAX_LOCKS_PER_SESSION) {
             throw new SqlException(
                     ErrorCode.OUT_OF_RESOURCES, "A session can hold at most " + MAX_LOCKS_PER_SESSION + " named locks");
         }
@@ -120,9 +122,16 @@ final class NamedLocks {
     private void setCount(String name, SqlSession session, long count) {
         Holding previous = locks.remove(name);
         CompletableFuture<Boolean> released = previous == null ? new CompletableFuture<>() : previous.released();
+        if (previous != null) {
+            countsBySession.computeIfPresent(previous.owner(), (_, counts) -> {
+                counts.remove(name);
+                return counts.isEmpty() ? null : counts;
+            });
+        }
         if (count == 0) {
             released.complete(true);
         } else {
+            countsBySession.computeIfAbsent(session, _ -> new HashMap<>()).put(name, count);
             locks.put(name, new Holding(session, count, released));
         }
     }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
+import io.quorate.sql.SqlLimits;
 import io.quorate.sql.TableHold;
 import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
@@ -24,13 +26,20 @@ import org.jspecify.annotations.Nullable;
 /** The transaction boundaries, savepoints and table locks of one session. */
 final class SessionTransactions {
 
-    private record Savepoint(String name, int undoPosition) {}
+    private record Savepoint(String name, int undoPosition) {
+        private static final long OVERHEAD_BYTES = 64;
+
+        long estimateBytes() {
+            return OVERHEAD_BYTES + name.length();
+        }
+    }
 
     private final TransactionManager manager;
     private final SessionState state;
     private final Executor eventLoop;
     private final Executor workers;
     private final List<Savepoint> savepoints = new ArrayList<>();
+    private final MemoryAccount savepointMemory;
     private final List<TableHold> tableHolds = new ArrayList<>();
     private List<TableLock> tableLocks = List.of();
     private @Nullable Transaction transaction;
@@ -44,9 +53,14 @@ final class SessionTransactions {
     private @Nullable Boolean nextRepeatableRead;
     private @Nullable Boolean nextReadOnly;
 
-    SessionTransactions(TransactionManager manager, SessionState state, Executor eventLoop, Executor workers) {
-        this.workers = workers;
-        this.manager = manager;
+    SessionTransactions(EngineServices services, SessionState state, Executor eventLoop) {
+        workers = services.workers;
+        manager = services.getTransactions();
+        savepointMemory = new MemoryAccount(
+                services.memoryPool,
+                SqlLimits.MAX_SAVEPOINT_BYTES,
+                ErrorCode.OUT_OF_RESOURCES,
+                "The transaction has too many savepoints; release unused ones");
         this.state = state;
         this.eventLoop = eventLoop;
     }
@@ -174,8 +188,12 @@ final class SessionTransactions {
 
     void addSavepoint(String name) {
         if (multiStatement || !state.getSettings().isAutocommit()) {
+            Savepoint added = new Savepoint(name, getOrBeginTransaction().getUndoPosition());
+            long totalBytes = added.estimateBytes()
+                    + savepoints.stream().mapToLong(Savepoint::estimateBytes).sum();
+            savepointMemory.addBytes(totalBytes - savepointMemory.getUsedBytes());
             savepoints.removeIf(savepoint -> savepoint.name().equalsIgnoreCase(name));
-            savepoints.add(new Savepoint(name, getOrBeginTransaction().getUndoPosition()));
+            savepoints.add(added);
         }
     }
 
@@ -258,6 +276,7 @@ final class SessionTransactions {
         transaction = null;
         multiStatement = false;
         savepoints.clear();
+        savepointMemory.releaseAll();
         return ended;
     }
 

@@ -37,7 +37,8 @@ final class SqlSession implements Session {
     private static final long ANY_EPOCH = -1;
     private static final int MAX_INLINE_TEXT_BYTES = 8 << 10;
 
-    private record Prepared(CachedStatement statement, List<ResultColumn> columns) implements PreparedStatement {
+    private record Prepared(StatementCache cache, CachedStatement statement, List<ResultColumn> columns)
+            implements PreparedStatement {
         @Override
         public int getParameterCount() {
             return statement.getParsed().parameterCount();
@@ -46,6 +47,11 @@ final class SqlSession implements Session {
         @Override
         public List<ResultColumn> getColumns() {
             return columns;
+        }
+
+        @Override
+        public void close() {
+            cache.releaseStatement(statement);
         }
     }
 
@@ -68,8 +74,7 @@ final class SqlSession implements Session {
         this.services = services;
         this.options = options;
         this.state = new SessionState(services.memoryPool);
-        this.transactions =
-                new SessionTransactions(services.getTransactions(), state, options.eventLoop(), services.workers);
+        this.transactions = new SessionTransactions(services, state, options.eventLoop());
     }
 
     @Override
@@ -135,19 +140,21 @@ final class SqlSession implements Session {
                     "Prepared statement contains " + parameterCount + " placeholders, and the limit is "
                             + SqlLimits.MAX_PARAMETER_COUNT);
         }
+        List<ResultColumn> columns = planColumns(statement);
+        return new Prepared(services.statements, services.statements.retainStatement(statement), columns);
+    }
+
+    private List<ResultColumn> planColumns(CachedStatement statement) {
         if (!(statement.getParsed().statement() instanceof Statement.DataStatement syntax)) {
-            return new Prepared(statement, List.of());
+            return List.of();
         }
         if (!(syntax instanceof Statement.Select select && select.from() == null)) {
             getReadEpoch();
         }
-        Plan plan = new Execution(
-                        this,
-                        new ExecutionControl(),
-                        new Invocation(statement, new Object[parameterCount], List.of()),
-                        null)
-                .getPlan(syntax);
-        return new Prepared(statement, plan instanceof QueryPlan query ? query.columns() : List.of());
+        Invocation invocation =
+                new Invocation(statement, new Object[statement.getParsed().parameterCount()], List.of());
+        Plan plan = new Execution(this, new ExecutionControl(), invocation, null).getPlan(syntax);
+        return plan instanceof QueryPlan query ? query.columns() : List.of();
     }
 
     /** Returns the epoch in which a read must be confirmed, or {@code NO_EPOCH} on a replica that may serve it. */
@@ -325,7 +332,7 @@ final class SqlSession implements Session {
 
     @Override
     public boolean holdsNamedLocks() {
-        return !services.namedLocks.listLocks(this).isEmpty();
+        return services.namedLocks.holdsLocks(this);
     }
 
     @Override

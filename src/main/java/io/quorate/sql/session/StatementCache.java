@@ -1,21 +1,33 @@
 package io.quorate.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
 import io.quorate.sql.parse.StatementText;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The parsed statements of all sessions by normalized text. Thread-safe. */
 final class StatementCache {
     private static final int HEAP_DIVISOR = 32;
-    private static final int BYTES_PER_STATEMENT = 4096;
-    private static final int BYTES_PER_CHARACTER = 32;
+    /** A statement and the number of prepared statements that share it. */
+    private record Retention(CachedStatement statement, int referenceCount) {}
 
     private final Cache<StatementText, CachedStatement> statements = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR)
-            .<StatementText, CachedStatement>weigher((text, _) -> Math.clamp(
-                    BYTES_PER_STATEMENT + (long) BYTES_PER_CHARACTER * text.bytes().length, 0, Integer.MAX_VALUE))
+            .<StatementText, CachedStatement>weigher((_, statement) -> statement.estimateBytes())
             .build();
+    private final Map<StatementText, Retention> retentions = new HashMap<>();
+    private final long maxRetainedBytes;
+    private long retainedBytes;
+
+    StatementCache(long maxRetainedBytes) {
+        this.maxRetainedBytes = maxRetainedBytes;
+    }
 
     CachedStatement getStatement(StatementText text) {
         CachedStatement statement = statements.getIfPresent(text);
@@ -25,5 +37,38 @@ final class StatementCache {
             statements.put(text, statement);
         }
         return statement;
+    }
+
+    /**
+     * Returns the instance that all prepared statements with the text of {@code statement} share, or throws error 1041.
+     * Its memory counts toward the limit until the last {@link #releaseStatement}, also after its eviction.
+     */
+    synchronized CachedStatement retainStatement(CachedStatement statement) {
+        Retention retention = retentions.getOrDefault(statement.getText(), new Retention(statement, 0));
+        if (retention.referenceCount() == 0) {
+            if (retainedBytes + statement.estimateBytes() > maxRetainedBytes) {
+                throw new SqlException(
+                        ErrorCode.OUT_OF_RESOURCES,
+                        "The distinct prepared statements of this node exceed limit=%d bytes; close unused ones"
+                                .formatted(maxRetainedBytes));
+            }
+            retainedBytes += statement.estimateBytes();
+        }
+        putRetention(retention.statement(), retention.referenceCount() + 1);
+        return retention.statement();
+    }
+
+    synchronized void releaseStatement(CachedStatement statement) {
+        int referenceCount =
+                requireNonNull(retentions.remove(statement.getText())).referenceCount();
+        if (referenceCount > 1) {
+            putRetention(statement, referenceCount - 1);
+        } else {
+            retainedBytes -= statement.estimateBytes();
+        }
+    }
+
+    private void putRetention(CachedStatement statement, int referenceCount) {
+        retentions.put(statement.getText(), new Retention(statement, referenceCount));
     }
 }

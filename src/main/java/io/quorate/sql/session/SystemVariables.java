@@ -33,6 +33,7 @@ final class SystemVariables {
     private static final String DEFAULT_SQL_MODE =
             "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION";
     private static final long MAX_TIMEOUT_SECONDS = 31_536_000;
+    private static final int MAX_NAME_LIST_LENGTH = 16 << 10;
     private static final Map<String, Definition> DEFINITIONS = new HashMap<>();
 
     /** The names that SHOW VARIABLES lists on MySQL 8.4. */
@@ -84,7 +85,7 @@ final class SystemVariables {
         defineSwitches(false, "session_track_state_change", "sql_warnings");
         define(
                 "time_zone,autocommit,character_set_client,character_set_results,character_set_connection",
-                (name, value) -> Text.of(getText(name, value)),
+                SystemVariables::parseNameList,
                 "session_track_system_variables");
         define(86_400L, createIntegerParser(0, MAX_TIMEOUT_SECONDS), "information_schema_stats_expiry");
         define(28_800L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "interactive_timeout");
@@ -217,6 +218,14 @@ final class SystemVariables {
             throw SqlException.unsupported(name + " other than " + definition.defaultValue());
         }
         return definition.defaultValue();
+    }
+
+    private static Object parseNameList(String name, @Nullable Object value) {
+        String names = getText(name, value);
+        if (names.length() > MAX_NAME_LIST_LENGTH) {
+            throw createValueError(name, value);
+        }
+        return Text.of(names);
     }
 
     private static Object parseCharacterSet(String name, @Nullable Object value) {
