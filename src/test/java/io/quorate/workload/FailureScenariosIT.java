@@ -101,8 +101,7 @@ class FailureScenariosIT {
             findRoles();
             String leftOut = replicas.getFirst();
             admin.delayApply(leftOut, INDEFINITE_DELAY);
-            workload.startMigration(0);
-            workload.finishMigration();
+            workload.runMigration();
             long cutOverNanos = Timing.getNanos();
 
             List<String> outdated = replicas.subList(2, 4);

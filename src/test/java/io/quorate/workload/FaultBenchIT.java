@@ -10,9 +10,9 @@ import io.quorate.workload.faults.Fault;
 import io.quorate.workload.faults.FaultBench;
 import io.quorate.workload.faults.FaultReport;
 import io.quorate.workload.faults.FaultSettings;
+import io.quorate.workload.faults.MigrationScenario;
 import io.quorate.workload.group.TemporaryGroup;
 import io.quorate.workload.history.Promise;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,14 +22,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the fault benchmark on the product, and on nodes that are patched with a defect which it must detect. */
 class FaultBenchIT {
-    private static final String OVERLAY = "overlay";
-
     @TempDir
     private Path directory;
 
     @Test
     void keepsEveryPromiseUnderEveryFault() {
-        FaultReport report = runBench(LaunchOptions.forTemporaryCluster(), Fault.values());
+        FaultReport report = runBench(
+                TestGroups.startGroup(directory, LaunchOptions.forTemporaryCluster()),
+                createSettings(
+                        Fault.values().length, 75, List.of(Fault.values()), List.of(MigrationScenario.values())));
 
         assertThat(report.checks()).hasSizeGreaterThan(Promise.values().length).allMatch(Check::passed);
         assertThat(report.writes()).containsKeys(WriteOutcome.values());
@@ -41,7 +42,9 @@ class FaultBenchIT {
     void checksHistoryAndReportsNodeThatExitsBeforeTheFinalReads() {
         try (TemporaryGroup group = TestGroups.startGroup(directory, LaunchOptions.forTemporaryCluster())) {
             FaultReport report = FaultBench.runWithExternalFaults(
-                    group, new FaultSettings(2000, 450, 450, 1, 0, 0, List.of(), null, System.err::println), () -> {
+                    group,
+                    new FaultSettings(2000, 450, 450, 1, 0, 0, List.of(), List.of(), null, System.err::println),
+                    () -> {
                         group.getFaultInjector().killNode("g1-n3");
                         return true;
                     });
@@ -63,6 +66,23 @@ class FaultBenchIT {
                 "");
 
         assertDetected(defect, Fault.KILL_REPLICA, Promise.P4_MIGRATION_KEEPS_EVERY_ROW);
+    }
+
+    @Test
+    void detectsPauseThatIsAcknowledgedWithoutEffect() throws IOException {
+        SeededDefect defect = new SeededDefect(
+                "io.quorate.migration.Controls",
+                "case PAUSE -> new Controls(true,",
+                "case PAUSE -> new Controls(false,");
+
+        assertDetected(
+                List.of(defect),
+                createSettings(
+                        4,
+                        0,
+                        List.of(Fault.KILL_PRIMARY_AFTER_PAUSE),
+                        List.of(MigrationScenario.DUPLICATE_WITH_WAIT)),
+                Promise.P4_MIGRATION_KEEPS_EVERY_ROW);
     }
 
     @Test
@@ -116,36 +136,35 @@ class FaultBenchIT {
     @Test
     void detectsReadsBeforeRestartedNodeHasCaughtUp() throws IOException {
         SeededDefect defect = new SeededDefect(
-                "io.quorate.node.replica.ReplicationDriver",
-                "readBarrierIndex = Long.MAX_VALUE",
-                "readBarrierIndex = 0");
+                "io.quorate.node.replica.FirstReadGate", "barrierIndex = Long.MAX_VALUE", "barrierIndex = 0");
 
         assertDetected(defect, Fault.OLD_DISK_IN_MAJORITY, Promise.MONOTONIC_REPLICA_READS);
     }
 
     @Test
     void detectsStatementsThatMissAnAcknowledgedWriteWhichIsNotYetApplied() throws IOException {
-        new SeededDefect("io.quorate.store.Applier", "public void writeBatch() {", """
+        SeededDefect slowApply = new SeededDefect("io.quorate.store.Applier", "public void writeBatch() {", """
                 public void writeBatch() {
                     try { Thread.sleep(10); } catch (InterruptedException e) { throw new AssertionError(e); }
-                """)
-                .compileOverlay(directory.resolve(OVERLAY));
-        new SeededDefect("io.quorate.sql.access.LockingScan", "writes.awaitAcknowledgedWrites();", "")
-                .compileOverlay(directory.resolve(OVERLAY));
-        SeededDefect defect = new SeededDefect(
+                """);
+        SeededDefect staleScan =
+                new SeededDefect("io.quorate.sql.access.LockingScan", "writes.awaitAcknowledgedWrites();", "");
+        SeededDefect staleRead = new SeededDefect(
                 "io.quorate.node.replica.CommitPipeline", "if (request.awaitsApply()) {", "if (false) {");
         assertDetected(
-                defect, Fault.PAUSE_REPLICA, Promise.P1_ACKNOWLEDGED_WRITES_SURVIVE, Promise.LINEARIZABLE_PRIMARY);
+                List.of(slowApply, staleScan, staleRead),
+                createSettings(Fault.PAUSE_REPLICA),
+                Promise.P1_ACKNOWLEDGED_WRITES_SURVIVE,
+                Promise.LINEARIZABLE_PRIMARY);
     }
 
     private void assertDetected(SeededDefect defect, Fault fault, Promise... violated) throws IOException {
-        Path overlay = directory.resolve(OVERLAY);
-        defect.compileOverlay(overlay);
-        String classPath = overlay
-                + File.pathSeparator
-                + LaunchOptions.forTemporaryCluster().classPath();
+        assertDetected(List.of(defect), createSettings(fault), violated);
+    }
 
-        FaultReport report = runBench(new LaunchOptions(true, false, classPath, List.of()), fault);
+    private void assertDetected(List<SeededDefect> defects, FaultSettings settings, Promise... violated)
+            throws IOException {
+        FaultReport report = runBench(TestGroups.startPatchedGroup(directory, defects), settings);
 
         assertThat(report.checks())
                 .filteredOn(check -> !check.passed())
@@ -153,11 +172,19 @@ class FaultBenchIT {
                 .containsAll(Stream.of(violated).map(Names::formatConstant).toList());
     }
 
-    private FaultReport runBench(LaunchOptions launchOptions, Fault... faults) {
-        try (TemporaryGroup group = TestGroups.startGroup(directory, launchOptions)) {
-            return FaultBench.runWithFaults(
-                    group,
-                    new FaultSettings(2000, 450, 0, 1, faults.length, 75, List.of(faults), null, System.err::println));
+    private static FaultSettings createSettings(
+            int roundCount, int cutOverPercent, List<Fault> faults, List<MigrationScenario> scenarios) {
+        return new FaultSettings(
+                2000, 450, 0, 1, roundCount, cutOverPercent, faults, scenarios, null, System.err::println);
+    }
+
+    private static FaultSettings createSettings(Fault fault) {
+        return createSettings(1, 75, List.of(fault), List.of(MigrationScenario.POSTPONED));
+    }
+
+    private static FaultReport runBench(TemporaryGroup group, FaultSettings settings) {
+        try (group) {
+            return FaultBench.runWithFaults(group, settings);
         }
     }
 }

@@ -2,8 +2,12 @@ package io.quorate.workload;
 
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.local.LaunchOptions;
+import io.quorate.testing.SeededDefect;
 import io.quorate.workload.group.TemporaryGroup;
+import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Starts the temporary groups of the workload integration tests. */
 final class TestGroups {
@@ -17,5 +21,17 @@ final class TestGroups {
                 directory.getFileName().toString());
         return TemporaryGroup.startGroup(
                 new TemporaryGroup.Options(directory, MemoryProfile.SMALL, false, false, launchOptions, logDirectory));
+    }
+
+    /** Starts a group whose nodes run with {@code defects}, each of which must patch another class. */
+    static TemporaryGroup startPatchedGroup(Path directory, List<SeededDefect> defects) throws IOException {
+        Path overlay = directory.resolve("overlay");
+        for (SeededDefect defect : defects) {
+            defect.compileOverlay(overlay);
+        }
+        String classPath = overlay
+                + File.pathSeparator
+                + LaunchOptions.forTemporaryCluster().classPath();
+        return startGroup(directory, new LaunchOptions(true, false, classPath, List.of()));
     }
 }

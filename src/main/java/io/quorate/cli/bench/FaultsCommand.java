@@ -5,6 +5,7 @@ import io.quorate.workload.Report;
 import io.quorate.workload.faults.Fault;
 import io.quorate.workload.faults.FaultBench;
 import io.quorate.workload.faults.FaultSettings;
+import io.quorate.workload.faults.MigrationScenario;
 import io.quorate.workload.group.RunningGroup;
 import io.quorate.workload.group.TargetGroup;
 import java.nio.file.Path;
@@ -42,6 +43,13 @@ final class FaultsCommand extends WorkloadCommand {
             split = ",",
             description = "Default: all of ${COMPLETION-CANDIDATES}.")
     private List<Fault> faults = new ArrayList<>();
+
+    @Option(
+            names = "--scenarios",
+            paramLabel = "SCENARIO",
+            split = ",",
+            description = "How the migrations are run. Default: all of ${COMPLETION-CANDIDATES}.")
+    private List<MigrationScenario> scenarios = new ArrayList<>();
 
     @Option(names = "--rows", paramLabel = "N", description = "Rows loaded (default: ${DEFAULT-VALUE}).")
     private int rowCount = 20_000;
@@ -83,6 +91,7 @@ final class FaultsCommand extends WorkloadCommand {
                 requireAtLeast("--rounds", roundCount, 1),
                 cutOverPercent,
                 faults.isEmpty() ? List.of(Fault.values()) : faults,
+                scenarios.isEmpty() ? List.of(MigrationScenario.values()) : scenarios,
                 historyFile,
                 this::logProgress);
         if (hasClusterFile()) {

@@ -36,10 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the I/O-free protocol to the log, the peers and the apply thread. Its state is confined to the replication thread. */
 public final class ReplicationDriver implements AutoCloseable {
-
-    private static final Duration MAX_LAG_FOR_FIRST_READ = Duration.ofMillis(100);
-    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
-
     /** The components that a driver uses and does not own. {@code failureHandler} stops the node. */
     public record Dependencies(
             LogFiles logFiles,
@@ -63,8 +59,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private final CommitPipeline commits;
     private final ReplicaHandle handle;
     private final TableRepair tableRepair;
-    private long readBarrierIndex = Long.MAX_VALUE;
-    private long readBarrierNanos;
+    private final FirstReadGate firstReadGate = new FirstReadGate();
     private long snapshotIndex;
     private BooleanSupplier isLongPauseExpected = () -> false;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
@@ -146,7 +141,7 @@ public final class ReplicationDriver implements AutoCloseable {
         boolean paused = tableRepair.isApplyPaused() && !feeder.hasPendingCommits() && !commits.hasReadsAwaitingApply();
         feeder.queueEntries(paused ? Long.MAX_VALUE : snapshotIndex);
         commits.completePoll(appliedIndex);
-        if (appliedIndex >= readBarrierIndex && !state.isServingReads() && (role != Role.REPLICA || hasCaughtUp())) {
+        if (!state.isServingReads() && mayStartServingReads(role, appliedIndex)) {
             state.startServingReads();
             applyLoop.startReportingLag();
         }
@@ -160,10 +155,9 @@ public final class ReplicationDriver implements AutoCloseable {
         return delayMillis;
     }
 
-    /** A restarted replica first works off its backlog, so that it returns no old rows and reads do not slow it. */
-    private boolean hasCaughtUp() {
-        return feeder.measureApplyLag().toNanos() - handle.getApplyDelayNanos() < MAX_LAG_FOR_FIRST_READ.toNanos()
-                || System.nanoTime() - readBarrierNanos > CATCH_UP_TIMEOUT.toNanos();
+    private boolean mayStartServingReads(Role role, long appliedIndex) {
+        Duration applyLag = feeder.measureApplyLag().minusNanos(handle.getApplyDelayNanos());
+        return firstReadGate.allowsReads(role, appliedIndex, applyLag, System.nanoTime());
     }
 
     private Readiness findReadiness() {
@@ -202,8 +196,7 @@ public final class ReplicationDriver implements AutoCloseable {
 
         @Override
         public void onReadBarrier(long barrierIndex) {
-            readBarrierIndex = barrierIndex;
-            readBarrierNanos = System.nanoTime();
+            firstReadGate.setBarrier(barrierIndex, System.nanoTime());
         }
 
         @Override

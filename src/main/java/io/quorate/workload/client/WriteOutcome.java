@@ -12,8 +12,8 @@ public enum WriteOutcome {
     UNKNOWN;
 
     public static final int NOT_PRIMARY_ERROR = 1290;
+    public static final int RESTART_TRANSACTION_ERROR = 1213;
     private static final int UNKNOWN_OUTCOME_ERROR = 1180;
-    private static final int RESTART_TRANSACTION_ERROR = 1213;
 
     public static WriteOutcome classifyFailure(SQLException failure) {
         if (failure instanceof NotSentException) {

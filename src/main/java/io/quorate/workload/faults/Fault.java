@@ -48,6 +48,8 @@ public enum Fault {
     CONCURRENT_PROMOTIONS,
     /** The migration is throttled and paused while the primary is killed, and then resumed. */
     PAUSE_MIGRATION_AND_KILL_PRIMARY,
+    /** As {@link #PAUSE_MIGRATION_AND_KILL_PRIMARY}, but the kill follows the replies, so the controls must survive. */
+    KILL_PRIMARY_AFTER_PAUSE,
     /** The migration is cancelled while the primary is killed. */
     CANCEL_AND_KILL_PRIMARY
 }

@@ -4,10 +4,7 @@ import io.quorate.cluster.Deadline;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.Json;
-import io.quorate.cluster.admin.migration.GroupMigration;
-import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.workload.Findings;
-import io.quorate.workload.Tasks;
 import io.quorate.workload.Timing;
 import io.quorate.workload.group.GroupAdmin;
 import io.quorate.workload.group.TargetGroup;
@@ -15,7 +12,6 @@ import io.quorate.workload.history.History;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -27,19 +23,23 @@ public final class FaultBench {
     /** Offsets range up to this multiple of the time from a request to cut over until a client reads the new layout. */
     private static final double CUT_OVER_OFFSET_RANGE = 1.5;
 
+    private static final int MAX_DUPLICATE_OFFSET_DIVISOR = 5;
     private static final Duration BACKFILL_OFFSET_RANGE = Duration.ofMillis(1500);
 
     private final TargetGroup group;
     private final FaultSettings settings;
     private final ListWorkload workload;
     private final SplittableRandom random;
+    private final ShuffledCycle<MigrationScenario> scenarios;
     private final List<FaultReport.InjectedFault> injectedFaults = new ArrayList<>();
+    private long cutOverDelayNanos;
 
     private FaultBench(TargetGroup group, FaultSettings settings, ListWorkload workload) {
         this.group = group;
         this.settings = settings;
         this.workload = workload;
         this.random = new SplittableRandom(settings.seed());
+        this.scenarios = new ShuffledCycle<>(settings.scenarios(), random);
     }
 
     public static FaultReport runWithFaults(TargetGroup group, FaultSettings settings) {
@@ -50,10 +50,11 @@ public final class FaultBench {
     public static FaultReport runWithExternalFaults(
             TargetGroup group, FaultSettings settings, BooleanSupplier isFinished) {
         return recordAndCheck(group, settings, bench -> {
+            bench.measureCutOverDelay();
             while (!isFinished.getAsBoolean()) {
-                bench.startMigration(bench.random.nextBoolean());
-                bench.workload.finishMigration();
-                settings.log().accept("generation=" + bench.workload.getGeneration());
+                MigrationScenario scenario = bench.drawScenario();
+                settings.log().accept(bench.describeMigration(scenario));
+                bench.prepareScenario(scenario, bench.random.nextBoolean()).runWithoutFault();
             }
         });
     }
@@ -85,91 +86,93 @@ public final class FaultBench {
     }
 
     private void runRounds() {
-        long cutOverDelayNanos = measureCutOverDelayNanos();
-        List<Fault> pendingFaults = new ArrayList<>();
+        measureCutOverDelay();
+        ShuffledCycle<Fault> faults = new ShuffledCycle<>(settings.faults(), random);
         for (int round = 1; round <= settings.roundCount(); round++) {
-            if (pendingFaults.isEmpty()) {
-                pendingFaults.addAll(settings.faults());
-                Collections.shuffle(pendingFaults, random);
-            }
-            Fault fault = pendingFaults.removeLast();
-            boolean aroundCutOver = random.nextInt(100) < settings.cutOverPercent();
-            long offsetNanos = random.nextLong(
-                    aroundCutOver
-                            ? (long) (CUT_OVER_OFFSET_RANGE * cutOverDelayNanos)
-                            : BACKFILL_OFFSET_RANGE.toNanos());
-            settings.log()
-                    .accept("round %d of %d: %s, %.1f ms after %s"
-                            .formatted(
-                                    round,
-                                    settings.roundCount(),
-                                    Names.formatConstant(fault),
-                                    Timing.toMillis(offsetNanos),
-                                    aroundCutOver ? "the request to cut over" : "the start of the backfill"));
-            runRound(fault, aroundCutOver, offsetNanos);
+            runRound(round, faults.drawValue());
+            waitForHealthyGroup();
+            workload.auditAllNodes();
         }
-        waitForHealthyGroup();
     }
 
-    private long measureCutOverDelayNanos() {
+    /** Measures the median time from a request to cut over until a client reads the new layout. */
+    private void measureCutOverDelay() {
         long[] delays = new long[CALIBRATION_COUNT];
         for (int index = 0; index < delays.length; index++) {
-            startMigration(false);
-            waitUntilReady();
-            int generation = workload.getGeneration();
+            MigrationRound.Remainder migration = prepareScenario(MigrationScenario.POSTPONED, true);
             long requestNanos = Timing.getNanos();
-            workload.tryControlMigration(MigrationApi.Action.COMPLETE);
-            workload.finishMigration();
-            delays[index] = Math.min(Timing.getNanos(), workload.getRecorder().getFirstReadNanos(generation + 1))
-                    - requestNanos;
+            migration.runWithoutFault();
+            delays[index] = Math.min(Timing.getNanos(), migration.attempt().getFirstReadNanos()) - requestNanos;
         }
         Arrays.sort(delays);
-        return delays[delays.length / 2];
+        cutOverDelayNanos = delays[delays.length / 2];
     }
 
-    private void runRound(Fault fault, boolean aroundCutOver, long offsetNanos) {
+    private void runRound(int round, Fault fault) {
+        MigrationScenario scenario = drawScenario();
+        boolean aroundCutOver = random.nextInt(100) < settings.cutOverPercent();
+        Duration offset = drawOffset(aroundCutOver);
+        double offsetMs = Timing.toMillis(offset.toNanos());
+        boolean followsCutOverRequest = aroundCutOver && scenario.postponesCutOver();
+        settings.log()
+                .accept("round %d of %d: %s; %s %.1f ms after %s"
+                        .formatted(
+                                round,
+                                settings.roundCount(),
+                                describeMigration(scenario),
+                                Names.formatConstant(fault),
+                                offsetMs,
+                                followsCutOverRequest ? "the request to cut over" : "the start"));
         waitForHealthyGroup();
-        startMigration(!aroundCutOver);
-        if (aroundCutOver) {
-            waitUntilReady();
-        }
-        FaultRound round = new FaultRound(group, workload, group.getAdmin().waitForPrimary(), random.split());
-        try (Tasks tasks = new Tasks()) {
-            long faultNanos = Timing.getNanos() + offsetNanos;
-            tasks.start("complete-migration", () -> workload.tryControlMigration(MigrationApi.Action.COMPLETE));
-            Timing.sleepUntil(faultNanos);
+        MigrationRound.Remainder migration = prepareScenario(scenario, aroundCutOver);
+        FaultRound faultRound = new FaultRound(
+                group, workload, migration.attempt(), group.getAdmin().waitForPrimary(), random.split());
+        migration.runWithFault(() -> {
+            Timing.sleep(offset);
             boolean afterNewLayout =
-                    workload.getRecorder().getFirstReadNanos(workload.getGeneration() + 1) != Timing.NEVER;
+                    followsCutOverRequest && migration.attempt().getFirstReadNanos() != Timing.NEVER;
             injectedFaults.add(
-                    new FaultReport.InjectedFault(fault, aroundCutOver, Timing.toMillis(offsetNanos), afterNewLayout));
-            round.runFault(fault);
+                    new FaultReport.InjectedFault(fault, scenario, followsCutOverRequest, offsetMs, afterNewLayout));
+            faultRound.runFault(fault);
+        });
+    }
+
+    /** If the scenario is not possible on the current layout, a migration without a fault makes it so. */
+    private MigrationScenario drawScenario() {
+        MigrationScenario scenario = scenarios.drawValue();
+        if (!scenario.isPossibleOn(workload.getLayouts().getCurrent())) {
+            workload.runMigration();
         }
-        workload.finishMigration();
+        return scenario;
     }
 
-    /** A throttled backfill takes about a second, so that faults and live writes fall into each of its phases. */
-    private void startMigration(boolean throttled) {
-        workload.startMigration(throttled ? settings.rowCount() : 0);
+    private Duration drawOffset(boolean aroundCutOver) {
+        return Duration.ofNanos(random.nextLong(
+                aroundCutOver ? (long) (CUT_OVER_OFFSET_RANGE * cutOverDelayNanos) : BACKFILL_OFFSET_RANGE.toNanos()));
     }
 
-    private void waitUntilReady() {
-        workload.waitForMigration(
-                "is ready",
-                migration -> migration.state().isFinished() || migration.state() == GroupMigration.State.READY);
-        // A majority is ready. Otherwise the others' grace period would move the cut-over away from the fault.
-        Deadline deadline = Deadline.after(Duration.ofSeconds(2));
-        workload.waitForMigration(
-                "is ready on every node",
-                migration -> deadline.isExpired()
-                        || migration.nodes().stream()
-                                .allMatch(node -> node.phase().equals("ready")));
+    private MigrationRound.Remainder prepareScenario(MigrationScenario scenario, boolean aroundCutOver) {
+        // The primary holds writes early in the range of offsets, so short ones are drawn more often.
+        Duration duplicateOffset = scenario.writesDuplicate() ? drawOffset(aroundCutOver).dividedBy(random.nextInt(1, MAX_DUPLICATE_OFFSET_DIVISOR + 1)) : Duration.ZERO;
+        return new MigrationRound(workload, scenario, aroundCutOver).prepareScenario(duplicateOffset);
+    }
+
+    private String describeMigration(MigrationScenario scenario) {
+        return "scenario=%s method=%s rows=%d"
+                .formatted(
+                        Names.formatConstant(scenario),
+                        Names.formatConstant(workload.getLayouts()
+                                .getCurrent()
+                                .getNextChange()
+                                .method()),
+                        workload.getAuditedRowCount());
     }
 
     /** Fails at once if a node has exited by itself. */
     private void waitForHealthyGroup() {
         GroupAdmin admin = group.getAdmin();
 
-        boolean isHealthy = Deadline.after(ListWorkload.RECOVERY_TIMEOUT)
+        boolean isHealthy = Deadline.after(Polling.RECOVERY_TIMEOUT)
                 .waitUntil(
                         () -> {
                             admin.listNodeIds().forEach(group::checkNodeIsRunning);

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
  * The verdict on a recorded history.
  *
  * @param medianWritesPerSecond acknowledged writes, over the seconds that had any
+ * @param migrationAudits the number of audits of each subject
  * @param epochs the number of epochs that acknowledged a write
  */
 public record FaultReport(
@@ -31,6 +32,7 @@ public record FaultReport(
         long indexAudits,
         long completedMigrations,
         long rolledBackMigrations,
+        Map<String, Long> migrationAudits,
         long epochs,
         List<Check> checks,
         List<InjectedFault> faults)
@@ -39,9 +41,10 @@ public record FaultReport(
      * One fault.
      *
      * @param offsetMs from the request to cut over if {@code aroundCutOver}, and otherwise from the migration's start
-     * @param afterNewLayout whether a client had read the new layout when the fault began
+     * @param afterNewLayout whether a client had read the new layout when a fault {@code aroundCutOver} began
      */
-    public record InjectedFault(Fault fault, boolean aroundCutOver, double offsetMs, boolean afterNewLayout) {}
+    public record InjectedFault(
+            Fault fault, MigrationScenario scenario, boolean aroundCutOver, double offsetMs, boolean afterNewLayout) {}
 
     static FaultReport checkHistory(
             History history, Findings.Summary recoveryFailures, long seed, List<InjectedFault> faults) {
@@ -66,6 +69,9 @@ public record FaultReport(
                 history.indexAudits().size(),
                 completedMigrations,
                 history.migrations().size() - completedMigrations,
+                history.migrationAudits().stream()
+                        .collect(Collectors.groupingBy(
+                                History.MigrationAudit::subject, TreeMap::new, Collectors.counting())),
                 history.writes().stream()
                         .filter(History.Write::isAcknowledged)
                         .map(History.Write::epoch)
@@ -95,6 +101,7 @@ public record FaultReport(
         return """
                 faults: %d, of which %d around a cut-over (%d of those after a client had read the new layout)
                 migrations: %d completed, %d rolled back; epochs with writes: %d
+                migration audits: %s
                 writes: %s; median %d acknowledged per second
                 reads: %d on a primary, %d on replicas, %d on unavailable nodes; index audits: %d
                 %sseed %d: %s
@@ -105,6 +112,7 @@ public record FaultReport(
                 completedMigrations,
                 rolledBackMigrations,
                 epochs,
+                migrationAudits,
                 writes,
                 medianWritesPerSecond,
                 primaryReads,

@@ -33,6 +33,7 @@ final class FaultRound {
     private final GroupAdmin admin;
     private final FaultInjector injector;
     private final ListWorkload workload;
+    private final MigrationAttempt migration;
     private final RandomGenerator random;
     private final List<String> nodes;
     private final String primary;
@@ -41,10 +42,16 @@ final class FaultRound {
 
     private final Set<String> killedNodes = ConcurrentHashMap.newKeySet();
 
-    FaultRound(TargetGroup group, ListWorkload workload, String primary, RandomGenerator random) {
+    FaultRound(
+            TargetGroup group,
+            ListWorkload workload,
+            MigrationAttempt migration,
+            String primary,
+            RandomGenerator random) {
         this.admin = group.getAdmin();
         this.injector = group.getFaultInjector();
         this.workload = workload;
+        this.migration = migration;
         this.random = random;
         this.nodes = new ArrayList<>(admin.listNodeIds());
         Collections.shuffle(nodes, random);
@@ -56,13 +63,13 @@ final class FaultRound {
     void runFault(Fault fault) {
         String anyNode = random.nextBoolean() ? primary : replicas.getFirst();
         switch (fault) {
-            case KILL_PRIMARY -> holdAfter(() -> killNodes(List.of(primary)));
-            case KILL_REPLICA -> holdAfter(() -> killNodes(replicas.subList(0, 1)));
-            case KILL_PRIMARY_AND_REPLICA -> holdAfter(() -> killNodes(List.of(primary, replicas.getFirst())));
+            case KILL_PRIMARY -> injectAndHold(() -> killNodes(List.of(primary)));
+            case KILL_REPLICA -> injectAndHold(() -> killNodes(replicas.subList(0, 1)));
+            case KILL_PRIMARY_AND_REPLICA -> injectAndHold(() -> killNodes(List.of(primary, replicas.getFirst())));
             case RESTART_PRIMARY -> killNodes(List.of(primary));
-            case KILL_TWO_PRIMARIES -> holdAfter(this::killTwoPrimaries);
+            case KILL_TWO_PRIMARIES -> injectAndHold(this::killTwoPrimaries);
             case KILL_PRIMARY_WITH_APPLY_LAG -> killPrimaryWithApplyLag();
-            case KILL_MAJORITY -> holdAfter(this::killMajorityAndStartOne);
+            case KILL_MAJORITY -> injectAndHold(this::killMajorityAndStartOne);
             case KILL_ALL -> killNodes(nodes);
             case DELETE_ALL_WITNESSES -> killAndDamage(nodes, injector::deleteWitness);
             case DELETE_WITNESS -> killAndDamage(List.of(anyNode), injector::deleteWitness);
@@ -81,12 +88,12 @@ final class FaultRound {
             case SUCCESSIVE_UNCOMMITTED_TAILS -> isolateSuccessivePrimaries();
             case TORN_LOG_TAIL -> {
                 killedNodes.add(anyNode);
-                injector.tearLogTail(anyNode, random, () -> holdAfter(() -> {}));
+                injector.tearLogTail(anyNode, random, () -> injectAndHold(() -> {}));
             }
             case DAMAGED_LOG -> killAndDamage(List.of(anyNode), node -> injector.damageLog(node, random));
             case EMPTY_DISK -> killAndDamage(List.of(anyNode), injector::eraseDisk);
             case OLD_DISK -> {
-                holdAfter(() -> injector.saveDisk(anyNode));
+                injectAndHold(() -> injector.saveDisk(anyNode));
                 killAndDamage(List.of(anyNode), injector::restoreDisk);
             }
             case OLD_DISK_IN_MAJORITY -> restoreDiskInMajority(injector::restoreDisk);
@@ -96,21 +103,20 @@ final class FaultRound {
                     injector.deleteWitness(node);
                 });
             case OLD_TABLES_IN_MAJORITY -> restoreTablesInMajority();
-            case SWITCHOVER -> holdAfter(() -> runConcurrently(() -> admin.switchOver(replicas.getFirst())));
+            case SWITCHOVER -> injectAndHold(() -> runConcurrently(() -> admin.switchOver(replicas.getFirst())));
             case CONCURRENT_PROMOTIONS ->
-                holdAfter(() -> runConcurrently(
+                injectAndHold(() -> runConcurrently(
                         () -> admin.switchOver(replicas.getFirst()),
                         () -> admin.requestFailover(replicas.getLast()),
                         this::killPrimaryAfterDelay));
-            case PAUSE_MIGRATION_AND_KILL_PRIMARY -> {
-                holdAfter(() -> runConcurrently(
-                        () -> workload.tryControlMigration(MigrationApi.Action.THROTTLE),
-                        () -> workload.tryControlMigration(MigrationApi.Action.PAUSE),
-                        this::killPrimaryAfterDelay));
+            case PAUSE_MIGRATION_AND_KILL_PRIMARY -> injectAndHold(() -> runConcurrently(this::throttleAndPauseMigration, this::killPrimaryAfterDelay));
+            case KILL_PRIMARY_AFTER_PAUSE -> {
+                throttleAndPauseMigration();
+                injectAndHold(() -> killNodes(List.of(primary)));
             }
             case CANCEL_AND_KILL_PRIMARY ->
-                holdAfter(() -> runConcurrently(
-                        () -> workload.tryControlMigration(MigrationApi.Action.CANCEL), this::killPrimaryAfterDelay));
+                injectAndHold(() -> runConcurrently(
+                        () -> migration.tryControl(MigrationApi.Action.CANCEL), this::killPrimaryAfterDelay));
         }
         List.copyOf(killedNodes).forEach(this::startNode);
     }
@@ -120,7 +126,7 @@ final class FaultRound {
     }
 
     /** Runs {@code injection}, waits for an acknowledged write, and then a random time more. */
-    private void holdAfter(Runnable injection) {
+    private void injectAndHold(Runnable injection) {
         injection.run();
         workload.waitForAcknowledgedWrite();
         Timing.sleep(Duration.ofMillis(random.nextInt(MAX_HOLD_MILLIS)));
@@ -141,6 +147,10 @@ final class FaultRound {
         nodeIds.forEach(damage);
     }
 
+    private void throttleAndPauseMigration() {
+        runConcurrently(() -> migration.tryControl(MigrationApi.Action.THROTTLE), () -> migration.tryControl(MigrationApi.Action.PAUSE));
+    }
+
     private void killPrimaryAfterDelay() {
         Timing.sleep(Duration.ofMillis(random.nextInt(30)));
         killNodes(List.of(primary));
@@ -156,7 +166,7 @@ final class FaultRound {
         List<String> lagging = replicas.subList(0, 2);
         Parallel.runAll(lagging, lagging.size(), node -> admin.delayApply(node, APPLY_DELAY));
         Timing.sleep(Duration.ofMillis(random.nextLong(APPLY_DELAY.toMillis())));
-        holdAfter(() -> killNodes(List.of(primary)));
+        injectAndHold(() -> killNodes(List.of(primary)));
         lagging.forEach(node -> admin.delayApply(node, Duration.ZERO));
     }
 
@@ -168,25 +178,25 @@ final class FaultRound {
     }
 
     private void pauseNode(String nodeId) {
-        holdAfter(() -> injector.pauseNode(nodeId));
+        injectAndHold(() -> injector.pauseNode(nodeId));
         injector.resumeNode(nodeId);
     }
 
     private void isolateMinority(List<String> minority) {
         injector.isolateNodes(minority);
-        recordMinority(minority, () -> holdAfter(() -> waitForPrimaryOutside(minority)));
+        recordMinority(minority, () -> injectAndHold(() -> waitForPrimaryOutside(minority)));
         injector.healNetwork();
     }
 
     private void dropLargeMessagesFromPrimary() {
         injector.dropLargeMessages(List.of(primary), replicas);
-        holdAfter(() -> waitForPrimaryOutside(List.of(primary)));
+        injectAndHold(() -> waitForPrimaryOutside(List.of(primary)));
         injector.healNetwork();
     }
 
     private String waitForPrimaryOutside(List<String> minority) {
         List<String> found = new ArrayList<>();
-        Timing.waitUntil("the majority has a primary", ListWorkload.RECOVERY_TIMEOUT, () -> {
+        Timing.waitUntil("the majority has a primary", Polling.RECOVERY_TIMEOUT, () -> {
             admin.readGroup()
                     .findPrimary()
                     .map(GroupMember::id)
@@ -199,8 +209,9 @@ final class FaultRound {
 
     /** Leaves entries on {@code minority} only, of which the first is the primary. Returns the next primary. */
     private String isolateWithUncommittedTail(List<String> minority) {
-        workload.insertRowsAfterFault(
-                minority.getFirst(), UNCOMMITTED_ROW_COUNT, () -> injector.isolateNodes(minority));
+        workload.getRowWriter()
+                .insertRowsAfterFault(
+                        minority.getFirst(), UNCOMMITTED_ROW_COUNT, () -> injector.isolateNodes(minority));
         return waitForPrimaryOutside(minority);
     }
 
@@ -208,10 +219,10 @@ final class FaultRound {
         List<String> minority = List.of(primary, replicas.getFirst());
         workload.setWritesSuspended(true);
         String successor = isolateWithUncommittedTail(minority);
-        workload.commitRow();
+        workload.getRowWriter().commitRow();
         killNodes(List.of(successor, chooseReplica(successor, minority)));
         workload.setWritesSuspended(false);
-        holdAfter(injector::healNetwork);
+        injectAndHold(injector::healNetwork);
     }
 
     private void isolateSuccessivePrimaries() {
@@ -221,7 +232,7 @@ final class FaultRound {
             minority = List.of(current, chooseReplica(current, minority));
             current = isolateWithUncommittedTail(minority);
         }
-        holdAfter(injector::healNetwork);
+        injectAndHold(injector::healNetwork);
     }
 
     private String chooseReplica(String currentPrimary, List<String> excluded) {
@@ -232,7 +243,7 @@ final class FaultRound {
     }
 
     private void dropMessages(List<String> senders, List<String> receivers) {
-        holdAfter(() -> injector.dropMessages(senders, receivers));
+        injectAndHold(() -> injector.dropMessages(senders, receivers));
         injector.healNetwork();
     }
 
@@ -253,7 +264,7 @@ final class FaultRound {
         startNode(restored);
         Timing.waitUntil(
                 "node %s is rebuilt".formatted(restored),
-                ListWorkload.RECOVERY_TIMEOUT,
+                Polling.RECOVERY_TIMEOUT,
                 () -> admin.readGroup().isHealthy());
         restoreLastHolderOfWrites(injector::restoreTables);
         waitForPromotionAttempt();
@@ -261,7 +272,7 @@ final class FaultRound {
 
     /** Commits writes on three nodes only, kills those, and starts the first replica after {@code restore}. */
     private void restoreLastHolderOfWrites(Consumer<String> restore) {
-        holdAfter(() -> injector.isolateNodes(replicas.subList(2, replicas.size())));
+        injectAndHold(() -> injector.isolateNodes(replicas.subList(2, replicas.size())));
         killNodes(List.of(primary, replicas.getFirst(), replicas.get(1)));
         restore.accept(replicas.getFirst());
         injector.healNetwork();
@@ -271,7 +282,7 @@ final class FaultRound {
     private void waitForPromotionAttempt() {
         Timing.waitUntil(
                 "three nodes answer",
-                ListWorkload.RECOVERY_TIMEOUT,
+                Polling.RECOVERY_TIMEOUT,
                 () -> admin.readGroup().hasReachableMajority());
         Timing.sleep(MINORITY_DURATION);
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param roundCount the number of migrations, each with one fault
  * @param cutOverPercent the share of faults that are timed around the cut-over entry; the others hit the backfill
  * @param faults each is used once, in random order, before any is repeated
+ * @param scenarios are drawn like {@code faults}, and independently of them
  * @param historyFile receives the recorded history as JSON
  */
 public record FaultSettings(
@@ -22,5 +23,6 @@ public record FaultSettings(
         int roundCount,
         int cutOverPercent,
         List<Fault> faults,
+        List<MigrationScenario> scenarios,
         @Nullable Path historyFile,
         Consumer<String> log) {}

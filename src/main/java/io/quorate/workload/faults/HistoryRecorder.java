@@ -1,7 +1,11 @@
 package io.quorate.workload.faults;
 
+import io.quorate.workload.TimeRange;
 import io.quorate.workload.Timing;
+import io.quorate.workload.client.SqlSession;
+import io.quorate.workload.client.WriteOutcome;
 import io.quorate.workload.history.History;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -11,13 +15,14 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Collects a history from concurrent clients, and answers the fault schedule's questions about it. Thread-safe. */
 final class HistoryRecorder {
-    final Queue<History.FailedRead> failedReads = new ConcurrentLinkedQueue<>();
     final Queue<History.IndexAudit> indexAudits = new ConcurrentLinkedQueue<>();
     final Queue<History.Migration> migrations = new ConcurrentLinkedQueue<>();
+    final Queue<History.MigrationAudit> migrationAudits = new ConcurrentLinkedQueue<>();
     final Queue<History.Minority> minorities = new ConcurrentLinkedQueue<>();
 
     private final Queue<History.Write> writes = new ConcurrentLinkedQueue<>();
     private final Queue<History.Read> reads = new ConcurrentLinkedQueue<>();
+    private final Queue<History.FailedRead> failedReads = new ConcurrentLinkedQueue<>();
     private final Map<Integer, Long> firstReadNanosByGeneration = new ConcurrentHashMap<>();
     private final AtomicLong lastToken = new AtomicLong();
     private final AtomicLong lastAcknowledgedSendNanos = new AtomicLong();
@@ -38,6 +43,14 @@ final class HistoryRecorder {
         firstReadNanosByGeneration.putIfAbsent(read.generation(), read.time().endNanos());
     }
 
+    void recordFailedRead(String node, long startNanos, SQLException failure) {
+        failedReads.add(new History.FailedRead(
+                node,
+                TimeRange.endNow(startNanos),
+                WriteOutcome.isUnavailable(failure),
+                SqlSession.describeFailure(failure)));
+    }
+
     boolean hasAcknowledgedWriteSentAfter(long nanos) {
         return lastAcknowledgedSendNanos.get() > nanos;
     }
@@ -55,6 +68,7 @@ final class HistoryRecorder {
                 List.copyOf(failedReads),
                 List.copyOf(indexAudits),
                 List.copyOf(migrations),
+                List.copyOf(migrationAudits),
                 List.copyOf(minorities),
                 finalTables);
     }

@@ -163,11 +163,7 @@ final class ListClient {
             recorder.recordRead(
                     new History.Read(node.getName(), time, onPrimary, rows.generation(), Map.copyOf(rows.lists())));
         } catch (SQLException e) {
-            recorder.failedReads.add(new History.FailedRead(
-                    node.getName(),
-                    TimeRange.endNow(startNanos),
-                    WriteOutcome.isUnavailable(e),
-                    SqlSession.describeFailure(e)));
+            recorder.recordFailedRead(node.getName(), startNanos, e);
             role = null;
         }
     }

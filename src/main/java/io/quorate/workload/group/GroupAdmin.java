@@ -95,8 +95,11 @@ public record GroupAdmin(ClusterClient client, GroupConfig config) {
 
     /** Starts a migration whose cut-over waits for the control {@code COMPLETE}. */
     public GroupMigration startPostponedMigration(String id, String statement, long maxRowsPerSecond) {
-        MigrationRequest request = new MigrationRequest(
-                id, TableLayout.DATABASE, statement, true, maxRowsPerSecond, MigrationRequest.OnConflict.ROLLBACK);
+        return startMigration(new MigrationRequest(
+                id, TableLayout.DATABASE, statement, true, maxRowsPerSecond, MigrationRequest.OnConflict.ROLLBACK));
+    }
+
+    public GroupMigration startMigration(MigrationRequest request) {
         return client.callPrimary(config, MigrationApi.START, request, TIMEOUT);
     }
 
@@ -112,8 +115,11 @@ public record GroupAdmin(ClusterClient client, GroupConfig config) {
     }
 
     public GroupMigration controlMigration(String id, MigrationApi.Action action) {
-        return client.callPrimary(
-                config, MigrationApi.CONTROL, new MigrationApi.ControlRequest(id, action, 0), TIMEOUT);
+        return controlMigration(new MigrationApi.ControlRequest(id, action, 0));
+    }
+
+    public GroupMigration controlMigration(MigrationApi.ControlRequest request) {
+        return client.callPrimary(config, MigrationApi.CONTROL, request, TIMEOUT);
     }
 
     /** Returns the group's most recent migration, or nothing if there is none or no primary answers. */

@@ -2,27 +2,30 @@ package io.quorate.workload.history;
 
 import io.quorate.workload.Findings;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
- * P4: each migration completes unless it was cancelled, and afterwards every node has that layout and the same rows,
- * each exactly once, with no deleted row among them and with an index that matches them.
+ * P4: each migration completes unless it has a reason to roll back, and obeys its controls. Afterwards every node has
+ * the last layout and the same rows, each exactly once, with no deleted row among them and an index that matches them.
  */
 final class MigrationChecker {
     private MigrationChecker() {}
 
     static void checkHistory(History history, Findings violations) {
         history.migrations().stream()
-                .filter(migration -> !migration.completed() && !migration.cancelRequested())
+                .filter(migration -> !migration.completed() && !migration.rollbackPermitted())
                 .forEach(migration -> violations.add("rolled back although every row fits: " + migration));
+        history.migrationAudits().stream()
+                .filter(audit -> !audit.expected().equals(audit.actual()))
+                .forEach(audit -> violations.add(audit.toString()));
         history.indexAudits().stream()
                 .filter(audit -> !audit.rowTotals().equals(audit.indexTotals()))
                 .forEach(audit -> violations.add("the index differs from the rows in " + audit));
-        long expectedGeneration = history.migrations().stream()
-                .filter(History.Migration::completed)
-                .count();
+        List<History.Migration> completed = history.listCompletedMigrations();
+        int expectedGeneration = completed.isEmpty() ? 0 : completed.getLast().generation();
         History.FinalTable reference = history.finalTables().getFirst();
         for (History.FinalTable table : history.finalTables()) {
             if (table.generation() != expectedGeneration) {

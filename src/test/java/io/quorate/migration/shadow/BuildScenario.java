@@ -2,22 +2,14 @@ package io.quorate.migration.shadow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
-import io.quorate.schema.codec.KeyCodec;
-import io.quorate.schema.codec.RowCodec;
-import io.quorate.store.Cursor;
-import io.quorate.store.ReadView;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -45,12 +37,14 @@ final class BuildScenario implements AutoCloseable {
         target = new ModelTable(plan.target());
         writer = new RandomWriter(
                 random,
-                node,
+                plan.source(),
+                node::getLayoutVersion,
+                node::commitPayload,
                 row -> writesUnfitRows || target.convertRow(source, row).isPresent());
     }
 
     List<Map<Integer, String>> findConflictingRows() {
-        return target.findConflictingRows(source, writer.getRows());
+        return writer.findConflictingRows(plan.target());
     }
 
     void sleepBriefly() {
@@ -68,29 +62,11 @@ final class BuildScenario implements AutoCloseable {
 
     /** Asserts that every index of the target holds exactly the entries of the model's converted rows. */
     void assertShadowMatchesModel() {
-        List<Object[]> rows = writer.getRows().stream()
-                .map(row -> target.toValues(target.convertRow(source, row).orElseThrow()))
-                .toList();
-        RowCodec rowCodec = new RowCodec(plan.target());
-        for (IndexDefinition index : plan.target().indexes()) {
-            KeyCodec keyCodec = new KeyCodec(plan.target(), index);
-            Map<String, String> expected = new TreeMap<>();
-            rows.forEach(row -> expected.put(
-                    HexFormat.of().formatHex(keyCodec.encodeKey(row)),
-                    index.isPrimary() ? Arrays.deepToString(row) : ""));
-            Map<String, String> actual = new TreeMap<>();
-            try (ReadView view = node.getStore().openReadView();
-                    Cursor cursor = view.openCursor(index.keyspaceId(), null, null, false)) {
-                while (cursor.next()) {
-                    actual.put(
-                            HexFormat.of().formatHex(cursor.getKey()),
-                            index.isPrimary()
-                                    ? Arrays.deepToString(rowCodec.decodeRow(cursor.getValue()))
-                                    : HexFormat.of().formatHex(cursor.getValue()));
-                }
-            }
-            assertThat(actual).as("index %s", index.name()).hasSize(rows.size()).isEqualTo(expected);
-        }
+        target.assertStoreHasRows(
+                node.getStore(),
+                writer.getRows().stream()
+                        .map(row -> target.convertRow(source, row).orElseThrow())
+                        .toList());
     }
 
     @Override

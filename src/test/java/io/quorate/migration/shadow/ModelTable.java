@@ -1,24 +1,32 @@
 package io.quorate.migration.shadow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Text;
+import io.quorate.store.Cursor;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The reference model of a table layout, independent of the production conversion. A row maps column ids to the text of
@@ -103,7 +111,32 @@ record ModelTable(TableDefinition definition) {
         return conflicting;
     }
 
-    Object[] toValues(Map<Integer, String> row) {
+    /** Asserts that every index of this layout holds exactly the entries of {@code expectedRows}. */
+    void assertStoreHasRows(Store store, List<Map<Integer, String>> expectedRows) {
+        List<Object[]> rows = expectedRows.stream().map(this::toValues).toList();
+        RowCodec rowCodec = new RowCodec(definition);
+        for (IndexDefinition index : definition.indexes()) {
+            KeyCodec keyCodec = new KeyCodec(definition, index);
+            Map<String, String> expected = new TreeMap<>();
+            rows.forEach(row -> expected.put(
+                    HexFormat.of().formatHex(keyCodec.encodeKey(row)),
+                    index.isPrimary() ? Arrays.deepToString(row) : ""));
+            Map<String, String> actual = new TreeMap<>();
+            try (ReadView view = store.openReadView();
+                    Cursor cursor = view.openCursor(index.keyspaceId(), null, null, false)) {
+                while (cursor.next()) {
+                    actual.put(
+                            HexFormat.of().formatHex(cursor.getKey()),
+                            index.isPrimary()
+                                    ? Arrays.deepToString(rowCodec.decodeRow(cursor.getValue()))
+                                    : HexFormat.of().formatHex(cursor.getValue()));
+                }
+            }
+            assertThat(actual).as("index %s", index.name()).hasSize(rows.size()).isEqualTo(expected);
+        }
+    }
+
+    private Object[] toValues(Map<Integer, String> row) {
         return definition.columns().stream()
                 .map(column -> toValue(column, row.get(column.id())))
                 .toArray();

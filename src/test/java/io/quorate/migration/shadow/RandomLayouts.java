@@ -95,7 +95,7 @@ final class RandomLayouts {
     }
 
     /** The model does not convert between ENUM indexes and numbers. */
-    private ColumnType generateTargetType(ColumnType source) {
+    ColumnType generateTargetType(ColumnType source) {
         ColumnType type = generateType();
         return source.kind() == TypeKind.ENUM && type.kind().isNumeric() ? generateEnumType() : type;
     }

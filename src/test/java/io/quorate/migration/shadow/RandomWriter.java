@@ -1,7 +1,9 @@
 package io.quorate.migration.shadow;
 
 import io.quorate.schema.Column;
+import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
+import io.quorate.store.payload.WriteEntryBuilder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,23 +12,47 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
-/** Writes random changes that are valid in the source layout to a node, and keeps the resulting rows. */
+/** Writes random changes that are valid in the current layout to a log, and keeps the resulting rows. */
 final class RandomWriter {
     private final Random random;
-    private final TestNode node;
-    private final ModelTable table;
+    private final LongSupplier layoutVersion;
+    private final Consumer<byte[]> committer;
     private final List<Map<Integer, String>> rows = new ArrayList<>();
     private final Set<List<String>> uniqueKeys = new HashSet<>();
     private final Predicate<Map<Integer, String>> rowFilter;
     private Map<Integer, String> lastDeletedRow;
+    private ModelTable table;
+    private WriteEntryBuilder transaction;
 
-    RandomWriter(Random random, TestNode node, Predicate<Map<Integer, String>> rowFilter) {
+    RandomWriter(
+            Random random,
+            TableDefinition definition,
+            LongSupplier layoutVersion,
+            Consumer<byte[]> committer,
+            Predicate<Map<Integer, String>> rowFilter) {
         this.random = random;
-        this.node = node;
+        this.layoutVersion = layoutVersion;
+        this.committer = committer;
         this.rowFilter = rowFilter;
-        table = new ModelTable(node.getSource());
+        table = new ModelTable(definition);
+    }
+
+    List<Map<Integer, String>> findConflictingRows(TableDefinition target) {
+        return new ModelTable(target).findConflictingRows(table, rows);
+    }
+
+    /** Continues in the layout {@code definition}, which every row must fit. */
+    void convertRows(TableDefinition definition) {
+        ModelTable source = table;
+        table = new ModelTable(definition);
+        rows.replaceAll(row -> table.convertRow(source, row).orElseThrow());
+        uniqueKeys.clear();
+        rows.forEach(row -> uniqueKeys.addAll(table.listUniqueKeys(row)));
+        lastDeletedRow = null;
     }
 
     List<Map<Integer, String>> getRows() {
@@ -37,12 +63,12 @@ final class RandomWriter {
         for (int i = 0; i < attemptCount; i++) {
             changeRow(null, generateRow());
         }
-        node.commitChanges();
+        commitChanges();
     }
 
     void deleteRows(List<Map<Integer, String>> deletedRows) {
         deletedRows.forEach(row -> changeRow(row, null));
-        node.commitChanges();
+        commitChanges();
     }
 
     void writeTransaction() {
@@ -63,7 +89,7 @@ final class RandomWriter {
                 }
             }
         }
-        node.commitChanges();
+        commitChanges();
     }
 
     private void swapValues(Map<Integer, String> first, Map<Integer, String> second, Column column) {
@@ -102,8 +128,24 @@ final class RandomWriter {
         if (after != null) {
             rows.add(after);
         }
-        node.addChange(table.encodeRow(before), table.encodeRow(after));
+        addChange(table.encodeRow(before), table.encodeRow(after));
         return true;
+    }
+
+    /** Adds a change of encoded rows to the open transaction, but not to {@link #getRows}. */
+    void addChange(byte[] before, byte[] after) {
+        if (transaction == null) {
+            transaction = new WriteEntryBuilder();
+            transaction.startTable(table.definition().id(), layoutVersion.getAsLong(), 0);
+        }
+        transaction.addRowChange(before, after);
+    }
+
+    void commitChanges() {
+        if (transaction != null) {
+            committer.accept(transaction.build(null));
+            transaction = null;
+        }
     }
 
     private static Map<Integer, String> replaceValue(Map<Integer, String> row, Column column, String value) {

@@ -73,9 +73,9 @@ class ShadowBuilderTest {
                 true);
         node = scenario.node;
         for (int id = 0; id < ROW_COUNT; id++) {
-            node.addChange(null, encodeRow(id, id));
+            scenario.writer.addChange(null, encodeRow(id, id));
         }
-        node.commitChanges();
+        scenario.writer.commitChanges();
     }
 
     @AfterEach
@@ -344,8 +344,8 @@ class ShadowBuilderTest {
     }
 
     private void writeChange(byte[] before, byte[] after) {
-        node.addChange(before, after);
-        node.commitChanges();
+        scenario.writer.addChange(before, after);
+        scenario.writer.commitChanges();
     }
 
     private byte[] encodeRow(int id, int value) {

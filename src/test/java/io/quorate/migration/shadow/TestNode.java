@@ -12,7 +12,6 @@ import io.quorate.store.Store;
 import io.quorate.store.StoreOptions;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.CatalogEntry;
-import io.quorate.store.payload.WriteEntryBuilder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +32,6 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
     private final TableDefinition source;
     private volatile Store store;
     private volatile ShadowBuilder builder;
-    private WriteEntryBuilder transaction;
 
     TestNode(Path directory, TableDefinition table) {
         this.directory = directory;
@@ -72,20 +70,13 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
         return submit(_ -> builder.confirmReady()).join();
     }
 
-    void addChange(byte[] before, byte[] after) {
-        if (transaction == null) {
-            transaction = new WriteEntryBuilder();
-            transaction.startTable(source.id(), store.getCatalog().getLayoutVersion(source.id()), 0);
-        }
-        transaction.addRowChange(before, after);
+    long getLayoutVersion() {
+        return store.getCatalog().getLayoutVersion(source.id());
     }
 
-    void commitChanges() {
-        if (transaction != null) {
-            log.add(transaction.build(null));
-            transaction = null;
-            applyLog();
-        }
+    void commitPayload(byte[] payload) {
+        log.add(payload);
+        applyLog();
     }
 
     /** Opens the builder, and then replays the log while the builder runs, as a restarted node does. */

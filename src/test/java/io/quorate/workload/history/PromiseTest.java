@@ -36,6 +36,7 @@ class PromiseTest {
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
+            new ArrayList<>(),
             new ArrayList<>());
 
     @Test
@@ -83,9 +84,52 @@ class PromiseTest {
     @ParameterizedTest
     @ValueSource(ints = {0, History.MIXED_GENERATION})
     void detectsOlderOrMixedLayout(int laterGeneration) {
-        history.reads().add(new History.Read("n2", createRange(100), false, 1, Map.of()));
-        history.reads().add(new History.Read("n2", createRange(120), false, laterGeneration, Map.of()));
+        addMigration(50, 1, true);
+        addLayoutRead(100, 1);
+        addLayoutRead(120, laterGeneration);
+        assertThat(findViolatedPromises(1, Map.of())).containsExactly(P3_ONE_LAYOUT_PER_READ);
+    }
+
+    @Test
+    void acceptsOriginalLayoutAfterRevert() {
+        addMigration(50, 1, true);
+        addLayoutRead(100, 1);
+        addMigration(120, 0, true);
+        addLayoutRead(140, 1);
+        addLayoutRead(160, 0);
+        assertThat(findViolatedPromises(Map.of())).isEmpty();
+    }
+
+    @Test
+    void detectsOriginalLayoutBeforeRevert() {
+        addMigration(50, 1, true);
+        addLayoutRead(100, 1);
+        addLayoutRead(120, 0);
+        addMigration(140, 0, true);
         assertThat(findViolatedPromises(Map.of())).containsExactly(P3_ONE_LAYOUT_PER_READ);
+    }
+
+    @Test
+    void detectsReturnToRevertedLayout() {
+        addMigration(50, 1, true);
+        addLayoutRead(100, 1);
+        addMigration(120, 0, true);
+        addLayoutRead(140, 0);
+        addLayoutRead(160, 1);
+        assertThat(findViolatedPromises(Map.of())).containsExactly(P3_ONE_LAYOUT_PER_READ);
+    }
+
+    @Test
+    void detectsLayoutOfRolledBackMigration() {
+        addMigration(50, 1, false);
+        addLayoutRead(100, 1);
+        assertThat(findViolatedPromises(Map.of())).containsExactly(P3_ONE_LAYOUT_PER_READ);
+    }
+
+    @Test
+    void detectsLostControl() {
+        history.migrationAudits().add(new History.MigrationAudit("m1", "state", "PAUSED", "COMPLETED"));
+        assertThat(findViolatedPromises(Map.of())).containsExactly(P4_MIGRATION_KEEPS_EVERY_ROW);
     }
 
     @Test
@@ -104,7 +148,7 @@ class PromiseTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void detectsMissedCutOverOrUnrequestedRollback(boolean completed) {
-        history.migrations().add(new History.Migration("m1", createRange(100), false, completed, null));
+        history.migrations().add(new History.Migration("m1", createRange(100), 1, false, completed, null));
         assertThat(findViolatedPromises(Map.of())).containsExactly(P4_MIGRATION_KEEPS_EVERY_ROW);
     }
 
@@ -193,8 +237,22 @@ class PromiseTest {
         history.reads().add(new History.Read(node, createRange(startNanos), onPrimary, 0, lists));
     }
 
+    private void addLayoutRead(long startNanos, int generation) {
+        history.reads().add(new History.Read("n2", createRange(startNanos), false, generation, Map.of()));
+    }
+
+    private void addMigration(long startNanos, int generation, boolean completed) {
+        history.migrations()
+                .add(new History.Migration(
+                        "m" + startNanos, createRange(startNanos), generation, true, completed, null));
+    }
+
     private List<Promise> findViolatedPromises(Map<Long, List<Long>> finalLists) {
-        history.finalTables().add(new History.FinalTable("n1", 0, finalLists.size(), finalLists));
+        return findViolatedPromises(0, finalLists);
+    }
+
+    private List<Promise> findViolatedPromises(int finalGeneration, Map<Long, List<Long>> finalLists) {
+        history.finalTables().add(new History.FinalTable("n1", finalGeneration, finalLists.size(), finalLists));
         return Stream.of(Promise.values())
                 .filter(promise -> !promise.checkHistory(history).passed())
                 .toList();

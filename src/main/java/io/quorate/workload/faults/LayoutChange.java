@@ -1,0 +1,58 @@
+package io.quorate.workload.faults;
+
+import java.util.List;
+
+/**
+ * Clauses of an ALTER TABLE statement on the {@link ListTable}. None of them changes a value that clients read.
+ *
+ * @param method the method that the server chooses for the clauses
+ * @param revertible whether the server accepts a revert of the clauses
+ */
+record LayoutChange(Method method, boolean revertible, String clauses) {
+    /** The methods of docs/migrations.md. */
+    enum Method {
+        METADATA,
+        INDEX_BUILD,
+        REWRITE
+    }
+
+    /** Each change applies to the result of the previous one, and the first to the result of the last. */
+    static final List<LayoutChange> CYCLE = List.of(
+            ofRewrite("COMMENT 'rewritten', ALGORITHM=COPY"),
+            ofRewrite("DROP PRIMARY KEY, ADD PRIMARY KEY (id DESC)"),
+            ofRewrite("DROP KEY by_token, ADD UNIQUE KEY by_token (last_token, id), ALGORITHM=COPY"),
+            ofRewrite("CONVERT TO CHARACTER SET latin1"),
+            ofMetadata("MODIFY reference BIGINT NULL DEFAULT 0 FIRST"),
+            ofIndexBuild("ADD KEY replacement (last_token, reference, parity) INVISIBLE"),
+            ofMetadata("ALTER INDEX replacement VISIBLE, ALTER reference SET DEFAULT 1"),
+            ofMetadata("DROP KEY by_token, RENAME KEY replacement TO by_token"),
+            ofRewrite("MODIFY reference VARCHAR(20) COLLATE latin1_bin NOT NULL"),
+            ofIndexBuild("MODIFY reference VARCHAR(24) COLLATE latin1_swedish_ci NOT NULL"),
+            ofMetadata("MODIFY parity ENUM('even', 'odd', 'unused') NOT NULL"),
+            ofLossyRewrite("MODIFY reference DECIMAL(20) NOT NULL"),
+            ofIndexBuild("DROP KEY by_token, ADD UNIQUE KEY by_token (last_token, parity, reference, id)"),
+            ofRewrite("MODIFY reference DECIMAL(24, 2) NOT NULL, MODIFY parity ENUM('unused', 'odd', 'even') NOT NULL"),
+            ofRewrite("DROP PRIMARY KEY, ADD PRIMARY KEY (id, parity), MODIFY id BIGINT UNSIGNED NOT NULL"),
+            ofIndexBuild("DROP KEY by_token, ADD KEY by_token (last_token DESC, tokens(8))"),
+            ofRewrite("DROP PRIMARY KEY, ADD PRIMARY KEY (id), MODIFY id BIGINT NOT NULL AUTO_INCREMENT"),
+            ofIndexBuild("DROP KEY by_token, ADD KEY by_token (last_token)"),
+            ofMetadata("MODIFY id BIGINT NOT NULL FIRST, MODIFY tokens VARCHAR(5000) CHARACTER SET utf8mb4 NOT NULL"),
+            ofLossyRewrite("MODIFY reference BIGINT NOT NULL, MODIFY parity ENUM('even', 'odd') NOT NULL,"
+                    + " MODIFY tokens VARCHAR(4000) CHARACTER SET utf8mb4 NOT NULL"));
+
+    private static LayoutChange ofMetadata(String clauses) {
+        return new LayoutChange(Method.METADATA, true, clauses);
+    }
+
+    private static LayoutChange ofIndexBuild(String clauses) {
+        return new LayoutChange(Method.INDEX_BUILD, true, clauses);
+    }
+
+    private static LayoutChange ofRewrite(String clauses) {
+        return new LayoutChange(Method.REWRITE, true, clauses);
+    }
+
+    private static LayoutChange ofLossyRewrite(String clauses) {
+        return new LayoutChange(Method.REWRITE, false, clauses);
+    }
+}
