@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Counts the durable changes of a data directory in a memory-mapped file on tmpfs. The file survives a process restart,
  * is not restored with a disk and disappears on reboot, so a starting node can tell its own disk from an older copy.
  *
- * <p>It is keyed by the node and not by an id on the disk: a restored copy of a replaced disk
- * would otherwise match the witness that it left behind. Used by one thread at a time.
+ * <p>It is keyed by the node and not by an id on the disk: a restored copy of a replaced disk would otherwise match
+ * the witness that it left behind. Used by one thread at a time.
  */
 public final class DiskWitness {
     private static final long FORMAT_VERSION = 1;

@@ -114,12 +114,12 @@ public final class DurableLog implements LogStorage, AutoCloseable {
     public long findTrimIndex(long retainedBytes) {
         List<Segment> segments = chain.getSegments();
         long byteCount = 0;
-        for (int position = segments.size() - 1; position > 0; position--) {
+        for (int segmentIndex = segments.size() - 1; segmentIndex > 0; segmentIndex--) {
             byteCount += Math.max(
                     files.getSettings().segmentBytes(),
-                    segments.get(position).getPath().toFile().length());
+                    segments.get(segmentIndex).getPath().toFile().length());
             if (byteCount >= retainedBytes) {
-                return segments.get(position).getFirstIndex() - 1;
+                return segments.get(segmentIndex).getFirstIndex() - 1;
             }
         }
         return 0;

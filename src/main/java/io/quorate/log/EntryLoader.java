@@ -41,23 +41,23 @@ final class EntryLoader implements AutoCloseable {
 
     /** Returns loaded entries, or an empty list after starting to load them. Entries up to {@code durableIndex} are on disk. */
     List<LogEntry> readEntries(long fromIndex, long durableIndex, int maxBytes) {
-        int position = findChunk(fromIndex);
-        if (position < 0) {
+        int chunkIndex = findChunk(fromIndex);
+        if (chunkIndex < 0) {
             startLoading(fromIndex, durableIndex);
             return List.of();
         }
-        List<LogEntry> chunk = chunks.remove(position);
+        List<LogEntry> chunk = chunks.remove(chunkIndex);
         List<LogEntry> entries =
                 EntryLists.slice(chunk, (int) (fromIndex - chunk.getFirst().index()), maxBytes);
-        long nextChunkIndex = chunk.getLast().index() + 1;
-        if (fromIndex + entries.size() < nextChunkIndex) {
+        long indexAfterChunk = chunk.getLast().index() + 1;
+        if (fromIndex + entries.size() < indexAfterChunk) {
             chunks.add(chunk);
         }
         // Large entries tend to follow each other, and reading ahead would double the memory of each consumer.
         if (chunk.getLast().payload().length <= CHUNK_BYTES
-                && nextChunkIndex <= durableIndex
-                && findChunk(nextChunkIndex) < 0) {
-            startLoading(nextChunkIndex, durableIndex);
+                && indexAfterChunk <= durableIndex
+                && findChunk(indexAfterChunk) < 0) {
+            startLoading(indexAfterChunk, durableIndex);
         }
         return entries;
     }
@@ -69,10 +69,10 @@ final class EntryLoader implements AutoCloseable {
     }
 
     private int findChunk(long index) {
-        for (int position = 0; position < chunks.size(); position++) {
-            List<LogEntry> chunk = chunks.get(position);
+        for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
+            List<LogEntry> chunk = chunks.get(chunkIndex);
             if (chunk.getFirst().index() <= index && index <= chunk.getLast().index()) {
-                return position;
+                return chunkIndex;
             }
         }
         return -1;

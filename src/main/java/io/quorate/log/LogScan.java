@@ -36,12 +36,12 @@ final class LogScan {
         lastIndex = baseIndex;
         List<FoundSegment> chain = findChain(baseIndex);
         unusedFiles.removeAll(tornFiles);
-        for (int position = 0; position < chain.size() && damage == null; position++) {
-            FoundSegment found = chain.get(position);
+        for (int segmentIndex = 0; segmentIndex < chain.size() && damage == null; segmentIndex++) {
+            FoundSegment found = chain.get(segmentIndex);
             segments.add(found.segment());
             unusedFiles.remove(found.segment().getPath());
-            long nextFirstIndex = position + 1 < chain.size()
-                    ? chain.get(position + 1).header().firstIndex()
+            long nextFirstIndex = segmentIndex + 1 < chain.size()
+                    ? chain.get(segmentIndex + 1).header().firstIndex()
                     : Long.MAX_VALUE;
             if (nextFirstIndex > appliedIndex + 1) {
                 scanSegment(found, nextFirstIndex);

@@ -2,19 +2,19 @@ package io.quorate.replication;
 
 /** The result of an operator's request, with a sentence for the operator. */
 public record OperationResult(Outcome outcome, String detail) {
-    public static OperationResult completed(String detail) {
+    public static OperationResult ofCompletion(String detail) {
         return new OperationResult(Outcome.COMPLETED, detail);
     }
 
-    public static OperationResult unnecessary(String detail) {
+    public static OperationResult ofNoChange(String detail) {
         return new OperationResult(Outcome.UNNECESSARY, detail);
     }
 
-    public static OperationResult refused(String detail) {
+    public static OperationResult ofRefusal(String detail) {
         return new OperationResult(Outcome.REFUSED, detail);
     }
 
-    public static OperationResult unknown(String detail) {
+    public static OperationResult ofUnknownOutcome(String detail) {
         return new OperationResult(Outcome.UNKNOWN, detail);
     }
 

@@ -3,8 +3,7 @@ package io.quorate.replication;
 /**
  * Timeouts and limits. None of them affects safety.
  *
- * @param primaryTimeoutMillis the silence after which a replica considers the primary lost. A primary steps down after
- *     twice this time without replies from a sufficient set.
+ * @param primaryTimeoutMillis the silence after which a replica considers the primary lost
  * @param stallTimeoutMillis the time without commit, fsync or apply progress after which a primary steps down
  * @param maxBatchBytes the payload size at which an append message is closed
  * @param maxWindowBytes the limit on bytes sent to one replica and not yet fsynced by it
@@ -19,6 +18,11 @@ public record ReplicationSettings(
         int maxPromotionBacklog) {
     public static final ReplicationSettings DEFAULT =
             new ReplicationSettings(50, 450, 4000, 256 << 10, 8 << 20, 10_000);
+
+    /** Returns the silence after which a primary no longer counts a replica as reachable. */
+    public long getReplicaTimeoutMillis() {
+        return 2L * primaryTimeoutMillis;
+    }
 
     /** Returns the silence that a replica tolerates from a primary that has announced long pauses. */
     public long getMaxPrimaryTimeoutMillis() {

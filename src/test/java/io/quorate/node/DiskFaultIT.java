@@ -11,13 +11,13 @@ import io.quorate.log.LogSettings;
 import io.quorate.node.DiskFaultInjector.Fault;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.SqlAssertions;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -299,11 +299,9 @@ class DiskFaultIT {
         acknowledgedRowCount += rowCount;
     }
 
-    private static int countRows(String node) throws SQLException {
-        try (Connection connection = CLUSTER.connectToNode(node);
-                ResultSet result = connection.createStatement().executeQuery("SELECT COUNT(*) FROM shop.items")) {
-            result.next();
-            return result.getInt(1);
+    private static long countRows(String node) throws SQLException {
+        try (Connection connection = CLUSTER.connectToNode(node)) {
+            return SqlAssertions.queryLong(connection, "SELECT COUNT(*) FROM shop.items");
         }
     }
 

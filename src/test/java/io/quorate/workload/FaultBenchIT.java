@@ -78,10 +78,7 @@ class FaultBenchIT {
         assertDetected(
                 List.of(defect),
                 createSettings(
-                        4,
-                        0,
-                        List.of(Fault.KILL_PRIMARY_AFTER_PAUSE),
-                        List.of(MigrationScenario.DUPLICATE_WITH_WAIT)),
+                        4, 0, List.of(Fault.KILL_PRIMARY_AFTER_PAUSE), List.of(MigrationScenario.DUPLICATE_WITH_WAIT)),
                 Promise.P4_MIGRATION_KEEPS_EVERY_ROW);
     }
 

@@ -12,6 +12,13 @@ sealed interface SnapshotMessage {
     int FORMAT_VERSION = 1;
     int CHUNK_BYTES = 256 << 10;
 
+    byte OPEN_TYPE = 'O';
+    byte READ_TYPE = 'R';
+    byte RELEASE_TYPE = 'X';
+    byte MANIFEST_TYPE = 'M';
+    byte CHUNK_TYPE = 'C';
+    byte UNAVAILABLE_TYPE = 'U';
+
     /** Asks for the {@link Manifest} of snapshot {@code resumedId} if the peer still has it, or else of a new one. */
     record Open(long groupId, long minimumIndex, long resumedId) implements SnapshotMessage {}
 
@@ -36,21 +43,26 @@ sealed interface SnapshotMessage {
     private void writeFields(FieldWriter writer) {
         switch (this) {
             case Open(long groupId, long minimumIndex, long resumedId) ->
-                writer.writeByte('O').writeLong(groupId).writeLong(minimumIndex).writeLong(resumedId);
+                writer.writeByte(OPEN_TYPE)
+                        .writeLong(groupId)
+                        .writeLong(minimumIndex)
+                        .writeLong(resumedId);
             case Read(long snapshotId, String fileName, long offset) ->
-                writer.writeByte('R')
+                writer.writeByte(READ_TYPE)
                         .writeLong(snapshotId)
                         .writeString(fileName)
                         .writeLong(offset);
-            case Release() -> writer.writeByte('X');
+            case Release() -> writer.writeByte(RELEASE_TYPE);
             case Manifest(long snapshotId, long appliedIndex, List<SnapshotFile> files) ->
-                writer.writeByte('M')
+                writer.writeByte(MANIFEST_TYPE)
                         .writeLong(snapshotId)
                         .writeLong(appliedIndex)
                         .writeList(
                                 files, file -> writer.writeString(file.name()).writeLong(file.byteCount()));
-            case Chunk(byte[] bytes) -> writer.writeByte('C').writeBytes(bytes).writeLong(computeChecksum(bytes));
-            case Unavailable(String reason) -> writer.writeByte('U').writeString(reason);
+            case Chunk(byte[] bytes) ->
+                writer.writeByte(CHUNK_TYPE).writeBytes(bytes).writeLong(computeChecksum(bytes));
+            case Unavailable(String reason) ->
+                writer.writeByte(UNAVAILABLE_TYPE).writeString(reason);
         }
     }
 
@@ -58,16 +70,16 @@ sealed interface SnapshotMessage {
         return FieldReader.decode("snapshot message", FORMAT_VERSION, ByteBuffer.wrap(bytes), reader -> {
             byte type = reader.readByte();
             return switch (type) {
-                case 'O' -> new Open(reader.readLong(), reader.readCounter(), reader.readLong());
-                case 'R' -> new Read(reader.readLong(), readFileName(reader), reader.readCounter());
-                case 'X' -> new Release();
-                case 'M' ->
+                case OPEN_TYPE -> new Open(reader.readLong(), reader.readCounter(), reader.readLong());
+                case READ_TYPE -> new Read(reader.readLong(), readFileName(reader), reader.readCounter());
+                case RELEASE_TYPE -> new Release();
+                case MANIFEST_TYPE ->
                     new Manifest(
                             reader.readLong(),
                             reader.readCounter(),
                             reader.readList(() -> new SnapshotFile(readFileName(reader), reader.readCounter())));
-                case 'C' -> readChunk(reader);
-                case 'U' -> new Unavailable(reader.readString());
+                case CHUNK_TYPE -> readChunk(reader);
+                case UNAVAILABLE_TYPE -> new Unavailable(reader.readString());
                 default -> throw reader.createError("unknown message type=" + type);
             };
         });

@@ -53,17 +53,16 @@ public final class SnapshotServer implements AutoCloseable {
         executor.setRemoveOnCancelPolicy(true);
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         Directories.deleteRecursively(directory);
-        network.serveRequests(
-                SnapshotMessage.SERVICE,
-                executor,
-                (peer, request) ->
-                        answerRequest(peer, SnapshotMessage.decode(request)).encode());
+        network.serveRequests(SnapshotMessage.SERVICE, executor, this::answerEncodedRequest);
     }
 
     /** Answers a request that arrived outside the peer network. Thread-safe. */
     public CompletableFuture<byte[]> submitRequest(NodeId client, byte[] request) {
-        return CompletableFuture.supplyAsync(
-                () -> answerRequest(client, SnapshotMessage.decode(request)).encode(), executor);
+        return CompletableFuture.supplyAsync(() -> answerEncodedRequest(client, request), executor);
+    }
+
+    private byte[] answerEncodedRequest(NodeId peer, byte[] request) {
+        return answerRequest(peer, SnapshotMessage.decode(request)).encode();
     }
 
     private SnapshotMessage answerRequest(NodeId peer, SnapshotMessage request) {
@@ -99,15 +98,25 @@ public final class SnapshotServer implements AutoCloseable {
         long snapshotId = ThreadLocalRandom.current().nextLong();
         Path checkpointDirectory =
                 Files.createDirectories(directory).resolve(HexFormat.of().toHexDigits(snapshotId));
+        try {
+            Manifest manifest = createCheckpoint(snapshotId, checkpointDirectory);
+            retainSnapshot(peer, manifest, checkpointDirectory);
+            return manifest;
+        } catch (IOException | StoreException e) {
+            // The peer retries, and each checkpoint that stayed would keep compacted files on disk.
+            Directories.deleteRecursively(checkpointDirectory);
+            throw e;
+        }
+    }
+
+    private Manifest createCheckpoint(long snapshotId, Path checkpointDirectory) throws IOException {
         long appliedIndex = store.createCheckpoint(checkpointDirectory).readAppliedIndex();
 
         List<SnapshotFile> files = Directories.listChildren(checkpointDirectory).stream()
                 .map(Path::toFile)
                 .map(file -> new SnapshotFile(file.getName(), file.length()))
                 .toList();
-        Manifest manifest = new Manifest(snapshotId, appliedIndex, files);
-        retainSnapshot(peer, manifest, checkpointDirectory);
-        return manifest;
+        return new Manifest(snapshotId, appliedIndex, files);
     }
 
     private SnapshotMessage readChunk(NodeId peer, Read request) throws IOException {

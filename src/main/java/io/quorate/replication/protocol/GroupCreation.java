@@ -68,14 +68,15 @@ final class GroupCreation {
                 .filter(id -> !founders.containsKey(id))
                 .toList();
         if (node.getGroupId() != DurableState.NO_GROUP) {
-            callback.accept(OperationResult.unnecessary("the group already exists"));
+            callback.accept(OperationResult.ofNoChange("the group already exists"));
         } else if (nonEmptyNode != null) {
-            callback.accept(OperationResult.refused("cannot create the group: node " + nonEmptyNode + " is not empty"));
+            callback.accept(
+                    OperationResult.ofRefusal("cannot create the group: node " + nonEmptyNode + " is not empty"));
         } else if (missing.isEmpty()) {
             createGroup();
             waiters.waitForPrimary(0, null, callback);
         } else if (node.nowMillis >= deadlineMillis) {
-            callback.accept(OperationResult.refused(
+            callback.accept(OperationResult.ofRefusal(
                     "cannot create the group: no reply from " + missing + "; start every node first"));
         } else {
             if (node.nowMillis >= nextProbeMillis) {

@@ -27,7 +27,7 @@ final class GroupRecovery {
 
     void submitRequest(Consumer<OperationResult> callback) {
         if (pendingRequest != null) {
-            callback.accept(OperationResult.refused("another recovery request is in progress"));
+            callback.accept(OperationResult.ofRefusal("another recovery request is in progress"));
             return;
         }
         pendingRequest = callback;
@@ -51,7 +51,7 @@ final class GroupRecovery {
         if (refusalReason == null) {
             waiters.waitForPrimary(node.getEpoch(), node.id, callback);
         } else {
-            callback.accept(OperationResult.refused(refusalReason));
+            callback.accept(OperationResult.ofRefusal(refusalReason));
         }
         return refusalReason == null;
     }

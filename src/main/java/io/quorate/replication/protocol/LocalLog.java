@@ -141,6 +141,7 @@ final class LocalLog {
         long baseIndex = outline.getBaseIndex();
         if (state.flushedIndex() < baseIndex) {
             saveState(state.withFlushedIndex(baseIndex));
+            // Lowers the durable index until the record is fsynced, which withholds the acknowledgements.
             syncs.recordTruncation(baseIndex);
         }
     }

@@ -66,13 +66,13 @@ final class LocalTrust {
 
     OperationResult trustDisk() {
         return switch (log.getState().trust()) {
-            case VERIFIED -> OperationResult.unnecessary("node " + id + " is already verified");
+            case VERIFIED -> OperationResult.ofNoChange("node " + id + " is already verified");
             case STALE ->
-                OperationResult.refused("node " + id
+                OperationResult.ofRefusal("node " + id
                         + " is stale: its disk is known to have lost data, so only a primary can readmit it");
             case UNVERIFIED -> {
                 log.saveState(log.getState().withTrust(TrustState.VERIFIED).withIncarnation(OPERATOR_INCARNATION));
-                yield OperationResult.completed("node " + id + " is now verified");
+                yield OperationResult.ofCompletion("node " + id + " is now verified");
             }
         };
     }

@@ -33,7 +33,7 @@ final class MembershipChanger {
 
     void submit(MembershipChange change, Consumer<OperationResult> callback) {
         if (request != null) {
-            callback.accept(OperationResult.refused(
+            callback.accept(OperationResult.ofRefusal(
                     "a change of member " + request.change().id() + " is in progress"));
         } else {
             request = new Request(change, callback);
@@ -46,7 +46,7 @@ final class MembershipChanger {
             return;
         }
         if (requestIndex <= node.log.getCommitIndex()) {
-            finishRequest(OperationResult.completed("the membership change is committed at index " + requestIndex));
+            finishRequest(OperationResult.ofCompletion("the membership change is committed at index " + requestIndex));
         }
         if (!appendReadmissions() && request != null) {
             startChange(request.change());
@@ -56,8 +56,8 @@ final class MembershipChanger {
     void onStepDown() {
         finishRequest(
                 requestIndex == NOT_APPENDED
-                        ? OperationResult.refused("node " + node.id + " is no longer the primary")
-                        : OperationResult.unknown(
+                        ? OperationResult.ofRefusal("node " + node.id + " is no longer the primary")
+                        : OperationResult.ofUnknownOutcome(
                                 "node " + node.id + " stepped down before the membership change committed"));
     }
 
@@ -65,7 +65,7 @@ final class MembershipChanger {
         Membership updated = node.getMembership();
         boolean changed = false;
         for (Member member : node.getMembership().members()) {
-            NodeReport report = findCredibleReport(member);
+            NodeReport report = findValidReport(member);
             if (report != null
                     && report.trust() != TrustState.VERIFIED
                     && (member.nonce() != report.nonce() || member.incarnation() == 0)) {
@@ -79,7 +79,8 @@ final class MembershipChanger {
         return changed;
     }
 
-    private @Nullable NodeReport findCredibleReport(Member member) {
+    /** Returns null if the member is unreachable, or has lost state and does not know it yet. */
+    private @Nullable NodeReport findValidReport(Member member) {
         if (member.id().equals(node.id)) {
             return node.createReport();
         }
@@ -92,9 +93,9 @@ final class MembershipChanger {
         OperationResult immediateResult = switch (change) {
             case MembershipChange.AddNonVoter addition -> addNonVoter(addition, member);
             case MembershipChange.GrantVote(NodeId id) ->
-                member == null ? OperationResult.refused("node " + id + " is not a member") : grantVote(member);
+                member == null ? OperationResult.ofRefusal("node " + id + " is not a member") : grantVote(member);
             case MembershipChange.Remove(NodeId id) ->
-                member == null ? OperationResult.unnecessary("node " + id + " is not a member") : removeMember(id);
+                member == null ? OperationResult.ofNoChange("node " + id + " is not a member") : removeMember(id);
         };
         if (immediateResult != null) {
             finishRequest(immediateResult);
@@ -104,12 +105,12 @@ final class MembershipChanger {
     private @Nullable OperationResult addNonVoter(MembershipChange.AddNonVoter addition, @Nullable Member existing) {
         if (existing != null) {
             return existing.descriptor().equals(addition.descriptor())
-                    ? OperationResult.unnecessary("node " + addition.id() + " is already a member")
-                    : OperationResult.refused(
+                    ? OperationResult.ofNoChange("node " + addition.id() + " is already a member")
+                    : OperationResult.ofRefusal(
                             "node " + addition.id() + " is already a member at another address; choose a new name");
         }
         if (node.getMembership().members().size() >= Membership.MAX_MEMBER_COUNT) {
-            return OperationResult.refused("a group has at most " + Membership.MAX_MEMBER_COUNT + " members");
+            return OperationResult.ofRefusal("a group has at most " + Membership.MAX_MEMBER_COUNT + " members");
         }
         // The incarnation supersedes any earlier member of the same name.
         Member member = new Member(addition.id(), addition.descriptor(), false, node.log.getLastIndex() + 1, 0);
@@ -118,14 +119,14 @@ final class MembershipChanger {
 
     private @Nullable OperationResult grantVote(Member member) {
         if (member.voter()) {
-            return OperationResult.unnecessary("node " + member.id() + " already has a vote");
+            return OperationResult.ofNoChange("node " + member.id() + " already has a vote");
         }
-        NodeReport report = findCredibleReport(member);
+        NodeReport report = findValidReport(member);
         if (report == null
                 || report.trust() != TrustState.VERIFIED
                 || report.isAwaitingSnapshot()
                 || node.log.getCommitIndex() - report.appliedIndex() > node.settings.maxPromotionBacklog()) {
-            return OperationResult.refused("node %s has not caught up: applied_index=%s, commit_index=%d"
+            return OperationResult.ofRefusal("node %s has not caught up: applied_index=%s, commit_index=%d"
                     .formatted(
                             member.id(),
                             report == null ? "unknown" : report.appliedIndex(),
@@ -136,13 +137,13 @@ final class MembershipChanger {
 
     private @Nullable OperationResult removeMember(NodeId id) {
         return id.equals(node.id)
-                ? OperationResult.refused("node " + id + " is the primary; run 'quorate switchover' first")
+                ? OperationResult.ofRefusal("node " + id + " is the primary; run 'quorate switchover' first")
                 : appendChange(node.getMembership().withoutMember(id));
     }
 
     private @Nullable OperationResult appendChange(Membership updated) {
         if (!replicas.canReachVerifiedMajority(updated)) {
-            return OperationResult.refused(
+            return OperationResult.ofRefusal(
                     "the change would leave the group without a reachable majority of verified nodes");
         }
         requestIndex = replicas.appendMembership(updated);

@@ -59,14 +59,14 @@ final class PrimaryRole implements RoleHandler {
     @Nullable
     OperationResult startSwitchover(NodeId target) {
         if (switchover != null) {
-            return OperationResult.refused("a switchover to " + switchover.target() + " is in progress");
+            return OperationResult.ofRefusal("a switchover to " + switchover.target() + " is in progress");
         }
         if (target.equals(node.id)) {
-            return OperationResult.unnecessary("node " + target + " is already the primary");
+            return OperationResult.ofNoChange("node " + target + " is already the primary");
         }
         String reason = Switchover.findRefusalReason(node, replicas, target);
         if (reason != null) {
-            return OperationResult.refused("cannot switch over to " + target + ": " + reason);
+            return OperationResult.ofRefusal("cannot switch over to " + target + ": " + reason);
         }
         switchover = new Switchover(target, node.nowMillis + node.settings.primaryTimeoutMillis());
         role = role == Role.PRIMARY ? Role.DRAINING : role;

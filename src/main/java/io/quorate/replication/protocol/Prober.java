@@ -71,7 +71,7 @@ final class Prober {
         }
         replies.values()
                 .removeIf(timed -> node.nowMillis - timed.receiveMillis() > node.settings.primaryTimeoutMillis());
-        ReportSet lost = ReportSet.of(node.getMembership(), collectReports(ProbeReply::primaryLost));
+        ReportSet lost = collectSetWithoutPrimary();
         Optional<NodeId> nominee =
                 lost.isSufficient() ? Nomination.chooseNominee(lost, node.settings) : Optional.empty();
         graceDeadlineMillis =
@@ -118,6 +118,10 @@ final class Prober {
         return node.nowMillis - startMillis >= node.settings.primaryTimeoutMillis();
     }
 
+    private ReportSet collectSetWithoutPrimary() {
+        return ReportSet.of(node.getMembership(), collectReports(ProbeReply::primaryLost));
+    }
+
     private ReportSet collectReachableSet() {
         return ReportSet.of(node.getMembership(), collectReports(_ -> true));
     }
@@ -136,8 +140,7 @@ final class Prober {
         if (!reachable.isSufficient()) {
             return describeInsufficientSet(reachable) + describeStaleNodes(reachable);
         }
-        return ReportSet.of(node.getMembership(), collectReports(ProbeReply::primaryLost))
-                        .isSufficient()
+        return collectSetWithoutPrimary().isSufficient()
                 ? "no reachable node can be primary: each has a full or stalled disk, or awaits a snapshot"
                 : "node %s has lost the primary, but other nodes still follow a primary or a candidate"
                         .formatted(node.id);
@@ -163,7 +166,8 @@ final class Prober {
                 .filter(entry -> entry.getValue().trust() == TrustState.UNVERIFIED)
                 .map(entry -> "'quorate node trust-disk " + entry.getKey() + "'")
                 .collect(Collectors.joining(" and "));
-        return "no majority of verified nodes: some of " + ids
-                + " have rebooted; start one more node or, if no disk was" + " restored from an image, run " + commands;
+        return """
+                no majority of verified nodes: some of %s have rebooted; start one more node or, \
+                if no disk was restored from an image, run %s""".formatted(ids, commands);
     }
 }

@@ -34,8 +34,8 @@ final class PromotionWaiters {
                 return null;
             }
             return expectedPrimary == null || expectedPrimary.equals(primary)
-                    ? OperationResult.completed(describePrimary(primary))
-                    : OperationResult.unknown(describePrimary(primary) + ", instead of " + expectedPrimary);
+                    ? OperationResult.ofCompletion(describePrimary(primary))
+                    : OperationResult.ofUnknownOutcome(describePrimary(primary) + ", instead of " + expectedPrimary);
         });
     }
 
@@ -47,14 +47,14 @@ final class PromotionWaiters {
             long elapsedMillis = node.nowMillis - requestMillis;
             if (primary == null) {
                 return problem != null && elapsedMillis >= node.settings.primaryTimeoutMillis()
-                        ? OperationResult.refused(problem)
+                        ? OperationResult.ofRefusal(problem)
                         : null;
             }
             if (!hasPrimary || node.getEpoch() > requestEpoch) {
-                return OperationResult.completed(describePrimary(primary));
+                return OperationResult.ofCompletion(describePrimary(primary));
             }
             return elapsedMillis >= node.settings.getMaxPrimaryTimeoutMillis()
-                    ? OperationResult.unnecessary(describePrimary(primary))
+                    ? OperationResult.ofNoChange(describePrimary(primary))
                     : null;
         });
     }
@@ -71,7 +71,7 @@ final class PromotionWaiters {
         waiters.removeIf(waiter -> {
             OperationResult result = waiter.condition().findResult(findStartedPrimary(state), problem.get());
             if (result == null && node.nowMillis >= waiter.deadlineMillis()) {
-                result = OperationResult.unknown("no primary has started yet; run 'quorate status'");
+                result = OperationResult.ofUnknownOutcome("no primary has started yet; run 'quorate status'");
             }
             if (result != null) {
                 waiter.callback().accept(result);

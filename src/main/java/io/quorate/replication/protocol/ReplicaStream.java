@@ -130,7 +130,7 @@ final class ReplicaStream {
     }
 
     boolean isReachable() {
-        return node.nowMillis - lastContactMillis <= 2L * node.settings.primaryTimeoutMillis()
+        return node.nowMillis - lastContactMillis <= node.settings.getReplicaTimeoutMillis()
                 && !node.downPeers.contains(id);
     }
 

@@ -107,21 +107,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
     @Override
     public void onMessage(NodeId sender, Envelope envelope) {
         node.downPeers.remove(sender);
-        switch (envelope.message()) {
-            case Probe(long token) -> {
-                boolean primaryLost = role instanceof ReplicaRole replica && replica.hasLostPrimary();
-                node.send(sender, new ProbeReply(token, primaryLost, node.createReport()));
-            }
-            case CreateGroup(Membership membership) -> GroupCreation.joinGroup(node, envelope.groupId(), membership);
-            case ProbeReply reply when creation != null -> creation.onReply(sender, envelope.groupId(), reply);
-            case ProbeReply _
-            when envelope.groupId() == DurableState.NO_GROUP && node.log.getLastIndex() == 0 ->
-                node.send(sender, new CreateGroup(node.getMembership()));
-            case FromPrimary _
-            when node.getGroupId() == DurableState.NO_GROUP ->
-                node.log.saveState(node.log.getState().withGroupId(envelope.groupId()));
-            default -> {}
-        }
+        onMessageOfAnyGroup(sender, envelope);
         if (envelope.groupId() == DurableState.NO_GROUP
                 || node.getGroupId() == DurableState.NO_GROUP
                 || recovery.isRetired()) {
@@ -133,6 +119,26 @@ public final class ReplicationEngine implements ReplicationProtocol {
             // The cause tells the operator what to do, so it is published even if the role state is unchanged.
             publishedState = null;
             transitionTo(ReplicaRole.startProbing(node, recovery.describeRetirement()));
+        }
+    }
+
+    /** Answers probes and gives an empty node its group identity. Neither needs the identities to match. */
+    private void onMessageOfAnyGroup(NodeId sender, Envelope envelope) {
+        switch (envelope.message()) {
+            case Probe(long token) -> {
+                boolean primaryLost = role instanceof ReplicaRole replica && replica.hasLostPrimary();
+                node.send(sender, new ProbeReply(token, primaryLost, node.createReport()));
+            }
+            case CreateGroup(Membership membership) -> GroupCreation.joinGroup(node, envelope.groupId(), membership);
+            case ProbeReply reply when creation != null -> creation.onReply(sender, envelope.groupId(), reply);
+            // The sender may be a founding member that has missed the creation.
+            case ProbeReply _
+            when envelope.groupId() == DurableState.NO_GROUP && node.log.getLastIndex() == 0 ->
+                node.send(sender, new CreateGroup(node.getMembership()));
+            case FromPrimary _
+            when node.getGroupId() == DurableState.NO_GROUP ->
+                node.log.saveState(node.log.getState().withGroupId(envelope.groupId()));
+            default -> {}
         }
     }
 
@@ -268,11 +274,11 @@ public final class ReplicationEngine implements ReplicationProtocol {
     @Override
     public void createGroup(Map<NodeId, String> descriptors, Consumer<OperationResult> callback) {
         if (!descriptors.containsKey(node.id) || descriptors.size() > Membership.MAX_MEMBER_COUNT) {
-            callback.accept(OperationResult.refused(
+            callback.accept(OperationResult.ofRefusal(
                     "cannot create a group of %s: it must include node %s and have at most %d members"
                             .formatted(descriptors.keySet(), node.id, Membership.MAX_MEMBER_COUNT)));
         } else if (creation != null) {
-            callback.accept(OperationResult.refused("the group is being created by another request"));
+            callback.accept(OperationResult.ofRefusal("the group is being created by another request"));
         } else {
             creation = new GroupCreation(node, descriptors, callback);
         }
@@ -287,14 +293,14 @@ public final class ReplicationEngine implements ReplicationProtocol {
     public void requestSwitchover(long epoch, @Nullable NodeId target, Consumer<OperationResult> callback) {
         if (!(role instanceof PrimaryRole primary) || epoch != node.getEpoch()) {
             callback.accept(
-                    OperationResult.refused("node %s is not the primary of epoch %d".formatted(node.id, epoch)));
+                    OperationResult.ofRefusal("node %s is not the primary of epoch %d".formatted(node.id, epoch)));
             return;
         }
         NodeId chosen = target != null
                 ? target
                 : Switchover.chooseTarget(node, primary.getReplicas()).orElse(null);
         OperationResult immediateResult = chosen == null
-                ? OperationResult.refused("cannot switch over: no replica is reachable and caught up")
+                ? OperationResult.ofRefusal("cannot switch over: no replica is reachable and caught up")
                 : primary.startSwitchover(chosen);
         if (immediateResult == null) {
             waiters.waitForPrimary(epoch + 1, chosen, callback);
@@ -309,7 +315,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
         if (role instanceof PrimaryRole primary) {
             primary.changeMembership(change, callback);
         } else {
-            callback.accept(OperationResult.refused("node " + node.id + " is not the primary"));
+            callback.accept(OperationResult.ofRefusal("node " + node.id + " is not the primary"));
         }
     }
 

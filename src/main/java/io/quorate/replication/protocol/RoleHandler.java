@@ -5,7 +5,7 @@ import io.quorate.replication.RoleState;
 import io.quorate.replication.message.Envelope;
 
 /**
- * The behaviour of a node in one role and one epoch. Both inputs return the handler for the next input.
+ * The behavior of a node in one role and one epoch. Both inputs return the handler for the next input.
  *
  * <p>Transitions: replica to candidate on a nomination; candidate to primary on a sufficient set of promises;
  * candidate to candidate after it has copied a tail; any role to replica on a higher epoch or a failure.

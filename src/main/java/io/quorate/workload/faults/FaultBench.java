@@ -153,7 +153,9 @@ public final class FaultBench {
 
     private MigrationRound.Remainder prepareScenario(MigrationScenario scenario, boolean aroundCutOver) {
         // The primary holds writes early in the range of offsets, so short ones are drawn more often.
-        Duration duplicateOffset = scenario.writesDuplicate() ? drawOffset(aroundCutOver).dividedBy(random.nextInt(1, MAX_DUPLICATE_OFFSET_DIVISOR + 1)) : Duration.ZERO;
+        Duration duplicateOffset = scenario.writesDuplicate()
+                ? drawOffset(aroundCutOver).dividedBy(random.nextInt(1, MAX_DUPLICATE_OFFSET_DIVISOR + 1))
+                : Duration.ZERO;
         return new MigrationRound(workload, scenario, aroundCutOver).prepareScenario(duplicateOffset);
     }
 

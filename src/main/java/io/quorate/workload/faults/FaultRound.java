@@ -109,7 +109,8 @@ final class FaultRound {
                         () -> admin.switchOver(replicas.getFirst()),
                         () -> admin.requestFailover(replicas.getLast()),
                         this::killPrimaryAfterDelay));
-            case PAUSE_MIGRATION_AND_KILL_PRIMARY -> injectAndHold(() -> runConcurrently(this::throttleAndPauseMigration, this::killPrimaryAfterDelay));
+            case PAUSE_MIGRATION_AND_KILL_PRIMARY ->
+                injectAndHold(() -> runConcurrently(this::throttleAndPauseMigration, this::killPrimaryAfterDelay));
             case KILL_PRIMARY_AFTER_PAUSE -> {
                 throttleAndPauseMigration();
                 injectAndHold(() -> killNodes(List.of(primary)));
@@ -148,7 +149,9 @@ final class FaultRound {
     }
 
     private void throttleAndPauseMigration() {
-        runConcurrently(() -> migration.tryControl(MigrationApi.Action.THROTTLE), () -> migration.tryControl(MigrationApi.Action.PAUSE));
+        runConcurrently(
+                () -> migration.tryControl(MigrationApi.Action.THROTTLE),
+                () -> migration.tryControl(MigrationApi.Action.PAUSE));
     }
 
     private void killPrimaryAfterDelay() {

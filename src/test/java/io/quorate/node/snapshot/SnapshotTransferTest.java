@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.quorate.node.peer.PeerFixture;
 import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.peer.RequestChannel;
+import io.quorate.platform.Directories;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.NodeId;
 import io.quorate.store.Store;
@@ -113,10 +114,7 @@ class SnapshotTransferTest {
 
     @Test
     void discardsCopyWithDamagedFile() throws IOException {
-        Path completeFile = interruptDownloadAfterFirstFile();
-        byte[] content = Files.readAllBytes(completeFile);
-        content[content.length / 2] ^= 1;
-        Files.write(completeFile, content);
+        flipBit(interruptDownloadAfterFirstFile());
 
         try (Store target = Store.open(directory.resolve("target"), StoreOptions.SMALL);
                 SnapshotInstaller installer = createInstaller(target)) {
@@ -124,6 +122,18 @@ class SnapshotTransferTest {
             waitUntil("the snapshot is installed", () -> target.getAppliedIndex() == SOURCE_INDEX);
             assertThat(target.readMetadata("key1")).isEqualTo(value);
         }
+    }
+
+    @Test
+    void deletesCheckpointThatTheSourceCannotRead() throws IOException {
+        for (Path file : Directories.listRecursively(directory.resolve("source"))) {
+            if (file.toString().endsWith(".sst")) {
+                flipBit(file);
+            }
+        }
+
+        assertThatThrownBy(() -> downloadSnapshot(1, () -> false)).hasMessageContaining("checksum mismatch");
+        assertThat(directory.resolve("outgoing")).isEmptyDirectory();
     }
 
     @Test
@@ -142,6 +152,12 @@ class SnapshotTransferTest {
     void rejectsFileNameOutsideSnapshot(String name) {
         byte[] request = new SnapshotMessage.Read(1, name, 0).encode();
         assertThatThrownBy(() -> SnapshotMessage.decode(request)).isInstanceOf(MalformedDataException.class);
+    }
+
+    private static void flipBit(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        content[content.length / 2] ^= 1;
+        Files.write(file, content);
     }
 
     private SnapshotInstaller createInstaller(Store target) {

@@ -16,7 +16,7 @@ class DiskFaultScenarioTest extends GroupScenario {
     void keepsReceivedLogAndTrustAcrossRestart() {
         long lastIndex = getLastIndex(n2);
         group.scheduler.runFor(10);
-        group.isolate(n2);
+        group.isolateMachines(n2);
 
         n2.crash();
         n2.start();
@@ -27,7 +27,7 @@ class DiskFaultScenarioTest extends GroupScenario {
 
     @Test
     void servesNoReadAfterRestartUntilAConfirmedPrimarySetsTheBarrier() {
-        group.isolate(n3, n4, n5);
+        group.isolateMachines(n3, n4, n5);
         n2.crash();
         n2.start();
         group.scheduler.runFor(500);
@@ -71,7 +71,7 @@ class DiskFaultScenarioTest extends GroupScenario {
     @EnumSource(names = {"NO_WITNESS", "BEHIND_WITNESS", "DAMAGED"})
     void promotesNoLogThatLacksAWriteThatOneReporterForgot(DiskCondition condition) {
         Machine.DiskImage oldDisk = n3.copyDisk();
-        group.isolate(n4, n5);
+        group.isolateMachines(n4, n5);
         commitWrites(10);
         n1.crash();
         n2.crash();
@@ -94,7 +94,7 @@ class DiskFaultScenarioTest extends GroupScenario {
 
     @Test
     void remainsStaleAcrossRestartsUntilDamageIsRepairedFromPeers() {
-        group.isolate(n2);
+        group.isolateMachines(n2);
         n2.damageLog();
         n2.start();
         n2.losePower();
@@ -154,7 +154,7 @@ class DiskFaultScenarioTest extends GroupScenario {
     void promotesNoLogWithTheVoteOfANodeThatLostItsInstalledSnapshot() {
         Machine.DiskImage oldDisk = n2.copyDisk();
         rebuildFromSnapshot(n2);
-        group.isolate(n4, n5);
+        group.isolateMachines(n4, n5);
         commitWrites(10);
         n1.crash();
         n3.crash();

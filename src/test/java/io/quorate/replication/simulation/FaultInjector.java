@@ -146,7 +146,7 @@ final class FaultInjector {
             case PAUSE_WARNING -> target.execute(process -> process.protocol.setLongPauseExpected(true));
             case CLOCK_JUMP -> target.clockOffsetMillis += scheduler.random.nextLong(-100_000, 100_000);
             case BARE_MAJORITY -> separateLargestMinority();
-            case ISOLATION -> group.isolate(target);
+            case ISOLATION -> group.isolateMachines(target);
             case PARTITION, ONE_WAY_PARTITION -> {
                 List<Machine> side = group.machines.stream()
                         .filter(_ -> scheduler.drawChance(0.5))

@@ -37,7 +37,7 @@ class MembershipScenarioTest extends GroupScenario {
     void recoversFromOneNodeOnlyWithoutMajorityAndRetiresTheOldPrimary() {
         assertThat(group.runOperation(n5, ReplicationProtocol::recoverGroup).detail())
                 .contains("can still reach");
-        group.isolate(n5);
+        group.isolateMachines(n5);
 
         assertThat(group.runOperation(n5, ReplicationProtocol::recoverGroup).outcome())
                 .isEqualTo(COMPLETED);
@@ -64,10 +64,10 @@ class MembershipScenarioTest extends GroupScenario {
 
     @Test
     void removedMembersCannotPromoteWithTheVoteOfANodeThatAwaitsASnapshot() {
-        group.isolate(n4, n5);
+        group.isolateMachines(n4, n5);
         changeMembership(new MembershipChange.Remove(n4.id));
         changeMembership(new MembershipChange.Remove(n5.id));
-        group.isolate(n3);
+        group.isolateMachines(n3);
         group.retainedEntryCount = 0;
         while (n1.getStatus().baseIndex() <= getLastIndex(n3)) {
             commitWrites(10);
@@ -79,7 +79,7 @@ class MembershipScenarioTest extends GroupScenario {
                 () -> n3.getStatus().baseIndex() > n3.getStatus().appliedIndex());
 
         group.network.healLinks();
-        group.isolate(n1, n2);
+        group.isolateMachines(n1, n2);
 
         assertNoPromotion();
     }
@@ -102,7 +102,7 @@ class MembershipScenarioTest extends GroupScenario {
                 .isEqualTo(COMPLETED);
         waitForCatchUp(n6);
         long commitIndex = group.checker.getCommitIndex();
-        group.isolate(n3, n4, n5);
+        group.isolateMachines(n3, n4, n5);
 
         submitWrites(n1, 1);
         assertNoPromotion();

@@ -31,7 +31,7 @@ class NetworkFaultScenarioTest extends GroupScenario {
     @Test
     void appliesNoUncommittedEntryOnReplica() {
         long commitIndex = group.checker.getCommitIndex();
-        group.isolate(n3, n4, n5);
+        group.isolateMachines(n3, n4, n5);
         submitWrites(n1, 1);
 
         assertNoPromotion();
@@ -43,7 +43,7 @@ class NetworkFaultScenarioTest extends GroupScenario {
     @Test
     void deposedPrimaryNeitherAcknowledgesNorConfirmsAndRejoinsUnaided() {
         n1.process.pause();
-        group.isolate(n1);
+        group.isolateMachines(n1);
         commitWrites(5);
         long acknowledgedCount = group.checker.getAcknowledgedCount();
 

@@ -78,7 +78,7 @@ class PromotionScenarioTest extends GroupScenario {
         n2.applyPaused = true;
         commitWrites(earlierWriteCount);
         waitForCatchUp(n4, n5);
-        group.isolate(n4, n5);
+        group.isolateMachines(n4, n5);
         commitWrites(50);
         group.network.healLinks();
         n1.crash();
@@ -91,7 +91,7 @@ class PromotionScenarioTest extends GroupScenario {
 
     @Test
     void prefersLaterEpochToLongerLogAndTruncatesTheDivergentTail() {
-        group.isolate(n1);
+        group.isolateMachines(n1);
         submitWrites(n1, 100);
         Machine secondPrimary = waitForPrimaryOtherThan(n1);
         commitWrites(5);
@@ -109,7 +109,7 @@ class PromotionScenarioTest extends GroupScenario {
     @Test
     void commitsInheritedEntriesOnlyWithAnEntryOfTheNewEpoch() {
         long commitIndex = group.checker.getCommitIndex();
-        group.isolate(n3, n4, n5);
+        group.isolateMachines(n3, n4, n5);
         submitWrites(n1, 100);
         group.waitUntil("the entries on n2", () -> getLastIndex(n2) == commitIndex + 100);
         group.network.healLinks();

@@ -135,7 +135,7 @@ final class SimulatedGroup {
                 && machine.process.store.getTables().appliedIndex() >= index;
     }
 
-    void isolate(Machine... isolated) {
+    void isolateMachines(Machine... isolated) {
         for (Machine machine : isolated) {
             for (Machine peer : machines) {
                 network.blockLink(machine, peer);
