@@ -27,6 +27,7 @@ final class FaultRound {
     private static final Duration MINORITY_DURATION = Duration.ofMillis(1500);
     private static final Duration APPLY_DELAY = Duration.ofMillis(500);
     private static final int MAX_HOLD_MILLIS = 400;
+    private static final int MAX_KILL_DELAY_MILLIS = 30;
     private static final int UNCOMMITTED_ROW_COUNT = 16;
     private static final int ISOLATED_PRIMARY_COUNT = 3;
 
@@ -80,44 +81,23 @@ final class FaultRound {
             case DROP_MESSAGES_FROM_PRIMARY -> dropMessages(List.of(primary), replicas);
             case DROP_MESSAGES_TO_PRIMARY -> dropMessages(replicas, List.of(primary));
             case DROP_LARGE_MESSAGES_FROM_PRIMARY -> dropLargeMessagesFromPrimary();
-            case PARTIAL_PARTITION -> {
-                injector.dropMessages(nodes.subList(0, 2), nodes.subList(2, 4));
-                dropMessages(nodes.subList(2, 4), nodes.subList(0, 2));
-            }
+            case PARTIAL_PARTITION -> separateTwoPairs();
             case LONGER_LOG_OF_EARLIER_EPOCH -> leaveLongerLogOfEarlierEpoch();
             case SUCCESSIVE_UNCOMMITTED_TAILS -> isolateSuccessivePrimaries();
-            case TORN_LOG_TAIL -> {
-                killedNodes.add(anyNode);
-                injector.tearLogTail(anyNode, random, () -> injectAndHold(() -> {}));
-            }
+            case TORN_LOG_TAIL -> tearLogTail(anyNode);
             case DAMAGED_LOG -> killAndDamage(List.of(anyNode), node -> injector.damageLog(node, random));
             case EMPTY_DISK -> killAndDamage(List.of(anyNode), injector::eraseDisk);
-            case OLD_DISK -> {
-                injectAndHold(() -> injector.saveDisk(anyNode));
-                killAndDamage(List.of(anyNode), injector::restoreDisk);
-            }
+            case OLD_DISK -> restoreOldDisk(anyNode);
             case OLD_DISK_IN_MAJORITY -> restoreDiskInMajority(injector::restoreDisk);
-            case RESTORED_MACHINE_IN_MAJORITY ->
-                restoreDiskInMajority(node -> {
-                    injector.restoreDisk(node);
-                    injector.deleteWitness(node);
-                });
+            case RESTORED_MACHINE_IN_MAJORITY -> restoreDiskInMajority(this::restoreMachine);
             case OLD_TABLES_IN_MAJORITY -> restoreTablesInMajority();
             case SWITCHOVER -> injectAndHold(() -> runConcurrently(() -> admin.switchOver(replicas.getFirst())));
             case CONCURRENT_PROMOTIONS ->
-                injectAndHold(() -> runConcurrently(
-                        () -> admin.switchOver(replicas.getFirst()),
-                        () -> admin.requestFailover(replicas.getLast()),
-                        this::killPrimaryAfterDelay));
-            case PAUSE_MIGRATION_AND_KILL_PRIMARY ->
-                injectAndHold(() -> runConcurrently(this::throttleAndPauseMigration, this::killPrimaryAfterDelay));
-            case KILL_PRIMARY_AFTER_PAUSE -> {
-                throttleAndPauseMigration();
-                injectAndHold(() -> killNodes(List.of(primary)));
-            }
-            case CANCEL_AND_KILL_PRIMARY ->
-                injectAndHold(() -> runConcurrently(
-                        () -> migration.tryControl(MigrationApi.Action.CANCEL), this::killPrimaryAfterDelay));
+                killPrimaryDuring(
+                        () -> admin.switchOver(replicas.getFirst()), () -> admin.requestFailover(replicas.getLast()));
+            case PAUSE_MIGRATION_AND_KILL_PRIMARY -> killPrimaryDuring(this::throttleAndPauseMigration);
+            case KILL_PRIMARY_AFTER_PAUSE -> killPrimaryAfterPause();
+            case CANCEL_AND_KILL_PRIMARY -> killPrimaryDuring(() -> migration.tryControl(MigrationApi.Action.CANCEL));
         }
         List.copyOf(killedNodes).forEach(this::startNode);
     }
@@ -154,9 +134,36 @@ final class FaultRound {
                 () -> migration.tryControl(MigrationApi.Action.PAUSE));
     }
 
-    private void killPrimaryAfterDelay() {
-        Timing.sleep(Duration.ofMillis(random.nextInt(30)));
-        killNodes(List.of(primary));
+    private void killPrimaryAfterPause() {
+        throttleAndPauseMigration();
+        injectAndHold(() -> killNodes(List.of(primary)));
+    }
+
+    private void killPrimaryDuring(Runnable... commands) {
+        injectAndHold(() -> runConcurrently(() -> runConcurrently(commands), () -> {
+            Timing.sleep(Duration.ofMillis(random.nextInt(MAX_KILL_DELAY_MILLIS)));
+            killNodes(List.of(primary));
+        }));
+    }
+
+    private void tearLogTail(String nodeId) {
+        killedNodes.add(nodeId);
+        injector.tearLogTail(nodeId, random, () -> injectAndHold(() -> {}));
+    }
+
+    private void restoreOldDisk(String nodeId) {
+        injectAndHold(() -> injector.saveDisk(nodeId));
+        killAndDamage(List.of(nodeId), injector::restoreDisk);
+    }
+
+    private void restoreMachine(String nodeId) {
+        injector.restoreDisk(nodeId);
+        injector.deleteWitness(nodeId);
+    }
+
+    private void separateTwoPairs() {
+        injector.dropMessages(nodes.subList(0, 2), nodes.subList(2, 4));
+        dropMessages(nodes.subList(2, 4), nodes.subList(0, 2));
     }
 
     private void killTwoPrimaries() {

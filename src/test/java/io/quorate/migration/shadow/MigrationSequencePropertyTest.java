@@ -35,6 +35,7 @@ class MigrationSequencePropertyTest {
     private static final int MIGRATION_COUNT = 10;
     private static final int MAX_STEPS_PER_ATTEMPT = 30;
     private static final Instant TIME = Instant.EPOCH;
+    private static final List<Controls.Action> ACTIONS = List.of(Controls.Action.values());
 
     @TempDir
     Path directory;
@@ -147,8 +148,7 @@ class MigrationSequencePropertyTest {
             switch (random.nextInt(isMigrating ? 40 : 34)) {
                 case 0 -> node.crashAndRestart();
                 case 1 -> node.getStore().flush();
-                case 34, 35, 36, 37 ->
-                    commitControl(Controls.Action.values()[random.nextInt(Controls.Action.values().length)]);
+                case 34, 35, 36, 37 -> commitControl(ACTIONS.get(random.nextInt(ACTIONS.size())));
                 case 38, 39 -> assertNotReadyWithConflicts();
                 default -> writer.writeTransaction();
             }

@@ -75,11 +75,11 @@ final class FaultInjector {
 
     /** Returns whether {@code machine} has lost state that it has not regained by a readmission. */
     boolean hasLostState(Machine machine) {
-        forgetRepairedRollback();
+        clearRepairedRollback();
         return machine == rolledBackMachine || machine.getTrust() == TrustState.STALE;
     }
 
-    private void forgetRepairedRollback() {
+    private void clearRepairedRollback() {
         if (rolledBackMachine != null && rolledBackMachine.getTrust() != TrustState.UNVERIFIED) {
             rolledBackMachine = null;
         }
@@ -116,7 +116,7 @@ final class FaultInjector {
         if (stopped) {
             return;
         }
-        forgetRepairedRollback();
+        clearRepairedRollback();
         Machine imaged = scheduler.drawElement(group.machines);
         diskImages.computeIfAbsent(imaged, _ -> new ArrayList<>()).add(imaged.copyDisk());
 
