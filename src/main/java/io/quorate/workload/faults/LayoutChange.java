@@ -26,10 +26,16 @@ record LayoutChange(Method method, boolean revertible, String clauses) {
             ofIndexBuild("ADD KEY replacement (last_token, reference, parity) INVISIBLE"),
             ofMetadata("ALTER INDEX replacement VISIBLE, ALTER reference SET DEFAULT 1"),
             ofMetadata("DROP KEY by_token, RENAME KEY replacement TO by_token"),
+            ofRewrite(
+                    "ADD COLUMN serial_number BIGINT NOT NULL AUTO_INCREMENT, ADD UNIQUE KEY by_serial (serial_number)"),
+            ofMetadata("MODIFY serial_number BIGINT NULL, DROP KEY by_serial"),
+            // Rolls back, and so fails the run, if two rows got the same number.
+            ofIndexBuild("ADD UNIQUE KEY by_serial (serial_number)"),
+            ofMetadata("DROP COLUMN serial_number").withoutRevert(),
             ofRewrite("MODIFY reference VARCHAR(20) COLLATE latin1_bin NOT NULL"),
             ofIndexBuild("MODIFY reference VARCHAR(24) COLLATE latin1_swedish_ci NOT NULL"),
             ofMetadata("MODIFY parity ENUM('even', 'odd', 'unused') NOT NULL"),
-            ofLossyRewrite("MODIFY reference DECIMAL(20) NOT NULL"),
+            ofRewrite("MODIFY reference DECIMAL(20) NOT NULL").withoutRevert(),
             ofIndexBuild("DROP KEY by_token, ADD UNIQUE KEY by_token (last_token, parity, reference, id)"),
             ofRewrite("MODIFY reference DECIMAL(24, 2) NOT NULL, MODIFY parity ENUM('unused', 'odd', 'even') NOT NULL"),
             ofRewrite("DROP PRIMARY KEY, ADD PRIMARY KEY (id, parity), MODIFY id BIGINT UNSIGNED NOT NULL"),
@@ -37,8 +43,9 @@ record LayoutChange(Method method, boolean revertible, String clauses) {
             ofRewrite("DROP PRIMARY KEY, ADD PRIMARY KEY (id), MODIFY id BIGINT NOT NULL AUTO_INCREMENT"),
             ofIndexBuild("DROP KEY by_token, ADD KEY by_token (last_token)"),
             ofMetadata("MODIFY id BIGINT NOT NULL FIRST, MODIFY tokens VARCHAR(5000) CHARACTER SET utf8mb4 NOT NULL"),
-            ofLossyRewrite("MODIFY reference BIGINT NOT NULL, MODIFY parity ENUM('even', 'odd') NOT NULL,"
-                    + " MODIFY tokens VARCHAR(4000) CHARACTER SET utf8mb4 NOT NULL"));
+            ofRewrite("MODIFY reference BIGINT NOT NULL, MODIFY parity ENUM('even', 'odd') NOT NULL,"
+                            + " MODIFY tokens VARCHAR(4000) CHARACTER SET utf8mb4 NOT NULL")
+                    .withoutRevert());
 
     private static LayoutChange ofMetadata(String clauses) {
         return new LayoutChange(Method.METADATA, true, clauses);
@@ -52,7 +59,7 @@ record LayoutChange(Method method, boolean revertible, String clauses) {
         return new LayoutChange(Method.REWRITE, true, clauses);
     }
 
-    private static LayoutChange ofLossyRewrite(String clauses) {
-        return new LayoutChange(Method.REWRITE, false, clauses);
+    private LayoutChange withoutRevert() {
+        return new LayoutChange(method, false, clauses);
     }
 }

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -31,6 +32,7 @@ final class ListTable {
             "SELECT COUNT(*), SUM(id), SUM(last_token) FROM " + NAME + " FORCE INDEX (%s) WHERE %s >= 0";
     private static final String GENERATION_PREFIX = "generation_";
     private static final String RETAINED_COLUMN = "previous_generation";
+    private static final Set<String> OPTIONAL_COLUMNS = Set.of(RETAINED_COLUMN, "serial_number");
     private static final int GENERATION_COLUMN = 6;
     private static final int ROWS_PER_INSERT = 1000;
     private static final long DUPLICATE_KEY_OFFSET = 1L << 40;
@@ -175,9 +177,12 @@ final class ListTable {
 
     private static int readGeneration(ResultSet rows) throws SQLException {
         ResultSetMetaData columns = rows.getMetaData();
-        boolean hasRetainedColumn =
-                columns.getColumnLabel(columns.getColumnCount()).equals(RETAINED_COLUMN);
-        if (columns.getColumnCount() != GENERATION_COLUMN + (hasRetainedColumn ? 1 : 0)
+        for (int column = GENERATION_COLUMN + 1; column <= columns.getColumnCount(); column++) {
+            if (!OPTIONAL_COLUMNS.contains(columns.getColumnLabel(column))) {
+                return History.MIXED_GENERATION;
+            }
+        }
+        if (columns.getColumnCount() < GENERATION_COLUMN
                 || !columns.getColumnLabel(GENERATION_COLUMN).startsWith(GENERATION_PREFIX)) {
             return History.MIXED_GENERATION;
         }

@@ -42,7 +42,7 @@ class FirstReadGateTest {
     void allowsReadsOnLaggingReplica30SecondsAfterBarrier() {
         gate.setBarrier(BARRIER_INDEX, BARRIER_TIME.toNanos());
 
-        assertThat(allowsReads(Role.REPLICA, BARRIER_INDEX, HIGH_LAG, Duration.ofMillis(30_000)))
+        assertThat(allowsReads(Role.REPLICA, BARRIER_INDEX, HIGH_LAG, Duration.ofSeconds(30)))
                 .isFalse();
         assertThat(allowsReads(Role.REPLICA, BARRIER_INDEX, HIGH_LAG, Duration.ofMillis(30_001)))
                 .isTrue();
