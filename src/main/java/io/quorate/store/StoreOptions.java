@@ -18,7 +18,12 @@ public record StoreOptions(long rowCacheBytes, long blockCacheBytes, long writeB
     public static final StoreOptions SMALL = new StoreOptions(2L << 20, 16L << 20, 16L << 20, 2);
     public static final StoreOptions STANDARD = new StoreOptions(
             Math.min(NativeMemory.getMachineBytes() / MACHINE_BYTES_PER_ROW_CACHE_BYTE, MAX_ROW_CACHE_BYTES),
-            256L << 20,
-            256L << 20,
+            scaleToMachine(32, 256L << 20),
+            scaleToMachine(16, 256L << 20),
             4);
+
+    /** The allocator can hold twice these sizes, and a small machine needs the rest as page cache (journal/large-tables.md). */
+    private static long scaleToMachine(int divisor, long maxBytes) {
+        return Math.min(NativeMemory.getMachineBytes() / divisor, maxBytes);
+    }
 }
