@@ -28,7 +28,17 @@ final class UniqueKeyFilter {
     /** Bounds the time for which the scan holds a snapshot. */
     private static final int KEYS_PER_VIEW = 10_000;
 
-    private record Contents(BloomFilter keys, boolean complete) {}
+    /** Without memory for more, a filter may have this many keys for each that it is sized for: about 17% false positives. */
+    private static final double MAX_LOAD_FACTOR = 3;
+
+    /** An overloaded filter is replaced only by one whose load factor is lower by this factor. */
+    private static final double MIN_LOAD_REDUCTION = 1.5;
+
+    /** The {@code complete} filter answers until the {@code incomplete} one replaces it. */
+    private record Contents(
+            @Nullable BloomFilter complete, @Nullable BloomFilter incomplete) {
+        static final Contents EMPTY = new Contents(null, null);
+    }
 
     private final UniqueKeyFilters owner;
     private final TableLayout table;
@@ -36,7 +46,7 @@ final class UniqueKeyFilter {
     private final long keyspaceId;
     private final AtomicLong seekCount = new AtomicLong();
     private final AtomicBoolean building = new AtomicBoolean();
-    private volatile @Nullable Contents contents;
+    private volatile Contents contents = Contents.EMPTY;
 
     /** Corrects an estimate of RocksDB that is too low. Guarded by {@link #building}. */
     private long lastScannedKeyCount;
@@ -50,18 +60,21 @@ final class UniqueKeyFilter {
 
     /** Returns false only if no row has {@code key}, whose lock the caller holds. */
     boolean mayContain(byte[] key) {
-        Contents current = contents;
-        if (current == null || current.keys().getKeyCount() > current.keys().getCapacity()) {
+        BloomFilter keys = contents.complete();
+        if (keys == null || keys.getKeyCount() > keys.getCapacity()) {
             requestBuild();
         }
-        return current == null || !current.complete() || current.keys().mayContain(key);
+        return keys == null || keys.mayContain(key);
     }
 
     /** Records that the caller, which holds the lock of {@code key}, has given that key to a row. */
     void addKey(byte[] key) {
         Contents current = contents;
-        if (current != null) {
-            current.keys().addKey(key, key.length);
+        if (current.complete() != null) {
+            current.complete().addKey(key, key.length);
+        }
+        if (current.incomplete() != null) {
+            current.incomplete().addKey(key, key.length);
         }
     }
 
@@ -71,7 +84,8 @@ final class UniqueKeyFilter {
 
     long getCapacity() {
         Contents current = contents;
-        return current == null ? 0 : current.keys().getCapacity();
+        BloomFilter newest = current.incomplete() == null ? current.complete() : current.incomplete();
+        return newest == null ? 0 : newest.getCapacity();
     }
 
     private void requestBuild() {
@@ -87,10 +101,10 @@ final class UniqueKeyFilter {
             if (keys != null) {
                 seekCount.set(0);
                 owner.locks.forEachKey(keyspaceId, key -> keys.addKey(key, key.length));
-                contents = new Contents(keys, addStoredKeys(keys));
+                contents = addStoredKeys(keys) ? new Contents(keys, null) : Contents.EMPTY;
             }
         } catch (StoreException e) {
-            contents = null;
+            contents = Contents.EMPTY;
             LOG.warn("cannot build the filter of a unique index: keyspace_id={}: {}", keyspaceId, e.getMessage());
         } finally {
             building.set(false);
@@ -105,17 +119,26 @@ final class UniqueKeyFilter {
         }
     }
 
-    /** Returns null, and keeps the present filter, unless there is memory for {@code keyCount} keys and some growth. */
+    /** Returns null, and keeps the present filter, unless there is memory for a useful filter of {@code keyCount} keys. */
     private @Nullable BloomFilter publishEmptyFilter(long keyCount) {
         synchronized (owner) {
             long capacity = Math.min(2 * keyCount + MIN_CAPACITY, owner.computeFreeCapacity() + getCapacity());
-            if (capacity < keyCount + keyCount / 4 + MIN_CAPACITY) {
+            if (capacity < keyCount + keyCount / 4 + MIN_CAPACITY && !isOverloadedFilterUseful(keyCount, capacity)) {
                 return null;
             }
             BloomFilter keys = new BloomFilter(capacity);
-            contents = new Contents(keys, false);
+            contents = new Contents(contents.complete(), keys);
             return keys;
         }
+    }
+
+    private boolean isOverloadedFilterUseful(long keyCount, long capacity) {
+        double loadFactor = (double) keyCount / capacity;
+        BloomFilter present = contents.complete();
+        return capacity >= MIN_CAPACITY
+                && loadFactor <= MAX_LOAD_FACTOR
+                && (present == null
+                        || present.getKeyCount() >= MIN_LOAD_REDUCTION * loadFactor * present.getCapacity());
     }
 
     /** Returns false if the layout was superseded during the scan. */
