@@ -1,11 +1,7 @@
 package io.quorate.migration;
 
-import io.quorate.schema.ByteWriter;
 import io.quorate.schema.KeyEffect;
-import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
-import io.quorate.schema.codec.IndexKeyEncoder;
-import io.quorate.schema.codec.RowConverter;
 import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
@@ -20,10 +16,13 @@ import java.util.Optional;
  * The size of a build on one node.
  *
  * @param builtBytes the size of the keyspaces to build
+ * @param runBytes the size of the sorted runs
  * @param workTime the time that one unpaced worker needs on the machine of journal/dry-run-estimate.md
  */
-public record BuildEstimate(long rowCount, long builtBytes, Duration workTime) {
-    private static final int SAMPLE_ROW_COUNT = 64;
+public record BuildEstimate(long rowCount, long builtBytes, long runBytes, Duration workTime) {
+    /** The allowance for the delta and for the files that the checkpoint of the verification retains. */
+    private static final double SPACE_MARGIN = 0.1;
+
     private static final double NANOS_PER_SOURCE_BYTE = 8;
     private static final double NANOS_PER_WRITTEN_BYTE = 9;
     private static final double NANOS_PER_SORTED_ENTRY = 1200;
@@ -32,22 +31,29 @@ public record BuildEstimate(long rowCount, long builtBytes, Duration workTime) {
     public static BuildEstimate estimateBuild(Store store, MigrationPlan plan, ZoneId zone) {
         try (ReadView view = store.openReadView()) {
             if (!view.canRead(plan.source())) {
-                return new BuildEstimate(0, 0, Duration.ZERO);
+                return new BuildEstimate(0, 0, 0, Duration.ZERO);
             }
             Keyspace rows = view.getKeyspace(plan.source().primaryKey().keyspaceId());
             long rowCount = rows.estimateKeyCount();
             if (plan.getMethod() == MigrationPlan.Method.METADATA) {
-                return new BuildEstimate(rowCount, 0, Duration.ZERO);
+                return new BuildEstimate(rowCount, 0, 0, Duration.ZERO);
             }
             long sourceBytes = rows.estimateBytes();
-            long builtBytes = (long) (sourceBytes * sampleSizeRatio(view, rows, plan, zone));
-            return new BuildEstimate(rowCount, builtBytes, estimateWorkTime(plan, rowCount, sourceBytes, builtBytes));
+            try (Cursor cursor = view.openCursor(rows, null, null, false)) {
+                SpaceEstimator.Sizes sizes =
+                        new SpaceEstimator(plan, zone, cursor).estimateSizes(rowCount, sourceBytes);
+                return new BuildEstimate(
+                        rowCount,
+                        sizes.builtBytes(),
+                        sizes.runBytes(),
+                        estimateWorkTime(plan, rowCount, sourceBytes, sizes.builtBytes()));
+            }
         }
     }
 
     private static Duration estimateWorkTime(MigrationPlan plan, long rowCount, long sourceBytes, long builtBytes) {
         KeyEffect keyEffect = new TableChange(plan.source(), plan.target()).getPrimaryKeyEffect();
-        boolean sortsRows = keyEffect == KeyEffect.DISTINCT || keyEffect == KeyEffect.MAY_COLLIDE;
+        boolean sortsRows = !keyEffect.keepsOrder();
         // Rows in a new order are written to sorted runs first, and keys that may collide are sorted once more.
         long sortCount = plan.listBuiltIndexes().stream()
                         .filter(index -> sortsRows || !index.isPrimary())
@@ -60,7 +66,7 @@ public record BuildEstimate(long rowCount, long builtBytes, Duration workTime) {
 
     /** Returns the peak additional space: sorted runs and the files that are merged from them exist together. */
     public long getRequiredBytes() {
-        return 2 * builtBytes;
+        return builtBytes + runBytes + (long) (SPACE_MARGIN * builtBytes);
     }
 
     /** Returns the part of the required space that a build has yet to take at {@code progress}, from 0 to 1. */
@@ -85,35 +91,5 @@ public record BuildEstimate(long rowCount, long builtBytes, Duration workTime) {
 
     private static String formatBytes(long bytes) {
         return Math.ceilDiv(Math.max(bytes, 0), 1 << 20) + " MiB";
-    }
-
-    private static double sampleSizeRatio(ReadView view, Keyspace rows, MigrationPlan plan, ZoneId zone) {
-        RowConverter converter = new RowConverter(plan.source(), plan.target(), zone);
-        IndexKeyEncoder keyEncoder = new IndexKeyEncoder(plan.target());
-        long sourceBytes = 1;
-        long builtBytes = 0;
-        try (Cursor cursor = view.openCursor(rows, null, null, false)) {
-            for (int i = 0; i < SAMPLE_ROW_COUNT && cursor.next(); i++) {
-                byte[] row = cursor.getValue();
-                sourceBytes += cursor.getKey().length + row.length;
-                builtBytes += measureBuiltBytes(row, plan, converter, keyEncoder);
-            }
-        }
-        return (double) builtBytes / sourceBytes;
-    }
-
-    private static int measureBuiltBytes(
-            byte[] row, MigrationPlan plan, RowConverter converter, IndexKeyEncoder keyEncoder) {
-        ByteWriter converted = new ByteWriter();
-        try {
-            converter.convertRow(row, 0, row.length, converted);
-        } catch (SqlException conflict) {
-            return row.length;
-        }
-        keyEncoder.setRow(converted.array(), 0, converted.length());
-        ByteWriter keys = new ByteWriter();
-        plan.listBuiltIndexes()
-                .forEach(index -> keyEncoder.appendKey(plan.target().indexes().indexOf(index), keys));
-        return keys.length() + (plan.getMethod() == MigrationPlan.Method.REWRITE ? converted.length() : 0);
     }
 }

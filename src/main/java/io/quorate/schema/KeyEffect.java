@@ -9,5 +9,9 @@ public enum KeyEffect {
     /** Distinct keys stay distinct. */
     DISTINCT,
     /** Distinct keys can become equal. */
-    MAY_COLLIDE
+    MAY_COLLIDE;
+
+    public boolean keepsOrder() {
+        return this == SAME_BYTES || this == ORDER_PRESERVED;
+    }
 }

@@ -20,14 +20,14 @@ import org.junit.jupiter.api.io.TempDir;
 class BuildEstimateTest {
     @Test
     void reportsShortageOnlyIfNoMajorityCanHaveSpace() {
-        BuildEstimate estimate = new BuildEstimate(1, 50 << 20, Duration.ZERO);
+        BuildEstimate estimate = new BuildEstimate(1, 50 << 20, 45 << 20, Duration.ZERO);
         Map<String, Long> availableBytes = new HashMap<>(Map.of("n1", 99L << 20, "n2", -1L, "n3", 100L << 20));
         assertThat(estimate.findDiskShortage(availableBytes, 5)).isEmpty();
 
         availableBytes.put("n4", 1L << 20);
         assertThat(estimate.findDiskShortage(availableBytes, 5).orElseThrow())
                 .contains("about 100 MiB", "n1 has 99 MiB, n2 has 0 MiB, n4 has 1 MiB");
-        assertThat(new BuildEstimate(1, 0, Duration.ZERO).findDiskShortage(availableBytes, 5))
+        assertThat(new BuildEstimate(1, 0, 0, Duration.ZERO).findDiskShortage(availableBytes, 5))
                 .isEmpty();
     }
 
@@ -49,7 +49,26 @@ class BuildEstimateTest {
             assertThat((double) rewrite.builtBytes() / fixture.getStore().estimateTableBytes())
                     .isBetween(0.7, 1.3);
             assertThat(indexBuild.builtBytes()).isBetween(1L, rewrite.builtBytes() / 5);
+            assertThat(rewrite.runBytes())
+                    .as("the runs of a rewrite that changes no key")
+                    .isZero();
+            assertThat(indexBuild.runBytes()).isPositive().isLessThan(indexBuild.builtBytes());
             assertThat(indexBuild.workTime()).isPositive().isLessThan(rewrite.workTime());
+        }
+    }
+
+    @Test
+    void countsUncompressedRunsIfThePrimaryKeyIsReplaced(@TempDir Path directory) {
+        try (StoreFixture fixture = new StoreFixture(directory)) {
+            LongStream.range(0, 2000).forEach(id -> fixture.changeRow(null, fixture.encodeRow(id, id, "x".repeat(70))));
+            fixture.getStore().flush();
+            IndexDefinition newKey = new IndexDefinition(
+                    IndexDefinition.UNASSIGNED, fixture.getTable().primaryKey().name(), true, List.of(2));
+
+            BuildEstimate estimate = estimateChange(fixture, fixture.getTable().withIndexes(List.of(newKey)));
+
+            assertThat(estimate.runBytes()).isBetween(2000 * 70L, 2000 * 100L);
+            assertThat(estimate.getRequiredBytes()).isGreaterThan(estimate.builtBytes() + estimate.runBytes());
         }
     }
 

@@ -18,6 +18,6 @@ class BuildSpeedTest {
     }
 
     private static BuildEstimate createEstimate(long workSeconds) {
-        return new BuildEstimate(1, 1, Duration.ofSeconds(workSeconds));
+        return new BuildEstimate(1, 1, 0, Duration.ofSeconds(workSeconds));
     }
 }

@@ -56,10 +56,9 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
                 continue;
             }
             KeyspaceName name = new KeyspaceName.Index(index.keyspaceId());
-            boolean keepsOrder = keyEffect == KeyEffect.SAME_BYTES || keyEffect == KeyEffect.ORDER_PRESERVED;
             parts.add(
                     index.isPrimary()
-                            ? new Part(parts.size(), Kind.ROWS, indexNumber, name, keepsOrder, false, null)
+                            ? new Part(parts.size(), Kind.ROWS, indexNumber, name, keyEffect.keepsOrder(), false, null)
                             : new Part(
                                     parts.size(),
                                     Kind.INDEX,

@@ -1,0 +1,100 @@
+package io.quorate.migration;
+
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.KeyEffect;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableChange;
+import io.quorate.schema.codec.IndexKeyEncoder;
+import io.quorate.schema.codec.RowConverter;
+import io.quorate.store.Cursor;
+import java.time.ZoneId;
+
+/** Estimates the sizes of a build's files from the conversion of the source table's first rows. */
+final class SpaceEstimator {
+    private static final int SAMPLE_ROW_COUNT = 64;
+
+    /** The lengths and key trailer of an entry in a table file, less the key prefix that it typically omits. */
+    private static final int ENTRY_OVERHEAD_BYTES = 8;
+
+    /** A build stores blocks uncompressed unless they shrink by a third, whereas the source may be compressed. */
+    private static final double MAX_EXPANSION = 1.5;
+
+    /** The sizes of the table files to build, and of the sorted runs from which some of them are merged. */
+    record Sizes(long builtBytes, long runBytes) {}
+
+    private final MigrationPlan plan;
+
+    // Sums over the sampled rows that fit the target layout.
+    private final long[] keyBytesByIndex;
+    private long sourceKeyBytes;
+    private long sourceRowBytes;
+    private long convertedRowBytes;
+    private int sampledRowCount;
+
+    SpaceEstimator(MigrationPlan plan, ZoneId zone, Cursor sourceRows) {
+        this.plan = plan;
+        keyBytesByIndex = new long[plan.target().indexes().size()];
+        RowConverter converter = new RowConverter(plan.source(), plan.target(), zone);
+        IndexKeyEncoder keyEncoder = new IndexKeyEncoder(plan.target());
+        for (int i = 0; i < SAMPLE_ROW_COUNT && sourceRows.next(); i++) {
+            sampleRow(sourceRows, converter, keyEncoder);
+        }
+    }
+
+    /** {@code sourceFileBytes} is the stored size of the source's {@code rowCount} rows. */
+    Sizes estimateSizes(long rowCount, long sourceFileBytes) {
+        if (sampledRowCount == 0) {
+            return new Sizes(sourceFileBytes, 0);
+        }
+        TableChange change = new TableChange(plan.source(), plan.target());
+        KeyEffect keyEffect = change.getPrimaryKeyEffect();
+        double scale = (double) rowCount / sampledRowCount;
+        long overheadBytes = rowCount * ENTRY_OVERHEAD_BYTES;
+        double builtBytes = 0;
+        double runBytes = 0;
+        for (IndexDefinition index : plan.listBuiltIndexes()) {
+            double keyBytes = scale * keyBytesByIndex[plan.target().indexes().indexOf(index)];
+            if (index.isPrimary()) {
+                double compressedBytes = sourceFileBytes * getRowGrowth();
+                double entryBytes = keyBytes + scale * convertedRowBytes;
+                builtBytes += Math.clamp(entryBytes + overheadBytes, compressedBytes, MAX_EXPANSION * compressedBytes);
+                runBytes += keyEffect.keepsOrder() ? 0 : Math.max(entryBytes, compressedBytes);
+            } else {
+                builtBytes += keyBytes + overheadBytes;
+                runBytes += change.findIdenticalIndex(index).isPresent() ? 0 : keyBytes;
+            }
+        }
+        if (keyEffect == KeyEffect.MAY_COLLIDE) {
+            double ownerBytes = scale * (keyBytesByIndex[0] + sourceKeyBytes);
+            builtBytes += ownerBytes + overheadBytes;
+            runBytes += ownerBytes;
+        }
+        return new Sizes((long) builtBytes, (long) runBytes);
+    }
+
+    private double getRowGrowth() {
+        return (double) (keyBytesByIndex[0] + convertedRowBytes) / (sourceKeyBytes + sourceRowBytes);
+    }
+
+    private void sampleRow(Cursor source, RowConverter converter, IndexKeyEncoder keyEncoder) {
+        byte[] row = source.getValue();
+        ByteWriter converted = new ByteWriter();
+        try {
+            converter.convertRow(row, 0, row.length, converted);
+        } catch (SqlException conflict) {
+            return;
+        }
+        sampledRowCount++;
+        sourceKeyBytes += source.getKey().length;
+        sourceRowBytes += row.length;
+        convertedRowBytes += converted.length();
+        keyEncoder.setRow(converted.array(), 0, converted.length());
+        ByteWriter key = new ByteWriter();
+        for (int indexNumber = 0; indexNumber < keyBytesByIndex.length; indexNumber++) {
+            key.reset();
+            keyEncoder.appendKey(indexNumber, key);
+            keyBytesByIndex[indexNumber] += key.length();
+        }
+    }
+}
