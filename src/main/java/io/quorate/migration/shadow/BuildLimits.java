@@ -1,7 +1,6 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.migration.sort.SortedRun;
-import java.util.List;
+import io.quorate.migration.sort.MergeLimits;
 
 /**
  * The sizes that bound the memory of a build and the work that a restart repeats.
@@ -28,15 +27,12 @@ record BuildLimits(
 
     static BuildLimits createDefault(int workerCount) {
         long sortBufferBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 12 / workerCount, MIB / 2, 24 * MIB);
-        return new BuildLimits(
-                MIB, 64 * MIB, sortBufferBytes, Math.clamp(sortBufferBytes >> 14, 32, 256), 8192, 32 * MIB, 10_000);
+        return new BuildLimits(MIB, 64 * MIB, sortBufferBytes, 2048, 8192, 32 * MIB, 10_000);
     }
 
-    /** Returns how many of {@code runs} one task may read. It holds a frame and an entry of each in memory. */
-    int getFanIn(List<SortedRun> runs) {
-        long maxFrameBytes =
-                runs.stream().mapToLong(SortedRun::maxFrameBytes).max().orElse(1);
-        return Math.clamp(sortBufferBytes / (2 * maxFrameBytes), 2, mergeFanIn);
+    /** A merge reuses the memory of the sort buffers, whose arrays take up to twice the size of their entries. */
+    MergeLimits getMergeLimits(long taskBytes) {
+        return new MergeLimits(2 * sortBufferBytes, mergeFanIn, taskBytes);
     }
 
     /** Returns the size of the key ranges for a keyspace of {@code totalBytes}. */

@@ -11,11 +11,10 @@ import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
-import io.quorate.migration.sort.MergingCursor;
-import io.quorate.migration.sort.RunCombiner;
-import io.quorate.migration.sort.RunPartitioner;
+import io.quorate.migration.sort.RunMerger;
 import io.quorate.migration.sort.SortBuffer;
 import io.quorate.migration.sort.SortedRun;
+import io.quorate.migration.sort.StepRunner;
 import io.quorate.platform.Directories;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.SqlException;
@@ -78,16 +77,18 @@ public final class ConflictScan {
 
     private List<Conflict> scanTable(WorkerPool workers) throws IOException {
         workers.runForEach(RangeSplitter.splitKeyspace(source, null, limits::getTaskBytes), this::scanRange);
+        RunMerger merger = new RunMerger(directory, throttle, workers, StepRunner.UNRECORDED);
         for (UniqueKeys keys : uniqueKeys) {
-            List<SortedRun> runs =
-                    RunCombiner.reduceRunCount(List.copyOf(keys.runs()), limits.mergeFanIn(), workers, (_, group) -> {
-                        try (WorkMeter meter = throttle.startTask()) {
-                            return RunCombiner.combineRuns(group, createRunPath(), meter);
-                        }
-                    });
-            workers.runForEach(
-                    RunPartitioner.partitionRuns(runs, limits.maxFileBytes()),
-                    range -> findDuplicates(keys.part(), runs, range));
+            if (!isLimitReached) {
+                workers.awaitAll(merger.submitMerge(
+                        "merge-" + keys.part().number(),
+                        List.copyOf(keys.runs()),
+                        limits.getMergeLimits(limits.maxFileBytes()),
+                        partition -> {
+                            findDuplicates(keys.part(), partition);
+                            return partition.name();
+                        }));
+            }
         }
         return List.copyOf(conflicts);
     }
@@ -141,10 +142,10 @@ public final class ConflictScan {
         }
     }
 
-    private void findDuplicates(Part part, List<SortedRun> runs, KeyRange range) throws IOException {
+    private void findDuplicates(Part part, RunMerger.Partition partition) throws IOException {
         DuplicateDetector detector = new DuplicateDetector(layout, part);
         try (WorkMeter meter = throttle.startTask();
-                EntryCursor cursor = MergingCursor.openRuns(runs, range)) {
+                EntryCursor cursor = partition.cursorFactory().get()) {
             while (!isLimitReached && cursor.advance()) {
                 meter.recordEntry(cursor.getKeyLength());
                 if (detector.addKey(cursor.getArray(), cursor.getKeyLength())) {

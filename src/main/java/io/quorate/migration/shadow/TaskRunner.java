@@ -2,6 +2,7 @@ package io.quorate.migration.shadow;
 
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.sort.KeyRange;
+import io.quorate.migration.sort.StepRunner;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import java.io.Closeable;
@@ -11,14 +12,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Runs each named task of a build once, across restarts. Thread-safe. */
-final class TaskRunner implements Closeable {
+final class TaskRunner implements StepRunner, Closeable {
     private static final long REPLAY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
-    /** Brief work that is not paced. */
-    @FunctionalInterface
-    interface Step {
-        void run(ByteWriter result) throws IOException;
-    }
 
     @FunctionalInterface
     interface PacedTask {
@@ -60,8 +55,8 @@ final class TaskRunner implements Closeable {
         return manifest.listResults(namePrefix);
     }
 
-    /** Returns the recorded result of {@code name}, after running {@code step} if there is none. */
-    ByteReader runStep(String name, Step step) throws IOException {
+    @Override
+    public ByteReader runStep(String name, Step step) throws IOException {
         byte[] result = manifest.findResult(name);
         if (result == null) {
             environment.throttle().checkNotCancelled();

@@ -1,5 +1,6 @@
 package io.quorate.migration.sort;
 
+import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.schema.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
@@ -51,6 +52,14 @@ public abstract class EntryCursor implements Closeable {
 
     public final int compareKey(byte[] otherKey, int otherLength) {
         return Arrays.compareUnsigned(entry.array(), 0, keyLength, otherKey, 0, otherLength);
+    }
+
+    /** Advances to the end, and passes each entry after the current one to {@code sink}. */
+    public final void copyRemainingTo(EntrySink sink, WorkMeter meter) throws IOException {
+        while (advance()) {
+            copyTo(sink);
+            meter.recordEntry(getValueLength());
+        }
     }
 
     public final void copyTo(EntrySink sink) throws IOException {

@@ -24,11 +24,6 @@ public final class MergingCursor extends EntryCursor {
         losers = new int[sources.length];
     }
 
-    public static MergingCursor openRuns(List<SortedRun> runs, KeyRange range) {
-        return new MergingCursor(
-                runs.stream().map(run -> new RunCursor(run, range)).toList());
-    }
-
     @Override
     public boolean advance() throws IOException {
         if (sources.length == 0) {

@@ -3,51 +3,56 @@ package io.quorate.migration.sort;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
-/** Reads the entries of a {@link SortedRun} in one key range. The first {@link #advance()} opens the file. */
+/** Reads the entries of a {@link SortedRun} in one key range. It holds no file descriptor between reads. */
 final class RunCursor extends EntryCursor {
     private final SortedRun run;
     private final KeyRange range;
-    private final ByteWriter frame = new ByteWriter();
+    private final FramePool framePool;
+    private final ByteWriter frame;
     private ByteReader payload = new ByteReader(new byte[0]);
-    private @Nullable FileChannel channel;
+    private boolean started;
+    private boolean closed;
     private long nextFramePosition;
+
     /** Every key in a frame that ends at or before this position is below the end of the range. */
     private long uncheckedEndPosition;
 
-    RunCursor(SortedRun run, KeyRange range) {
+    RunCursor(SortedRun run, KeyRange range, FramePool framePool) {
         this.run = run;
         this.range = range;
+        this.framePool = framePool;
+        frame = framePool.acquireBuffer(run);
     }
 
     @Override
     public boolean advance() throws IOException {
-        boolean hasEntry = channel == null ? seekToRangeStart() : readEntry(channel);
+        boolean hasEntry = started ? readEntry() : seekToRangeStart();
         return hasEntry
                 && (nextFramePosition <= uncheckedEndPosition || compareKey(range.end(), range.end().length) < 0);
     }
 
     @Override
-    public void close() throws IOException {
-        if (channel != null) {
-            channel.close();
+    public void close() {
+        if (!closed) {
+            closed = true;
+            framePool.releaseBuffer(frame);
         }
     }
 
     private boolean seekToRangeStart() throws IOException {
-        channel = FileChannel.open(run.path());
-        for (SortedRun.IndexEntry indexEntry : run.readIndex(channel).entries()) {
+        started = true;
+        for (SortedRun.IndexEntry indexEntry : run.readIndex().entries()) {
+            if (Arrays.compareUnsigned(indexEntry.key(), range.end()) >= 0) {
+                break;
+            }
+            uncheckedEndPosition = indexEntry.position();
             if (Arrays.compareUnsigned(indexEntry.key(), range.start()) < 0) {
                 nextFramePosition = indexEntry.position();
             }
-            if (Arrays.compareUnsigned(indexEntry.key(), range.end()) < 0) {
-                uncheckedEndPosition = indexEntry.position();
-            }
         }
-        while (readEntry(channel)) {
+        while (readEntry()) {
             if (compareKey(range.start(), range.start().length) >= 0) {
                 return true;
             }
@@ -55,12 +60,12 @@ final class RunCursor extends EntryCursor {
         return false;
     }
 
-    private boolean readEntry(FileChannel source) throws IOException {
+    private boolean readEntry() throws IOException {
         if (!payload.hasRemaining()) {
             if (nextFramePosition == run.dataBytes()) {
                 return false;
             }
-            payload = Frames.readFrame(source, nextFramePosition, frame);
+            payload = run.readFrame(nextFramePosition, frame);
             nextFramePosition += frame.length();
         }
         keyLength = KeyPrefix.readPrefixCompressedEntry(payload, entry);

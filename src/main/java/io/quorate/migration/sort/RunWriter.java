@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Writes one or more entries, given in key order, as a {@link SortedRun}. */
 public final class RunWriter implements EntrySink, Closeable {
-    private static final int FRAME_BYTES = 16 << 10;
+    static final int FRAME_BYTES = 16 << 10;
     private static final int MAX_INDEX_ENTRIES = 2048;
 
     private final PacedFile file;

@@ -4,6 +4,7 @@ import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -29,12 +30,25 @@ public record SortedRun(Path path, long dataBytes, int maxFrameBytes) {
         }
     }
 
-    Index readIndex(FileChannel channel) throws IOException {
-        ByteReader reader = Frames.readFrame(channel, dataBytes, new ByteWriter());
+    /** Opens the file for each frame, so that the limit on open files does not bound the fan-in of a merge. */
+    ByteReader readFrame(long position, ByteWriter frame) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            return Frames.readFrame(channel, position, frame);
+        }
+    }
+
+    Index readIndex() throws IOException {
+        ByteReader reader = readFrame(dataBytes, new ByteWriter());
         reader.checkFormatVersion("sorted run", FORMAT_VERSION);
         return new Index(
                 reader.readSizedBytes(),
                 reader.readList(() -> new IndexEntry(reader.readSizedBytes(), reader.readVarLong())));
+    }
+
+    public static void deleteRuns(List<SortedRun> runs) throws IOException {
+        for (SortedRun run : runs) {
+            Files.deleteIfExists(run.path);
+        }
     }
 
     /** Reads references to runs in {@code directory}. */

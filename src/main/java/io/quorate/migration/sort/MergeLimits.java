@@ -1,0 +1,31 @@
+package io.quorate.migration.sort;
+
+import java.util.List;
+
+/**
+ * The limits of one merge task.
+ *
+ * @param memoryBytes the memory for the current frame and entry of each run
+ * @param maxFanIn the most runs that the task reads
+ * @param taskBytes the size of the task's input
+ */
+public record MergeLimits(long memoryBytes, int maxFanIn, long taskBytes) {
+    /** A task also reads the index of each run, and about one frame outside its range. */
+    private static final int MIN_BYTES_PER_RUN = 6 * RunWriter.FRAME_BYTES;
+
+    /** Tasks grow at most by this factor to reach {@link #MIN_BYTES_PER_RUN}. */
+    private static final int MAX_TASK_GROWTH = 4;
+
+    /** Returns how many of {@code runs} one task may read. */
+    int getFanIn(List<SortedRun> runs) {
+        long frameBytes = runs.stream().mapToLong(SortedRun::maxFrameBytes).reduce(RunWriter.FRAME_BYTES, Math::max);
+        // A frame exceeds FRAME_BYTES by a part of its last entry.
+        long entryBytes = frameBytes - RunWriter.FRAME_BYTES;
+        return Math.clamp(memoryBytes / (frameBytes + entryBytes), 2, maxFanIn);
+    }
+
+    /** Returns the size of a task that reads {@code runCount} runs. */
+    long getTaskBytes(int runCount) {
+        return Math.clamp((long) runCount * MIN_BYTES_PER_RUN, taskBytes, MAX_TASK_GROWTH * taskBytes);
+    }
+}
