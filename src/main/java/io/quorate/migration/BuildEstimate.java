@@ -16,7 +16,7 @@ import java.util.Optional;
  * The size of a build on one node.
  *
  * @param builtBytes the size of the keyspaces to build
- * @param runBytes the size of the sorted runs
+ * @param runBytes the largest size of the sorted runs of one keyspace
  * @param workTime the time that one unpaced worker needs on the machine of journal/dry-run-estimate.md
  */
 public record BuildEstimate(long rowCount, long builtBytes, long runBytes, Duration workTime) {
@@ -64,7 +64,7 @@ public record BuildEstimate(long rowCount, long builtBytes, long runBytes, Durat
                 + NANOS_PER_SORTED_ENTRY * rowCount * sortCount));
     }
 
-    /** Returns the peak additional space: sorted runs and the files that are merged from them exist together. */
+    /** Returns the peak additional space: the runs of each keyspace are deleted once its files are complete. */
     public long getRequiredBytes() {
         return builtBytes + runBytes + (long) (SPACE_MARGIN * builtBytes);
     }

@@ -20,7 +20,7 @@ final class SpaceEstimator {
     /** A build stores blocks uncompressed unless they shrink by a third, whereas the source may be compressed. */
     private static final double MAX_EXPANSION = 1.5;
 
-    /** The sizes of the table files to build, and of the sorted runs from which some of them are merged. */
+    /** The sizes of the table files to build, and of the sorted runs of the keyspace that has the largest. */
     record Sizes(long builtBytes, long runBytes) {}
 
     private final MigrationPlan plan;
@@ -59,16 +59,16 @@ final class SpaceEstimator {
                 double compressedBytes = sourceFileBytes * getRowGrowth();
                 double entryBytes = keyBytes + scale * convertedRowBytes;
                 builtBytes += Math.clamp(entryBytes + overheadBytes, compressedBytes, MAX_EXPANSION * compressedBytes);
-                runBytes += keyEffect.keepsOrder() ? 0 : Math.max(entryBytes, compressedBytes);
+                runBytes = Math.max(runBytes, keyEffect.keepsOrder() ? 0 : Math.max(entryBytes, compressedBytes));
             } else {
                 builtBytes += keyBytes + overheadBytes;
-                runBytes += change.findIdenticalIndex(index).isPresent() ? 0 : keyBytes;
+                runBytes = Math.max(runBytes, change.findIdenticalIndex(index).isPresent() ? 0 : keyBytes);
             }
         }
         if (keyEffect == KeyEffect.MAY_COLLIDE) {
             double ownerBytes = scale * (keyBytesByIndex[0] + sourceKeyBytes);
             builtBytes += ownerBytes + overheadBytes;
-            runBytes += ownerBytes;
+            runBytes = Math.max(runBytes, ownerBytes);
         }
         return new Sizes((long) builtBytes, (long) runBytes);
     }

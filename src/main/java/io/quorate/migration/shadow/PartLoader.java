@@ -11,14 +11,19 @@ import io.quorate.migration.sort.SortedRun;
 import io.quorate.store.Keyspace;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /** Writes the table files of the parts that the backfill did not, and ingests all files into the shadow table. */
 final class PartLoader {
-    private record PendingPart(Part part, List<SortedRun> runs, List<CompletableFuture<List<Path>>> partitions) {}
+    private record PendingPart(Part part, List<SortedRun> runs, List<CompletableFuture<List<Path>>> partitions) {
+        boolean isWritten() {
+            return partitions.stream().allMatch(CompletableFuture::isDone);
+        }
+    }
 
     private final BuildContext context;
     private final Future<?> captureFlush;
@@ -37,9 +42,13 @@ final class PartLoader {
     }
 
     void loadParts(List<Segment> segments) throws IOException {
-        List<PendingPart> pendingParts = new ArrayList<>();
+        Queue<PendingPart> pendingParts = new ArrayDeque<>();
         for (Part part : remainingParts) {
             pendingParts.add(part.needsSort() ? startMerge(part, segments) : startCopy(part));
+            // A merge in several passes has ended by now, and the next part needs the space of its runs.
+            while (!pendingParts.isEmpty() && pendingParts.element().isWritten()) {
+                finishPart(pendingParts.remove());
+            }
         }
         context.ingestFiles(
                 "scan",
@@ -48,12 +57,16 @@ final class PartLoader {
                         .flatMap(segment -> segment.rowFiles().stream())
                         .toList());
         for (PendingPart pending : pendingParts) {
-            context.ingestFiles(
-                    getTaskPrefix(pending.part()),
-                    pending.part(),
-                    context.workers().awaitConcatenation(pending.partitions()));
-            SortedRun.deleteRuns(pending.runs());
+            finishPart(pending);
         }
+    }
+
+    private void finishPart(PendingPart pending) throws IOException {
+        context.ingestFiles(
+                getTaskPrefix(pending.part()),
+                pending.part(),
+                context.workers().awaitConcatenation(pending.partitions()));
+        SortedRun.deleteRuns(pending.runs());
     }
 
     private PendingPart startMerge(Part part, List<Segment> segments) throws IOException {
