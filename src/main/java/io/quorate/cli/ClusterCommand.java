@@ -1,10 +1,12 @@
 package io.quorate.cli;
 
+import io.quorate.cluster.Address;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.security.Credentials;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -18,9 +20,9 @@ public abstract class ClusterCommand extends BaseCommand implements Callable<Int
     @Option(
             names = "--cluster",
             paramLabel = "FILE",
-            defaultValue = "${env:QUORATE_CLUSTER}",
+            defaultValue = "${env:QUORATE_CLUSTER:-}",
             description = "The cluster file (default: QUORATE_CLUSTER).")
-    private @Nullable Path clusterFile;
+    private String clusterFile = "";
 
     private @Nullable ClusterConfig cluster;
     private @Nullable ClusterClient client;
@@ -46,15 +48,15 @@ public abstract class ClusterCommand extends BaseCommand implements Callable<Int
     }
 
     protected final boolean hasClusterFile() {
-        return clusterFile != null;
+        return !clusterFile.isEmpty();
     }
 
     protected final synchronized ClusterConfig getCluster() {
         if (cluster == null) {
-            if (clusterFile == null) {
+            if (!hasClusterFile()) {
                 throw OperationException.ofInvalidInput("no cluster file; pass --cluster FILE or set QUORATE_CLUSTER");
             }
-            cluster = ClusterFile.read(clusterFile);
+            cluster = ClusterFile.read(Path.of(clusterFile));
         }
         return cluster;
     }
@@ -64,6 +66,11 @@ public abstract class ClusterCommand extends BaseCommand implements Callable<Int
             client = new ClusterClient(Credentials.read(getCluster()));
         }
         return client;
+    }
+
+    /** Calls the process at {@code address}, within {@code --timeout}. */
+    protected final <Q, R> R callProcess(Address address, Endpoint<Q, R> endpoint, Q request) {
+        return getClient().getAdminClient().call(address, endpoint, request, getTimeout());
     }
 
     /** Returns the groups in the comma-separated {@code names}; null and {@code all} select every group. */

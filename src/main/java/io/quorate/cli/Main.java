@@ -20,19 +20,13 @@ import io.quorate.cli.setup.LocalCommand;
 import io.quorate.cli.setup.NodeCommand;
 import io.quorate.cli.setup.RouterCommand;
 import io.quorate.cli.setup.UserCommand;
-import io.quorate.cluster.OperationException;
-import io.quorate.cluster.admin.ErrorResponse;
-import io.quorate.cluster.admin.Json;
 import io.quorate.cluster.admin.LibraryPreloader;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of every command and process. */
@@ -64,7 +58,8 @@ public final class Main implements IVersionProvider {
             SchemaCommand.class,
             CertificateCommand.class,
             FaultCommand.class,
-            BenchCommand.class);
+            BenchCommand.class,
+            HelpCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -91,33 +86,19 @@ public final class Main implements IVersionProvider {
                 .toList();
         CommandLine commandLine = new CommandLine(new Main());
         (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+        ErrorReporter errorReporter = new ErrorReporter();
         return commandLine
                 .registerConverter(Duration.class, new DurationConverter())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
                 .setUsageHelpLongOptionsMaxWidth(32)
-                .setExecutionExceptionHandler(Main::reportFailure);
+                .setParameterExceptionHandler(errorReporter)
+                .setExecutionExceptionHandler(errorReporter);
     }
 
     @Override
     public String[] getVersion() {
         return new String[] {"quorate " + Main.class.getPackage().getImplementationVersion()};
-    }
-
-    private static int reportFailure(Exception exception, CommandLine commandLine, ParseResult parseResult)
-            throws Exception {
-        OperationException failure = switch (exception) {
-            case OperationException expected -> expected;
-            case IOException _, UncheckedIOException _ -> OperationException.ofFailure("I/O error", exception);
-            default -> throw exception;
-        };
-        if (commandLine.getCommand() instanceof BaseCommand command && command.isJsonFormat()) {
-            commandLine
-                    .getOut()
-                    .println(Json.formatIndented(new ErrorResponse(failure.getKind(), failure.getMessage())));
-        }
-        commandLine.getErr().println("quorate: " + TextFormat.escapeControlCharacters(failure.getMessage()));
-        return failure.getKind().getExitCode();
     }
 }

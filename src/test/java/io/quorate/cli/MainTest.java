@@ -54,7 +54,15 @@ class MainTest {
             migration start ALTER --database d --groups all        | 3 | no coordinator is reachable
             migration start ALTER --database d --groups g1 --id a/ | 2 | 'a/' is not a name
             migration start ALTER --database d --groups all --canary -1 | 2 | canary=-1
-            migration throttle m1 --max-rows-per-second -1         | 2 | expected 0 or more
+            migration throttle m1 --max-rows-per-second -1         | 2 | =-1, expected at least 0
+            migration strat                                        | 2 | Start a migration and print its id
+            status --problem                                       | 2 | Possible solutions: --problems
+            switchover                                             | 2 | Run 'quorate switchover --help'
+            user add shop --timeout 100ms                          | 3 | cannot change user shop in groups g1,g2
+            demo                                                   | 2 | Unknown option: '--cluster
+            bench faults --cut-over-percent 101                    | 2 | =101, expected 0 to 100
+            bench load --group g1,g2                               | 2 | unknown group 'g1,g2'
+            bench main-job --no-faults --t0 5s                     | 2 | cannot be combined
             """)
     void reportsCauseAndExitCode(String arguments, int expectedExitCode, String expectedMessage) {
         assertThat(runOnCluster(arguments).assertExitCode(expectedExitCode).stderr())
@@ -90,6 +98,25 @@ class MainTest {
                 .allSatisfy(command -> assertThat(command.getCommandSpec().optionsMap())
                         .as(command.getCommandSpec().qualifiedName())
                         .containsKeys("--format", "--timeout", "--help"));
+    }
+
+    @Test
+    void printsUsageErrorAsJson() {
+        JsonNode error =
+                runOnCluster("switchover --format json").assertExitCode(2).parseJson();
+        assertThat(error.toString()).contains("invalid", "Missing required parameter");
+    }
+
+    @Test
+    void printsHelpOfNestedCommand() {
+        assertThat(runCommand("help", "migration", "start").assertExitCode(0).stdout())
+                .contains("Usage: quorate migration start");
+    }
+
+    @Test
+    void treatsEmptyClusterOptionAsMissing() {
+        assertThat(runCommand("status", "--cluster=").assertExitCode(2).stderr())
+                .contains("no cluster file");
     }
 
     @Test

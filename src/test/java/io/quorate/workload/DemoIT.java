@@ -36,7 +36,7 @@ class DemoIT {
         assertThat(CommandResult.runCommand("bench", "main-job", "--rows=0", "--dir=" + directory)
                         .assertExitCode(2)
                         .stderr())
-                .contains("--rows is 0, expected at least 1");
+                .contains("--rows=0, expected at least 1");
         assertThat(directory).isEmptyDirectory();
     }
 }

@@ -1,5 +1,8 @@
 package io.quorate.cli.bench;
 
+import static io.quorate.cli.OptionChecks.requireAtLeast;
+import static io.quorate.cli.OptionChecks.requirePercentage;
+
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.workload.Report;
 import io.quorate.workload.faults.Fault;
@@ -89,15 +92,14 @@ final class FaultsCommand extends WorkloadCommand {
                 requireAtLeast("--additional-writes-per-second", additionalWritesPerSecond, 0),
                 seed,
                 requireAtLeast("--rounds", roundCount, 1),
-                cutOverPercent,
+                requirePercentage("--cut-over-percent", cutOverPercent),
                 faults.isEmpty() ? List.of(Fault.values()) : faults,
                 scenarios.isEmpty() ? List.of(MigrationScenario.values()) : scenarios,
                 historyFile,
                 this::logProgress);
-        if (hasClusterFile()) {
-            RunningGroup group =
-                    new RunningGroup(getCluster(), selectGroups(groupName).getFirst(), getClient(), false);
-            return FaultBench.runWithExternalFaults(group, settings, stopOptions::isFinished);
+        RunningGroup runningGroup = findRunningGroup(groupName, false);
+        if (runningGroup != null) {
+            return FaultBench.runWithExternalFaults(runningGroup, settings, stopOptions::isFinished);
         }
         try (TargetGroup group = startTemporaryGroup(memoryProfile, false, false)) {
             return FaultBench.runWithFaults(group, settings);

@@ -1,5 +1,7 @@
 package io.quorate.cli.bench;
 
+import static io.quorate.cli.OptionChecks.requireAtLeast;
+
 import io.quorate.cluster.GroupConfig;
 import io.quorate.workload.Report;
 import io.quorate.workload.bench.BenchSettings;

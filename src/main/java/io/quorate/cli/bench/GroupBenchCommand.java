@@ -51,13 +51,14 @@ abstract class GroupBenchCommand extends WorkloadCommand {
 
     final TargetGroup openGroup() {
         if (!servers.isEmpty()) {
+            if (throughRouter || groupName != null) {
+                throw OperationException.ofInvalidInput("--servers cannot be combined with --router or --group");
+            }
             return new TargetGroup.Servers(new GroupEndpoints(
                     "servers", servers.stream().map(this::createEndpoint).toList(), null));
         }
-        if (hasClusterFile()) {
-            return new RunningGroup(getCluster(), selectGroups(groupName).getFirst(), getClient(), throughRouter);
-        }
-        return startTemporaryGroup(memoryProfile, throughRouter, false);
+        RunningGroup runningGroup = findRunningGroup(groupName, throughRouter);
+        return runningGroup != null ? runningGroup : startTemporaryGroup(memoryProfile, throughRouter, false);
     }
 
     /** Refuses, before any work is done, to inject faults into processes that this command did not start. */

@@ -1,5 +1,6 @@
 package io.quorate.cli.bench;
 
+import io.quorate.cluster.OperationException;
 import io.quorate.workload.Report;
 import io.quorate.workload.bench.BenchSettings;
 import io.quorate.workload.bench.MainJob;
@@ -31,6 +32,9 @@ final class MainJobCommand extends GroupBenchCommand {
     @Override
     Report runWorkload() {
         BenchSettings settings = options.createSettings(this);
+        if (withoutFaults && t0 != null) {
+            throw OperationException.ofInvalidInput("--no-faults cannot be combined with --t0");
+        }
         if (withoutFaults) {
             return MigrationRun.runWithoutFaults(this::openGroup, settings);
         }

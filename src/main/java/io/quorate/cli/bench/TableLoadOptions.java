@@ -1,6 +1,6 @@
 package io.quorate.cli.bench;
 
-import static io.quorate.cli.bench.WorkloadCommand.requireAtLeast;
+import static io.quorate.cli.OptionChecks.requireAtLeast;
 
 import io.quorate.workload.bench.BenchSettings;
 import io.quorate.workload.load.LoadSettings;

@@ -2,27 +2,25 @@ package io.quorate.cli.bench;
 
 import io.quorate.cli.ClusterCommand;
 import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.local.LaunchOptions;
 import io.quorate.workload.Report;
 import io.quorate.workload.Timing;
+import io.quorate.workload.group.RunningGroup;
 import io.quorate.workload.group.TemporaryGroup;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A command that runs a workload and prints its report. The exit code is 1 if any of the report's checks failed. */
 abstract class WorkloadCommand extends ClusterCommand {
-    private static final int MIN_CARRIER_THREAD_COUNT = 4;
-    private static final int CORES_PER_CARRIER_THREAD = 4;
 
     @Option(
             names = "--seed",
@@ -46,16 +44,9 @@ abstract class WorkloadCommand extends ClusterCommand {
 
     abstract Report runWorkload();
 
-    static int requireAtLeast(String option, int value, int minimum) {
-        if (value < minimum) {
-            throw OperationException.ofInvalidInput("%s is %d, expected at least %d".formatted(option, value, minimum));
-        }
-        return value;
-    }
-
     @Override
     protected final void runCommand() throws InterruptedException, ExecutionException {
-        limitCarrierThreads();
+
         FutureTask<Report> task = new FutureTask<>(this::runWorkload);
         Thread.ofPlatform().name("workload").daemon().start(task);
         Deadline deadline = startOptionalDeadline();
@@ -96,13 +87,16 @@ abstract class WorkloadCommand extends ClusterCommand {
         return group;
     }
 
-    /** Idle carrier threads search for work, which takes CPU from the nodes on the same machine. */
-    private void limitCarrierThreads() {
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        if (System.getProperty("jdk.virtualThreadScheduler.parallelism") == null
-                && coreCount > 2 * MIN_CARRIER_THREAD_COUNT) {
-            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
-                    .setParallelism(Math.max(MIN_CARRIER_THREAD_COUNT, coreCount / CORES_PER_CARRIER_THREAD));
+    /** Returns group {@code groupName} of {@code --cluster}, by default the first, or null without that option. */
+    final @Nullable RunningGroup findRunningGroup(@Nullable String groupName, boolean throughRouter) {
+        if (!hasClusterFile() && groupName == null) {
+            return null;
         }
+        GroupConfig group = groupName == null
+                ? getCluster().groups().getFirst()
+                : getCluster().getGroup(groupName);
+        logProgress("using the running group %s of %s"
+                .formatted(group.name(), getCluster().file()));
+        return new RunningGroup(getCluster(), group, getClient(), throughRouter);
     }
 }

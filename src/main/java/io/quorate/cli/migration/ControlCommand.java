@@ -1,7 +1,8 @@
 package io.quorate.cli.migration;
 
+import static io.quorate.cli.OptionChecks.requireAtLeast;
+
 import io.quorate.cluster.GroupConfig;
-import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationApi.Action;
 import io.quorate.cluster.admin.migration.MigrationReport;
@@ -86,11 +87,7 @@ abstract class ControlCommand extends ShowCommand {
 
         @Override
         long getMaxRowsPerSecond() {
-            if (maxRowsPerSecond < 0) {
-                throw OperationException.ofInvalidInput(
-                        "--max-rows-per-second=" + maxRowsPerSecond + ", expected 0 or more");
-            }
-            return maxRowsPerSecond;
+            return requireAtLeast("--max-rows-per-second", maxRowsPerSecond, 0);
         }
     }
 }

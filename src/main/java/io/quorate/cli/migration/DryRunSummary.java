@@ -1,18 +1,14 @@
 package io.quorate.cli.migration;
 
+import io.quorate.cli.GroupResults;
 import io.quorate.cli.TextFormat;
 import io.quorate.cli.TextTable;
 import io.quorate.cluster.GroupConfig;
-import io.quorate.cluster.OperationException;
-import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.migration.DryRunReport;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -33,21 +29,9 @@ record DryRunSummary(
 
     /** Runs {@code dryRun} on every group; throws its failure only if no group succeeds. */
     static DryRunSummary collectReports(List<GroupConfig> groups, Function<GroupConfig, DryRunReport> dryRun) {
-        Map<String, OperationException> failures = new ConcurrentSkipListMap<>();
-        List<DryRunReport> reports = Parallel.mapAll(groups, group -> {
-                    try {
-                        return Optional.of(dryRun.apply(group));
-                    } catch (OperationException e) {
-                        failures.put(group.name(), e);
-                        return Optional.<DryRunReport>empty();
-                    }
-                })
-                .stream()
-                .flatMap(Optional::stream)
-                .toList();
-        if (reports.isEmpty()) {
-            throw failures.values().iterator().next();
-        }
+        GroupResults<DryRunReport> outcomes = GroupResults.callGroups(groups, dryRun);
+        outcomes.throwIfAllFailed();
+        List<DryRunReport> reports = List.copyOf(outcomes.results().values());
         List<Definition> definitions = reports.stream()
                 .collect(Collectors.groupingBy(
                         DryRunReport::currentDefinition,
@@ -59,8 +43,8 @@ record DryRunSummary(
                 .sorted(Comparator.comparingInt(
                         definition -> -definition.groups().size()))
                 .toList();
-        Map<String, String> errors = new TreeMap<>();
-        failures.forEach((group, failure) -> errors.put(group, failure.getMessage()));
+        Map<String, String> errors = new LinkedHashMap<>();
+        outcomes.failures().forEach((group, failure) -> errors.put(group, failure.getMessage()));
         return new DryRunSummary(
                 true,
                 reports.stream().anyMatch(DryRunReport::rewrite),

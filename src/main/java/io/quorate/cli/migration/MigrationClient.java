@@ -1,5 +1,6 @@
 package io.quorate.cli.migration;
 
+import io.quorate.cli.GroupResults;
 import io.quorate.cluster.Address;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.CoordinatorConfig;
@@ -7,7 +8,6 @@ import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
-import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.AdminClient;
 import io.quorate.cluster.admin.ClusterClient;
 import io.quorate.cluster.admin.Empty;
@@ -20,11 +20,9 @@ import io.quorate.cluster.admin.migration.RolloutApi;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -144,18 +142,12 @@ final class MigrationClient {
 
     /** Skips the groups that lack the result. A group that fails is a warning, or an error if no group has a result. */
     private <Q, R> List<R> queryGroups(List<GroupConfig> groups, Endpoint<Q, R> endpoint, Q request) {
-        Queue<OperationException> failures = new ConcurrentLinkedQueue<>();
-        List<R> results = Parallel.mapAll(
-                        groups,
-                        group -> findResult(() -> client.callPrimary(group, endpoint, request, timeout), failures::add))
-                .stream()
-                .flatMap(Optional::stream)
-                .toList();
-        if (results.isEmpty() && !failures.isEmpty()) {
-            throw failures.remove();
-        }
-        failures.forEach(failure -> printWarning(failure.getMessage()));
-        return results;
+        GroupResults<R> outcomes = GroupResults.callGroups(
+                        groups, group -> client.callPrimary(group, endpoint, request, timeout))
+                .withoutFailures(Kind.NOT_FOUND);
+        outcomes.throwIfAllFailed();
+        outcomes.failures().values().forEach(failure -> printWarning(failure.getMessage()));
+        return List.copyOf(outcomes.results().values());
     }
 
     private <Q, R> Optional<R> queryCoordinator(Endpoint<Q, R> endpoint, Q request) {

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "drain",
         description =
-                "Move primaries and reads off a zone or host, so that its nodes can be stopped. Refused if a group would lose its majority.")
+                "Move primaries and reads off a zone, host or node before it is stopped. Refused if a group would lose its majority.")
 public final class DrainCommand extends NodeSelectionCommand {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 

@@ -25,9 +25,7 @@ public final class FaultCommand {
         @Override
         protected void runCommand() {
             NodeApi.DelayApplyRequest request = new NodeApi.DelayApplyRequest(delay.toMillis());
-            getClient()
-                    .getAdminClient()
-                    .call(getCluster().getNode(id).httpAddress(), NodeApi.DELAY_APPLY, request, getTimeout());
+            callProcess(getCluster().getNode(id).httpAddress(), NodeApi.DELAY_APPLY, request);
             printResult(request, "%s: apply_delay=%dms".formatted(id, delay.toMillis()));
         }
     }
@@ -44,9 +42,7 @@ public final class FaultCommand {
         protected void runCommand() {
             NodeApi.BlockPeersRequest request = new NodeApi.BlockPeersRequest(
                     peers.stream().map(peer -> getCluster().getNode(peer).id()).toList(), 0);
-            getClient()
-                    .getAdminClient()
-                    .call(getCluster().getNode(id).httpAddress(), NodeApi.BLOCK_PEERS, request, getTimeout());
+            callProcess(getCluster().getNode(id).httpAddress(), NodeApi.BLOCK_PEERS, request);
             printResult(request, "%s: blocked_peers=%s".formatted(id, peers));
         }
     }

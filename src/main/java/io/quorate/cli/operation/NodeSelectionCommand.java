@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** A command that changes the drain markers of the nodes in {@code --zone} or on {@code --host}. */
+/** A command that changes the drain markers of the nodes that {@code --zone}, {@code --host} or {@code --node} selects. */
 abstract class NodeSelectionCommand extends ClusterCommand {
     record Result(List<String> nodes, List<String> unreachableNodes) {}
 
@@ -60,13 +60,7 @@ abstract class NodeSelectionCommand extends ClusterCommand {
         try {
             Parallel.mapAll(
                     nodes,
-                    node -> getClient()
-                            .getAdminClient()
-                            .call(
-                                    node.member().httpAddress(),
-                                    NodeApi.DRAIN,
-                                    new NodeApi.DrainRequest(drained),
-                                    getTimeout()));
+                    node -> callProcess(node.member().httpAddress(), NodeApi.DRAIN, new NodeApi.DrainRequest(drained)));
         } catch (OperationException e) {
             throw new OperationException(
                     OperationException.Kind.OUTCOME_UNKNOWN,

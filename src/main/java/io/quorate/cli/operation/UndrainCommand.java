@@ -3,7 +3,6 @@ package io.quorate.cli.operation;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupView.NodeView;
-import io.quorate.cluster.admin.NodeStatus;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -12,7 +11,7 @@ import picocli.CommandLine.Option;
 /** {@code quorate undrain}. */
 @Command(
         name = "undrain",
-        description = "Return a drained zone or host to service. A coordinator then rebalances the primaries.")
+        description = "Return a drained zone, host or node to service. A coordinator then rebalances the primaries.")
 public final class UndrainCommand extends NodeSelectionCommand {
     @Option(names = "--wait", description = "First wait until the nodes are running and have caught up.")
     private boolean wait;
@@ -38,9 +37,6 @@ public final class UndrainCommand extends NodeSelectionCommand {
     private boolean haveNodesCaughtUp() {
         return listSelectedNodes(readAllGroups()).stream()
                 .map(NodeView::status)
-                .allMatch(status -> status != null
-                        && status.isServing()
-                        && status.state() != NodeStatus.State.LAGGING
-                        && status.trust() == NodeStatus.Trust.VERIFIED);
+                .allMatch(status -> status != null && status.hasCaughtUp());
     }
 }

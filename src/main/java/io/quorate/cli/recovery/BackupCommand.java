@@ -160,7 +160,7 @@ public final class BackupCommand {
             printResult(
                     result,
                     result.formatText("restored") + "\nStart " + nodeId
-                            + " and the other nodes, those with empty data directories, then run 'quorate node add NODE...' and restart the routers.");
+                            + ", start the other nodes with empty data directories, run 'quorate node add NODE...' and restart the routers.");
         }
     }
 }

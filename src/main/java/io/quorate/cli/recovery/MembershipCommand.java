@@ -112,9 +112,7 @@ abstract class MembershipCommand extends ClusterCommand {
         Deadline nextProgress = Deadline.after(PROGRESS_INTERVAL);
         while (true) {
             NodeStatus status = readStatus(node);
-            if (status.trust() == NodeStatus.Trust.VERIFIED
-                    && status.isServing()
-                    && status.state() != NodeStatus.State.LAGGING) {
+            if (status.hasCaughtUp()) {
                 return;
             }
             String progress = "%s is catching up with group %s: state=%s applied_index=%d commit_index=%d"

@@ -42,8 +42,8 @@ public final class RecoverGroupCommand extends ClusterCommand {
                             .formatted(sourceId));
         }
         Address address = source.member().httpAddress();
-        getClient().getAdminClient().call(address, RecoveryApi.RECOVER_GROUP, Empty.INSTANCE, getTimeout());
-        NodeStatus status = getClient().getAdminClient().call(address, NodeApi.STATUS, Empty.INSTANCE, getTimeout());
+        callProcess(address, RecoveryApi.RECOVER_GROUP, Empty.INSTANCE);
+        NodeStatus status = callProcess(address, NodeApi.STATUS, Empty.INSTANCE);
         printResult(new Result(groupName, sourceId, status.epoch(), status.logIndex()), """
                 group=%s primary=%s epoch=%d log_index=%d
                 The group has one member and tolerates no failure. Start the other nodes with empty data directories, \

@@ -1,19 +1,20 @@
 package io.quorate.cli.setup;
 
 import io.quorate.cli.ClusterCommand;
+import io.quorate.cli.GroupResults;
+import io.quorate.cli.TextFormat;
 import io.quorate.cli.recovery.RecoverGroupCommand;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.OperationException;
-import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.GroupCreator;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.placement.PrimaryMove;
 import io.quorate.cluster.placement.PrimaryPlacement;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -40,59 +41,40 @@ public final class GroupCommand {
 
         @Override
         protected void runCommand() {
-            List<GroupOutcome> outcomes = spreadPrimaries(Parallel.mapAll(selectGroups(groups), this::createGroup));
-            List<GroupOutcome> failures =
-                    outcomes.stream().filter(outcome -> outcome.error() != null).toList();
-            failures.forEach(failure -> printDiagnostic("quorate: " + failure.error()));
-            String created = outcomes.stream()
-                    .filter(outcome -> outcome.error() == null)
-                    .map(outcome -> "group=%s primary=%s\n".formatted(outcome.name(), outcome.primary()))
-                    .collect(Collectors.joining());
-            printResult(
-                    new Result(outcomes),
-                    created + "created %d of %d groups".formatted(outcomes.size() - failures.size(), outcomes.size()));
-            if (!failures.isEmpty()) {
-                OperationException.Kind kind =
-                        Objects.requireNonNull(failures.getFirst().kind());
-                setFailure(
-                        outcomes.stream().allMatch(outcome -> outcome.kind() == kind)
-                                ? kind
-                                : OperationException.Kind.FAILED);
+            List<GroupConfig> selected = selectGroups(groups);
+            GroupResults<GroupMember> creations = GroupResults.callGroups(
+                    selected, group -> GroupCreator.createGroup(getClient(), group, getTimeout()));
+            List<GroupConfig> created = creations.results().keySet().stream()
+                    .map(getCluster()::getGroup)
+                    .toList();
+            spreadPrimaries(created);
+
+            Map<String, GroupOutcome> outcomes = new HashMap<>();
+            StringBuilder text = new StringBuilder();
+            for (GroupView group : getClient().readGroups(created)) {
+                String primary = group.findPrimary().map(GroupMember::id).orElse(null);
+                outcomes.put(group.name(), new GroupOutcome(group.name(), primary, null, null));
+                text.append("group=%s primary=%s\n".formatted(group.name(), TextFormat.formatValue(primary)));
             }
+            creations.failures().forEach((name, failure) -> {
+                outcomes.put(name, new GroupOutcome(name, null, failure.getKind(), failure.getMessage()));
+                printDiagnostic("quorate: " + failure.getMessage());
+                setFailure(creations.getCommonFailureKind());
+            });
+            printResult(
+                    new Result(selected.stream()
+                            .map(group -> outcomes.get(group.name()))
+                            .toList()),
+                    text + "created %d of %d groups".formatted(created.size(), selected.size()));
         }
 
         /** Every new group promotes its first node, which would put all primaries in one zone. */
-        private List<GroupOutcome> spreadPrimaries(List<GroupOutcome> outcomes) {
-            List<GroupConfig> created = outcomes.stream()
-                    .filter(outcome -> outcome.error() == null)
-                    .map(outcome -> getCluster().getGroup(outcome.name()))
-                    .toList();
+        private void spreadPrimaries(List<GroupConfig> created) {
             PrimaryMove.executeAll(
                     PrimaryPlacement.planMoves(getClient().readGroups(created), _ -> true),
                     getClient().getAdminClient(),
                     Deadline.after(getTimeout()),
                     failure -> printDiagnostic("warning: " + failure.getMessage()));
-            return Parallel.mapAll(
-                    outcomes, outcome -> outcome.error() == null ? readOutcome(outcome.name()) : outcome);
-        }
-
-        private GroupOutcome readOutcome(String name) {
-            GroupView group = getClient().readGroup(getCluster().getGroup(name));
-            return new GroupOutcome(
-                    name, group.findPrimary().map(GroupMember::id).orElse(null), null, null);
-        }
-
-        private GroupOutcome createGroup(GroupConfig group) {
-            try {
-                return new GroupOutcome(
-                        group.name(),
-                        GroupCreator.createGroup(getClient(), group, getTimeout())
-                                .id(),
-                        null,
-                        null);
-            } catch (OperationException e) {
-                return new GroupOutcome(group.name(), null, e.getKind(), e.getMessage());
-            }
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.quorate.cli.setup;
 
+import static io.quorate.cli.OptionChecks.requireAtLeast;
+
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.CoordinatorConfig;
@@ -58,15 +60,13 @@ final class LocalUpCommand extends LocalCommand.DirectoryCommand {
 
     @Override
     public void run() {
-        if (groupCount != null && groupCount < 1) {
-            throw OperationException.ofInvalidInput("--groups=" + groupCount + ", expected at least 1");
-        }
+        int newGroupCount = requireAtLeast("--groups", Objects.requireNonNullElse(groupCount, 1), 1);
         MemoryBudget memory = MemoryBudget.measureMachine();
         Path file = LocalCluster.getClusterFile(directory);
         if (Files.exists(file)) {
             extendClusterFile(ClusterFile.read(file), memory);
         } else {
-            createClusterFile(Objects.requireNonNullElse(groupCount, 1), memory);
+            createClusterFile(newGroupCount, memory);
         }
         updateFaultInjection();
         try (LocalCluster cluster = openCluster()) {
@@ -139,7 +139,10 @@ final class LocalUpCommand extends LocalCommand.DirectoryCommand {
             return;
         }
         try (LocalCluster cluster = openCluster()) {
-            cluster.stopAll();
+            if (cluster.listProcesses().stream().anyMatch(LocalProcess::isRunning)) {
+                printDiagnostic("restarting every process, because --enable-fault-injection has changed");
+                cluster.stopAll();
+            }
             if (faultInjection) {
                 Files.createFile(marker);
             } else {

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 /** {@code quorate node}. */
 @Command(
         name = "node",
-        description = "Run or repair one node.",
+        description = "Run, add, remove or replace a node.",
         subcommands = {
             NodeCommand.Run.class,
             ReplaceNodeCommand.class,
@@ -60,9 +60,7 @@ public final class NodeCommand {
 
         @Override
         protected void runCommand() {
-            getClient()
-                    .getAdminClient()
-                    .call(getCluster().getNode(id).httpAddress(), NodeApi.TRUST_DISK, Empty.INSTANCE, getTimeout());
+            callProcess(getCluster().getNode(id).httpAddress(), NodeApi.TRUST_DISK, Empty.INSTANCE);
             printResult(Map.of("id", id), "the disk of " + id + " is trusted");
         }
     }

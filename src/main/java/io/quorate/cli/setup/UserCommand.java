@@ -3,11 +3,9 @@ package io.quorate.cli.setup;
 import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.cli.ClusterCommand;
+import io.quorate.cli.GroupResults;
 import io.quorate.cli.TextTable;
-import io.quorate.cluster.GroupConfig;
-import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
-import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.AccountApi;
 import io.quorate.cluster.admin.AccountApi.AccountRole;
 import io.quorate.cluster.admin.Empty;
@@ -18,10 +16,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,8 +40,9 @@ public final class UserCommand {
         @Option(names = "--groups", paramLabel = "LIST|all", description = "The groups (default: all).")
         private @Nullable String groupNames;
 
-        final List<GroupConfig> getGroups() {
-            return selectGroups(groupNames);
+        final <Q, R> GroupResults<R> callPrimaries(Endpoint<Q, R> endpoint, Q request) {
+            return GroupResults.callGroups(
+                    selectGroups(groupNames), group -> getClient().callPrimary(group, endpoint, request, getTimeout()));
         }
     }
 
@@ -53,35 +50,18 @@ public final class UserCommand {
         @Parameters(paramLabel = "USER", description = "The account name.")
         String user = "";
 
-        /** Calls the primary of each group, and returns the failures by group name. */
-        final <Q> SortedMap<String, OperationException> changeAccount(Endpoint<Q, Empty> endpoint, Q request) {
-            SortedMap<String, OperationException> failures = new ConcurrentSkipListMap<>();
-            List<GroupConfig> groups = getGroups();
-            Parallel.runAll(groups, groups.size(), group -> {
-                try {
-                    getClient().callPrimary(group, endpoint, request, getTimeout());
-                } catch (OperationException e) {
-                    failures.put(group.name(), e);
-                }
-            });
-            return failures;
-        }
-
-        final boolean isEveryGroupUnchanged(Map<String, OperationException> failures) {
-            return failures.size() == getGroups().size()
-                    && failures.values().stream()
-                            .noneMatch(failure -> failure.getKind() == OperationException.Kind.OUTCOME_UNKNOWN);
-        }
-
-        final void checkFailures(SortedMap<String, OperationException> failures) {
-            if (!failures.isEmpty()) {
-                OperationException first = failures.firstEntry().getValue();
-                boolean isUniform = failures.size() == getGroups().size()
-                        && failures.values().stream().allMatch(failure -> failure.getKind() == first.getKind());
+        final void checkFailures(GroupResults<Empty> outcomes) {
+            if (!outcomes.failures().isEmpty()) {
                 throw new OperationException(
-                        isUniform ? first.getKind() : OperationException.Kind.FAILED,
+                        outcomes.getCommonFailureKind(),
                         "cannot change user %s in groups %s: %s"
-                                .formatted(user, String.join(",", failures.keySet()), first.getMessage()));
+                                .formatted(
+                                        user,
+                                        String.join(",", outcomes.failures().keySet()),
+                                        outcomes.failures()
+                                                .firstEntry()
+                                                .getValue()
+                                                .getMessage()));
             }
         }
     }
@@ -94,21 +74,27 @@ public final class UserCommand {
                         "Read the password from the first line of FILE or /dev/stdin (default: generate and print one).")
         private @Nullable Path passwordFile;
 
-        abstract SortedMap<String, OperationException> storePassword(AccountApi.Password password);
+        abstract GroupResults<Empty> storePassword(AccountApi.Password password);
 
         @Override
         protected final void runCommand() {
             String password = passwordFile == null ? Credentials.generateSecret() : readPassword(passwordFile);
-            SortedMap<String, OperationException> failures = storePassword(new AccountApi.Password(password));
-            if (passwordFile == null && !isEveryGroupUnchanged(failures)) {
+            GroupResults<Empty> outcomes = storePassword(new AccountApi.Password(password));
+            if (passwordFile == null && !isEveryGroupUnchanged(outcomes)) {
                 printResult(Map.of("user", user, "password", password), "user=" + user + "\npassword=" + password);
-            } else if (failures.isEmpty()) {
+            } else if (outcomes.failures().isEmpty()) {
                 printResult(Map.of("user", user), "user=" + user);
             }
-            checkFailures(failures);
+            checkFailures(outcomes);
             if (user.equals(Credentials.ADMIN_USER)) {
                 printDiagnostic("update the password in " + ClientOptionFile.getPath(getCluster()));
             }
+        }
+
+        private static boolean isEveryGroupUnchanged(GroupResults<Empty> outcomes) {
+            return outcomes.results().isEmpty()
+                    && outcomes.failures().values().stream()
+                            .noneMatch(failure -> failure.getKind() == OperationException.Kind.OUTCOME_UNKNOWN);
         }
 
         private static String readPassword(Path file) {
@@ -137,16 +123,16 @@ public final class UserCommand {
         private AccountRole role = AccountRole.READER;
 
         @Override
-        SortedMap<String, OperationException> storePassword(AccountApi.Password password) {
-            return changeAccount(AccountApi.ADD, new AccountApi.NewAccount(user, role, password));
+        GroupResults<Empty> storePassword(AccountApi.Password password) {
+            return callPrimaries(AccountApi.ADD, new AccountApi.NewAccount(user, role, password));
         }
     }
 
     @Command(name = "set-password", description = "Change an account's password and close its connections.")
     static final class SetPassword extends PasswordCommand {
         @Override
-        SortedMap<String, OperationException> storePassword(AccountApi.Password password) {
-            return changeAccount(AccountApi.SET_PASSWORD, new AccountApi.NewPassword(user, password));
+        GroupResults<Empty> storePassword(AccountApi.Password password) {
+            return callPrimaries(AccountApi.SET_PASSWORD, new AccountApi.NewPassword(user, password));
         }
     }
 
@@ -154,12 +140,12 @@ public final class UserCommand {
     static final class Remove extends ChangeCommand {
         @Override
         protected void runCommand() {
-            SortedMap<String, OperationException> failures =
-                    changeAccount(AccountApi.REMOVE, new AccountApi.AccountName(user));
-            if (failures.size() < getGroups().size()) {
-                failures.values().removeIf(failure -> failure.getKind() == OperationException.Kind.NOT_FOUND);
-            }
-            checkFailures(failures);
+            GroupResults<Empty> outcomes = callPrimaries(AccountApi.REMOVE, new AccountApi.AccountName(user));
+            // A repeated command finds the account only in the groups that the first one missed.
+            checkFailures(
+                    outcomes.results().isEmpty()
+                            ? outcomes
+                            : outcomes.withoutFailures(OperationException.Kind.NOT_FOUND));
             printResult(Map.of("user", user), "removed user " + user);
         }
     }
@@ -168,19 +154,16 @@ public final class UserCommand {
     static final class ListUsers extends GroupsCommand {
         @Override
         protected void runCommand() {
-            Map<String, Map<String, AccountRole>> rolesByGroup = new ConcurrentSkipListMap<>();
-            List<GroupConfig> groups = getGroups();
-            Parallel.runAll(
-                    groups,
-                    groups.size(),
-                    group -> rolesByGroup.put(
-                            group.name(),
-                            getClient()
-                                    .callPrimary(group, AccountApi.LIST, Empty.INSTANCE, getTimeout())
-                                    .roles()));
+            var accounts = callPrimaries(AccountApi.LIST, Empty.INSTANCE);
+            accounts.throwIfAllFailed();
+            for (OperationException failure : accounts.failures().values()) {
+                printDiagnostic("quorate: " + failure.getMessage());
+                setFailure(OperationException.Kind.FAILED);
+            }
+            Map<String, Map<String, AccountRole>> rolesByGroup = new LinkedHashMap<>();
+            accounts.results().forEach((group, list) -> rolesByGroup.put(group, list.roles()));
             TextTable table = new TextTable("GROUP", "USER", "ROLE");
-            rolesByGroup.forEach((group, roles) ->
-                    roles.forEach((user, role) -> table.addRow(group, user, Names.formatConstant(role))));
+            rolesByGroup.forEach((group, roles) -> roles.forEach((user, role) -> table.addRow(group, user, role)));
             printResult(rolesByGroup, table.toString());
         }
     }

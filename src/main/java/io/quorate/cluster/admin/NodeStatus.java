@@ -81,6 +81,11 @@ public record NodeStatus(
         return state == State.RUNNING || state == State.STREAMING || state == State.LAGGING;
     }
 
+    /** Returns whether the node is verified, serves and does not lag. */
+    public boolean hasCaughtUp() {
+        return isServing() && state != State.LAGGING && trust == Trust.VERIFIED;
+    }
+
     public boolean isWritable() {
         return state == State.RUNNING;
     }
