@@ -1,4 +1,4 @@
-# Sourced by the scripts in this directory. Exports JAVA_HOME for a JDK of version 25 or later.
+# Sourced by the scripts in this directory. Exports JAVA_HOME for a JDK of version 25 or later, and MAVEN_OPTS.
 
 is_supported_jdk() {
   local major_version
@@ -11,7 +11,7 @@ find_jdk() {
   local path_java candidate
   path_java=$(readlink -f "$(command -v java)" 2>/dev/null || true)
   for candidate in "${JAVA_HOME:-}" "${path_java%/bin/java}" /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
-      "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* /Library/Java/JavaVirtualMachines/*/Contents/Home; do
+      "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
     if is_supported_jdk "$candidate"; then
       echo "$candidate"
       return 0
@@ -23,4 +23,4 @@ find_jdk() {
 
 JAVA_HOME=$(find_jdk) || exit 1
 export JAVA_HOME
-export MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}"
+export MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djansi.noreset=true ${MAVEN_OPTS:-}"
