@@ -85,7 +85,7 @@ public final class Main implements IVersionProvider {
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
         CommandLine commandLine = new CommandLine(new Main());
-        (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+        (named.isEmpty() ? SUBCOMMANDS : named).forEach(type -> commandLine.addSubcommand(new CommandLine(type)));
         ErrorReporter errorReporter = new ErrorReporter();
         return commandLine
                 .registerConverter(Duration.class, new DurationConverter())

@@ -59,7 +59,6 @@ class MainTest {
             status --problem                                       | 2 | Possible solutions: --problems
             switchover                                             | 2 | Run 'quorate switchover --help'
             user add shop --timeout 100ms                          | 3 | cannot change user shop in groups g1,g2
-            demo                                                   | 2 | Unknown option: '--cluster
             bench faults --cut-over-percent 101                    | 2 | =101, expected 0 to 100
             bench load --group g1,g2                               | 2 | unknown group 'g1,g2'
             bench main-job --no-faults --t0 5s                     | 2 | cannot be combined
@@ -111,6 +110,13 @@ class MainTest {
     void printsHelpOfNestedCommand() {
         assertThat(runCommand("help", "migration", "start").assertExitCode(0).stdout())
                 .contains("Usage: quorate migration start");
+    }
+
+    @Test
+    void offersNoClusterOptionOnDemo() {
+        assertThat(runCommand("demo", "--help").assertExitCode(0).stdout())
+                .contains("--seed")
+                .doesNotContain("--cluster");
     }
 
     @Test

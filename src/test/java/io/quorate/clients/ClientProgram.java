@@ -38,7 +38,7 @@ record ClientProgram(Path executable) {
     static ClientProgram findMysqlProgram(String name) {
         return skipIfMissing(
                 "MySQL's " + name,
-                MysqlServer.findProgram("mysqld")
+                MysqlServer.findServerProgram()
                         .map(server -> server.resolveSibling(name))
                         .filter(Files::isExecutable)
                         .map(ClientProgram::new));

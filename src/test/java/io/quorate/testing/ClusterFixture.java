@@ -18,10 +18,10 @@ import io.quorate.cluster.security.Credentials;
 import io.quorate.workload.group.GroupAdmin;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,8 +49,12 @@ public final class ClusterFixture
     /** The processes of earlier versions of the cluster file, which may still run. */
     private final List<LocalProcess> earlierProcesses = new ArrayList<>();
 
+    private final Thread shutdownHook = new Thread(this::destroyCluster);
+
     private int routerCount;
     private int coordinatorCount;
+    private int nodesPerGroup = LocalTopology.NODES_PER_GROUP;
+    private boolean automaticStart = true;
     private boolean sharedByClass;
     private PortReservation ports;
     private LocalCluster cluster;
@@ -66,6 +70,17 @@ public final class ClusterFixture
 
     public ClusterFixture withCoordinators(int count) {
         coordinatorCount = count;
+        return this;
+    }
+
+    public ClusterFixture withNodesPerGroup(int count) {
+        nodesPerGroup = count;
+        return this;
+    }
+
+    /** Leaves it to each test to start the processes and to create the groups. */
+    public ClusterFixture withoutAutomaticStart() {
+        automaticStart = false;
         return this;
     }
 
@@ -149,11 +164,8 @@ public final class ClusterFixture
 
     /** Executes {@code statements} in order on one connection to the primary of {@code group}. */
     public void executeSql(String group, String... statements) throws SQLException {
-        try (Connection connection = connectToPrimary(group);
-                Statement statement = connection.createStatement()) {
-            for (String sql : statements) {
-                statement.execute(sql);
-            }
+        try (Connection connection = connectToPrimary(group)) {
+            SqlAssertions.executeSql(connection, statements);
         }
     }
 
@@ -209,40 +221,47 @@ public final class ClusterFixture
     public void beforeAll(ExtensionContext context) throws IOException {
         sharedByClass = true;
         createCluster();
+        startCluster();
     }
 
     @Override
     public void beforeEach(ExtensionContext context) throws IOException {
-        if (sharedByClass) {
-            cluster.startAll(TIMEOUT);
-        } else {
+        if (!sharedByClass) {
             createCluster();
         }
-        getConfig().groups().forEach(group -> waitUntilHealthy(group.name()));
+        startCluster();
     }
 
     @Override
     public void afterEach(ExtensionContext context) {
         printLogsAfterFailure(context);
         if (!sharedByClass) {
-            destroyCluster();
+            closeCluster();
         }
     }
 
     @Override
     public void afterAll(ExtensionContext context) {
         printLogsAfterFailure(context);
-        destroyCluster();
+        closeCluster();
     }
 
     private void createCluster() throws IOException {
         ports = PortReservation.reservePorts(groupCount + 1);
-        cluster = LocalCluster.create(
-                Files.createTempDirectory("quorate-test-"),
-                createTopology(groupCount),
-                LaunchOptions.forTemporaryCluster());
-        Runtime.getRuntime().addShutdownHook(new Thread(this::destroyCluster));
-        cluster.startAll(TIMEOUT);
+        Path directory = Files.createTempDirectory("quorate-test-");
+        ClusterConfig config = createTopology(groupCount).createConfig(directory);
+        ClusterFile.write(config.withGroups(config.groups().stream()
+                .map(group -> new GroupConfig(group.name(), group.nodes().subList(0, nodesPerGroup)))
+                .toList()));
+        cluster = LocalCluster.open(directory, LaunchOptions.forTemporaryCluster());
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
+    private void startCluster() {
+        if (automaticStart) {
+            cluster.startAll(TIMEOUT);
+            getConfig().groups().forEach(group -> waitUntilHealthy(group.name()));
+        }
     }
 
     private LocalTopology createTopology(int totalGroupCount) {
@@ -255,6 +274,11 @@ public final class ClusterFixture
             cluster.listProcesses()
                     .forEach(process -> System.err.printf("--- %s%n%s%n", process.getLogFile(), process.readLogTail()));
         }
+    }
+
+    private void closeCluster() {
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        destroyCluster();
     }
 
     private void destroyCluster() {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.quorate.cluster.local.PortReservation;
 import io.quorate.platform.Directories;
+import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,14 +31,27 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     private PortReservation ports;
     private Process process;
 
-    /** Returns a MySQL program from {@code $QUORATE_MYSQL_HOME/bin} or {@code $PATH}. */
-    public static Optional<Path> findProgram(String name) {
+    /** Returns the first MySQL 9 server in {@code $QUORATE_MYSQL_HOME/bin} or {@code $PATH}. */
+    public static Optional<Path> findServerProgram() {
         Stream<String> home =
                 Stream.ofNullable(System.getenv("QUORATE_MYSQL_HOME")).map(path -> path + "/bin");
         return Stream.concat(home, Arrays.stream(System.getenv("PATH").split(File.pathSeparator)))
-                .map(path -> Path.of(path, name))
+                .map(path -> Path.of(path, "mysqld"))
                 .filter(Files::isExecutable)
+                .filter(MysqlServer::isSupportedVersion)
                 .findFirst();
+    }
+
+    /** MariaDB's server has the same name, and the tests expect the answers of MySQL 9. */
+    private static boolean isSupportedVersion(Path program) {
+        try (BufferedReader output = new ProcessBuilder(program.toString(), "--version")
+                .redirectErrorStream(true)
+                .start()
+                .inputReader()) {
+            return output.readAllAsString().contains(" Ver 9.");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Connects as root with Connector/J. */
@@ -55,10 +69,11 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
 
     @Override
     public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
-        Path program = findProgram("mysqld").orElse(null);
+        Path program = findServerProgram().orElse(null);
         if (program == null) {
-            String reason = "SKIPPED %s: no mysqld in $QUORATE_MYSQL_HOME/bin or $PATH; .ci/run shows how to install it"
-                    .formatted(context.getDisplayName());
+            String reason =
+                    "SKIPPED %s: no mysqld of MySQL 9 in $QUORATE_MYSQL_HOME/bin or $PATH; .ci/run shows how to install it"
+                            .formatted(context.getDisplayName());
             System.err.println(reason);
             abort(reason);
         }
@@ -80,7 +95,7 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     }
 
     private void startServer() throws IOException {
-        process = startProcess(findProgram("mysqld").orElseThrow(), "--init-file=" + directory.resolve("init.sql"));
+        process = startProcess(findServerProgram().orElseThrow(), "--init-file=" + directory.resolve("init.sql"));
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
         ClusterFixture.waitUntil("mysqld accepts connections", () -> {
             assertThat(process.isAlive()).as(this::readLog).isTrue();

@@ -7,6 +7,8 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -28,6 +30,18 @@ public final class SqlAssertions {
                 ResultSet rows = statement.executeQuery(sql)) {
             assertThat(rows.next()).as("%s has a row", sql).isTrue();
             return rows.getString(1);
+        }
+    }
+
+    /** Returns the first value of every row. */
+    public static List<String> queryColumn(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery(sql)) {
+            List<String> values = new ArrayList<>();
+            while (rows.next()) {
+                values.add(rows.getString(1));
+            }
+            return values;
         }
     }
 

@@ -32,7 +32,7 @@ abstract class ReportingCommand extends ClusterCommand {
         if (wait && report.state() == State.ROLLED_BACK) {
             printDiagnostic("quorate: migration %s rolled back: %s".formatted(report.id(), report.error()));
             setFailure(Kind.FAILED);
-        } else if (wait && !isSettled(report)) {
+        } else if (wait && !isFinishedOrAwaitingCompletion(report)) {
             printDiagnostic(
                     "quorate: --timeout expired and migration %s continues; run 'quorate migration show %1$s --wait'"
                             .formatted(report.id()));
@@ -48,7 +48,7 @@ abstract class ReportingCommand extends ClusterCommand {
         MigrationReport report = initial;
         long startNanos = System.nanoTime();
         try (ProgressPrinter progress = new ProgressPrinter(getErr(), isTerminal())) {
-            while (!isSettled(report) && !deadline.isExpired()) {
+            while (!isFinishedOrAwaitingCompletion(report) && !deadline.isExpired()) {
                 progress.printProgress(MigrationText.formatProgressLine(report));
                 // Polling at 1% of the elapsed time bounds the delay in noticing the end to that fraction.
                 deadline.sleepAtMost(Duration.ofNanos(Math.clamp(
@@ -68,7 +68,7 @@ abstract class ReportingCommand extends ClusterCommand {
         return report;
     }
 
-    private static boolean isSettled(MigrationReport report) {
+    private static boolean isFinishedOrAwaitingCompletion(MigrationReport report) {
         return report.state().isFinished()
                 || report.groups().stream()
                         .allMatch(group -> group.state().isFinished() || group.isAwaitingCompletion());

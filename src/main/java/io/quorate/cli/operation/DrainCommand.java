@@ -56,14 +56,14 @@ public final class DrainCommand extends NodeSelectionCommand {
     private void movePrimaries() {
         Deadline deadline = Deadline.after(getTimeout(Duration.ofMinutes(2)));
         for (List<GroupView> groups = readAllGroups();
-                groups.stream().anyMatch(this::isUnsettled);
+                groups.stream().anyMatch(this::needsPrimaryElsewhere);
                 groups = readAllGroups()) {
             if (deadline.isExpired()) {
                 throw new OperationException(
                         OperationException.Kind.OUTCOME_UNKNOWN,
                         "the nodes are marked as drained, but groups %s have no primary elsewhere yet; repeat the command"
                                 .formatted(groups.stream()
-                                        .filter(this::isUnsettled)
+                                        .filter(this::needsPrimaryElsewhere)
                                         .map(GroupView::name)
                                         .toList()));
             }
@@ -76,7 +76,7 @@ public final class DrainCommand extends NodeSelectionCommand {
         }
     }
 
-    private boolean isUnsettled(GroupView group) {
+    private boolean needsPrimaryElsewhere(GroupView group) {
         return group.nodes().stream().anyMatch(node -> isSelected(node.member()))
                 && group.findPrimary().map(this::isSelected).orElse(true);
     }
