@@ -1,5 +1,7 @@
 package io.quorate.sql;
 
+import static io.quorate.testing.FormatAssertions.NEWER_VERSION;
+import static io.quorate.testing.FormatAssertions.assertRefusesNewerVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +48,12 @@ class SessionTest extends EngineTestBase {
                         .columns())
                 .extracting(ResultColumn::name)
                 .containsExactly("ID", "n  +  1", "x", "y", "@@version");
+    }
+
+    @Test
+    void refusesNewerStateFormat() {
+        assertRefusesNewerVersion(
+                "session state", () -> first.updateSession(session -> session.importState(new byte[] {NEWER_VERSION})));
     }
 
     @Test

@@ -19,10 +19,15 @@ public record GroupMember(
     /** The inverse of {@link #encodeDescriptor}. */
     public static GroupMember decodeDescriptor(String id, String descriptor, boolean voter) {
         String[] fields = descriptor.split(" ", -1);
-        if (!fields[0].equals(DESCRIPTOR_VERSION) || fields.length != 5) {
+        if (!fields[0].equals(DESCRIPTOR_VERSION)) {
             throw new IllegalArgumentException(
-                    "cannot decode descriptor '%s' of node %s, expected version=%s with a zone and three addresses"
-                            .formatted(descriptor, id, DESCRIPTOR_VERSION));
+                    "cannot decode the descriptor of node %s: format version=%s, supported version=%s; run a newer release"
+                            .formatted(id, fields[0], DESCRIPTOR_VERSION));
+        }
+        if (fields.length != 5) {
+            throw new IllegalArgumentException(
+                    "cannot decode descriptor '%s' of node %s, expected a version, a zone and three addresses"
+                            .formatted(descriptor, id));
         }
         return new GroupMember(
                 id, fields[1], Address.parse(fields[2]), Address.parse(fields[3]), Address.parse(fields[4]), voter);

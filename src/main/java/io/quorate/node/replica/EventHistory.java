@@ -46,12 +46,13 @@ public final class EventHistory implements AutoCloseable {
 
     private void loadEvents() {
         try {
-            SavedEvents saved = Json.MAPPER.readValue(file, SavedEvents.class);
-            if (saved.formatVersion() > FORMAT_VERSION) {
+            int version = Json.MAPPER.readTree(file).path("format_version").asInt(0);
+            if (version > FORMAT_VERSION) {
                 throw OperationException.ofFailure(
                         "cannot read %s: format version=%d, supported version=%d; run a newer release"
-                                .formatted(file, saved.formatVersion(), FORMAT_VERSION));
+                                .formatted(file, version, FORMAT_VERSION));
             }
+            SavedEvents saved = Json.MAPPER.readValue(file, SavedEvents.class);
             events.addAll(Objects.requireNonNullElse(saved.events(), List.of()));
         } catch (JacksonException e) {
             LOG.warn("ignoring the unreadable event history {}: {}", file, e.getOriginalMessage());

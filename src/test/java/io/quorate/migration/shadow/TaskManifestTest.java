@@ -1,0 +1,26 @@
+package io.quorate.migration.shadow;
+
+import static io.quorate.testing.FormatAssertions.NEWER_VERSION;
+import static io.quorate.testing.FormatAssertions.assertRefusesNewerVersion;
+
+import io.quorate.migration.sort.Frames;
+import io.quorate.schema.ByteWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TaskManifestTest {
+
+    @Test
+    void refusesNewerFormatVersion(@TempDir Path directory) throws IOException {
+        ByteWriter frame = new ByteWriter();
+        Frames.startFrame(frame);
+        frame.writeByte(NEWER_VERSION);
+        Frames.finishFrame(frame);
+        Files.write(directory.resolve("manifest"), frame.toByteArray());
+
+        assertRefusesNewerVersion("migration manifest", () -> new TaskManifest(directory));
+    }
+}

@@ -1,0 +1,28 @@
+package io.quorate.node.account;
+
+import static io.quorate.testing.FormatAssertions.NEWER_VERSION;
+import static io.quorate.testing.FormatAssertions.assertRefusesNewerVersion;
+
+import io.quorate.cluster.security.Credentials;
+import io.quorate.schema.ByteWriter;
+import io.quorate.store.StoreFixture;
+import io.quorate.store.payload.PayloadKind;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AccountRegistryTest {
+
+    @Test
+    void refusesNewerFormatVersion(@TempDir Path directory) {
+        ByteWriter entry = PayloadKind.ACCOUNT.startPayload();
+        entry.writeByte(NEWER_VERSION);
+
+        try (StoreFixture fixture = new StoreFixture(directory)) {
+            AccountRegistry.open(
+                    fixture.getStore(), new Credentials(directory, UUID.randomUUID(), "token", "password"));
+            assertRefusesNewerVersion("account", () -> fixture.applyPayload(entry.toByteArray()));
+        }
+    }
+}
