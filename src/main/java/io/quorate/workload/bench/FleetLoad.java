@@ -11,6 +11,7 @@ import io.quorate.workload.load.LoadSettings;
 import io.quorate.workload.load.TableWorkload;
 import io.quorate.workload.load.Traffic;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
@@ -25,6 +26,7 @@ import java.util.stream.Collectors;
 public final class FleetLoad {
 
     private static final Duration MIN_LISTED_GAP = Duration.ofMillis(100);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(3);
 
     /** A time in which a group acknowledged no write. */
     public record WriteGap(long startEpochMillis, double lengthMs) {}
@@ -45,7 +47,7 @@ public final class FleetLoad {
             List<Check> checks,
             Correctness correctness) {
         String formatText() {
-            return "%s %s migrated=%s writes=%d/s reads=%d/s write_p50=%.1fms write_p99=%.1fms completed=%.2f%% longest_write_gap=%.0fms%n%s"
+            return "%s %s migrated=%s writes=%d/s reads=%d/s write_p50=%.1fms write_p99=%.1fms writes_completed=%.2f%% reads_completed=%.2f%% longest_write_gap=%.0fms%n%s"
                     .formatted(
                             group,
                             valid ? "PASS" : "FAIL",
@@ -55,6 +57,7 @@ public final class FleetLoad {
                             writes.p50Ms(),
                             writes.p99Ms(),
                             writes.getCompletedPercent(),
+                            reads.getCompletedPercent(),
                             longestWriteGapMs,
                             valid ? "" : Check.formatTable(checks));
         }
@@ -104,7 +107,7 @@ public final class FleetLoad {
                 settings.log()
                         .accept("load is running; roll out: "
                                 + settings.change().getStatement());
-                range = waitForEnd(isFinished);
+                range = waitForEnd(isFinished, activeGroups, settings);
                 activeGroups.getFirst().traffic().waitForReplies(range);
             } finally {
                 Parallel.runAll(
@@ -130,10 +133,15 @@ public final class FleetLoad {
         }
     }
 
-    private static TimeRange waitForEnd(BooleanSupplier isFinished) {
+    /** Logs the load of the busiest group meanwhile. */
+    private static TimeRange waitForEnd(BooleanSupplier isFinished, List<ActiveGroup> groups, BenchSettings settings) {
+        ActiveGroup busiest = Collections.max(
+                groups, Comparator.comparingInt(group -> group.offered().load().writesPerSecond()));
         long startNanos = Timing.getNanos();
-        while (!isFinished.getAsBoolean()) {
-            Timing.sleep(Duration.ofMillis(200));
+        while (!Timing.pollUntil(PROGRESS_INTERVAL, isFinished)) {
+            settings.log()
+                    .accept(busiest.offered().endpoints().name() + ": "
+                            + TimelinePoint.formatRecentLoad(busiest.traffic()));
         }
         return TimeRange.endNow(startNanos);
     }

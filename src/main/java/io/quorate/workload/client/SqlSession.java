@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One connection with its prepared statements, reopened when it fails or another endpoint is addressed. One thread uses
- * a session; only {@link #abortUnless} may be called from others.
+ * a session; only {@link #abortUnless} and {@link #abortRequestTo} may be called from others.
  */
 public final class SqlSession implements AutoCloseable {
     /** Statements on the session's current connection. */
@@ -108,7 +108,14 @@ public final class SqlSession implements AutoCloseable {
 
     /** Fails a request in flight to any endpoint but {@code retained}. The request must run on a virtual thread. */
     public synchronized void abortUnless(SqlEndpoint retained) {
-        if (requestThread != null && !retained.equals(endpoint)) {
+        if (endpoint != null && !endpoint.equals(retained)) {
+            abortRequestTo(endpoint);
+        }
+    }
+
+    /** Fails a request in flight to {@code target}. The request must run on a virtual thread. */
+    public synchronized void abortRequestTo(SqlEndpoint target) {
+        if (requestThread != null && target.equals(endpoint)) {
             aborted = true;
             requestThread.interrupt();
         }

@@ -9,6 +9,7 @@ import io.quorate.workload.client.SqlEndpoint;
 import io.quorate.workload.client.SqlSession;
 import io.quorate.workload.table.TableLayout;
 import io.quorate.workload.table.TableModel;
+import java.net.SocketTimeoutException;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -19,7 +20,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Probes every node over SQL for its role, its apply lag and its layout, and routes the load. Thread-safe. */
 public final class GroupMonitor implements AutoCloseable {
-    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(10);
 
     private final List<NodeObservation> nodes;
@@ -28,6 +29,7 @@ public final class GroupMonitor implements AutoCloseable {
     private final List<String> newIndexQueries;
     private final Heartbeat heartbeat;
     private final Queue<SqlSession> primarySessions = new ConcurrentLinkedQueue<>();
+    private final Queue<SqlSession> readSessions = new ConcurrentLinkedQueue<>();
     private final PrimaryLocator locator;
     private final Tasks tasks = new Tasks();
 
@@ -123,6 +125,13 @@ public final class GroupMonitor implements AutoCloseable {
         return session;
     }
 
+    /** Returns a session whose request is abandoned when the node that it addresses stops answering its probe. */
+    SqlSession createReadSession() {
+        SqlSession session = new SqlSession(Duration.ZERO);
+        readSessions.add(session);
+        return session;
+    }
+
     SqlEndpoint waitForPrimaryEndpoint() {
         return locator.waitForPrimary();
     }
@@ -173,22 +182,39 @@ public final class GroupMonitor implements AutoCloseable {
                         heartbeat.recordLag(value, queryNanos);
                     }
                 } catch (SQLException e) {
-                    node.recordFailedRead();
+                    handleFailedProbe(node, e);
                 }
                 Timing.sleep(interval);
             }
         }
     }
 
-    private void probeLayout(SqlSession session, NodeObservation node) {
+    /** A frozen or partitioned node closes no connection, so its readers would wait until it returns. */
+    private void handleFailedProbe(NodeObservation node, SQLException failure) {
+        node.recordFailedRead();
+        if (isTimeout(failure)) {
+            node.recordProbeTimeout();
+            readSessions.forEach(session -> session.abortRequestTo(node.getEndpoint()));
+        }
+    }
+
+    private static boolean isTimeout(Throwable failure) {
+        return failure instanceof SocketTimeoutException
+                || (failure.getCause() != null && isTimeout(failure.getCause()));
+    }
+
+    private void probeLayout(SqlSession session, NodeObservation node) throws SQLException {
         try {
             if (node.getMigratedNanos() == Timing.NEVER
                     && isChangeObservable()
                     && session.execute(node.getEndpoint(), () -> servesTargetLayout(session))) {
                 node.recordMigrated();
             }
-        } catch (SQLException expected) {
-            // A query on an index that does not exist yet fails.
+        } catch (SQLException e) {
+            // Other failures are expected: a query on an index that does not exist yet fails.
+            if (isTimeout(e)) {
+                throw e;
+            }
         }
     }
 

@@ -20,6 +20,7 @@ public final class NodeObservation {
     private volatile long migratedNanos = Timing.NEVER;
     private volatile long heartbeat = -1;
     private volatile boolean serving;
+    private volatile boolean probeTimedOut;
     private volatile boolean applyDelayed;
 
     NodeObservation(SqlEndpoint endpoint) {
@@ -86,7 +87,17 @@ public final class NodeObservation {
     void recordHeartbeat(long value) {
         heartbeat = value;
         serving = true;
+        probeTimedOut = false;
         health.compareAndSet(Health.RECOVERING, Health.HEALTHY);
+    }
+
+    void recordProbeTimeout() {
+        probeTimedOut = true;
+    }
+
+    /** Returns whether the clients abandon their reads on this node. Such a read counts as late, not as failed. */
+    boolean hasProbeTimedOut() {
+        return probeTimedOut;
     }
 
     void recordFailedRead() {

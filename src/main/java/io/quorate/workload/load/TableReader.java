@@ -38,7 +38,7 @@ final class TableReader {
     private final List<ColumnModel> rangeColumns;
     private final RowChecker sourceChecker;
     private final RowChecker targetChecker;
-    private final SqlSession session = new SqlSession(Duration.ZERO);
+    private final SqlSession session;
     /** The connection that last showed the new layout. A router promises monotonic reads for each connection. */
     private int targetLayoutConnection = -1;
 
@@ -52,6 +52,7 @@ final class TableReader {
         this.model = model;
         this.monitor = monitor;
         this.router = router;
+        this.session = monitor.createReadSession();
         this.findings = findings;
         this.readerIndex = readerIndex;
         this.pointRead = layout.formatPointRead();
@@ -85,7 +86,7 @@ final class TableReader {
             }
             return true;
         } catch (SQLException e) {
-            if (tasks.isRunning() && (node == null || node.isHealthy())) {
+            if (tasks.isRunning() && (node == null || (node.isHealthy() && !node.hasProbeTimedOut()))) {
                 findings.failedReads.add(
                         "read on %s failed with %s".formatted(endpoint, SqlSession.describeFailure(e)));
             }
