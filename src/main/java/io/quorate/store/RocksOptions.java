@@ -105,6 +105,9 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxWriteBufferNumber(8)
                 // Migrations wait for flushes, whose files are soon rewritten. The last type covers all other levels.
                 .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
+                // With small memtables, level 0 would fill up during one compaction of the default sizes.
+                .setMaxBytesForLevelBase(options.writeBufferBytes())
+                .setTargetFileSizeBase(memtableBytes)
                 .setOptimizeFiltersForHits(true)
                 .setLevel0SlowdownWritesTrigger(40)
                 .setLevel0StopWritesTrigger(60);
