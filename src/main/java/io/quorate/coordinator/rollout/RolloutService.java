@@ -74,7 +74,11 @@ public final class RolloutService {
         Predicate<GroupTask> selection =
                 task -> request.groups().isEmpty() || request.groups().contains(task.group());
         Rollout current = getRollout(control.id());
+        requireIncludedGroups(current, request.groups());
         validateControl(current, control.action(), selection);
+        if (control.action() == Action.RETRY) {
+            requireNotReverted(current);
+        }
         Rollout updated = updateTasks(
                 current,
                 rollout -> rollout.tasks().stream()
@@ -86,6 +90,28 @@ public final class RolloutService {
             updated = revertGroups(updated, updated.listGroups(selection.and(task -> task.hasEnded(State.COMPLETED))));
         }
         return driver.describeRollout(driver.advanceRollout(updated));
+    }
+
+    /** The reverted groups count as completed, so a retry would complete the rollout with two layouts. */
+    private void requireNotReverted(Rollout rollout) {
+        store.findRollout(MigrationApi.getRevertId(rollout.getId()))
+                .filter(inverse -> rollout.getId().equals(inverse.revertedId()))
+                .ifPresent(inverse -> {
+                    throw OperationException.ofRefusal(
+                            "cannot retry rollout %s: it was reverted in groups=%s; start the change again with a new id"
+                                    .formatted(rollout.getId(), inverse.listGroups(_ -> true)));
+                });
+    }
+
+    private static void requireIncludedGroups(Rollout rollout, List<String> groups) {
+        List<String> included = rollout.listGroups(_ -> true);
+        List<String> others =
+                groups.stream().filter(group -> !included.contains(group)).toList();
+        if (!others.isEmpty()) {
+            throw OperationException.ofInvalidInput(
+                    "rollout %s does not include groups=%s; 'quorate migration show %1$s' lists its groups"
+                            .formatted(rollout.getId(), others));
+        }
     }
 
     private static void validateControl(Rollout rollout, Action action, Predicate<GroupTask> selection) {

@@ -106,6 +106,7 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
 
     private List<Rollout> selectRollouts(String clause, Object parameter) {
         if (clusterFile.readConfig().groups().size() == 1) {
+            // A rollout needs several groups, so a single group is spared the polling.
             return List.of();
         }
         return runOnPrimary(Kind.UNREACHABLE, connection -> {

@@ -151,6 +151,7 @@ class RolloutServiceTest {
         assertRunningGroups("g3");
         assertThat(applyControl(Action.REVERT).id()).isEqualTo("m1-revert");
         assertRunningGroups("g1", "g3");
+        assertThatThrownBy(() -> applyControl(Action.RETRY)).hasMessageContaining("it was reverted");
     }
 
     @Test
@@ -197,6 +198,15 @@ class RolloutServiceTest {
         assertThatThrownBy(() -> service.startRollout(
                         new RolloutApi.StartRequest(createRequest("ALTER TABLE t DROP c", false), GROUPS, 0, 1)))
                 .hasMessageContaining("belongs to another rollout");
+    }
+
+    @Test
+    void rejectsControlThatNamesGroupOutsideRollout() {
+        startRollout(0, 1, false);
+
+        assertThatThrownBy(() -> applyControl(Action.CANCEL, "g1", "g9"))
+                .hasMessageContaining("does not include groups=[g9]");
+        assertRunningGroups("g1");
     }
 
     @Test
