@@ -26,6 +26,9 @@ import io.quorate.platform.Resources;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the dashboard's files and its data. The groups are asked for events and migrations only while a browser is watching. */
@@ -48,6 +51,9 @@ public final class Dashboard {
     private final FleetMonitor monitor;
     private final RolloutService rollouts;
     private final AdminClient client;
+    /** The last reply of each group's primary, which stays on the page while the group has none. */
+    private final Map<String, List<GroupMigration>> lastMigrations = new ConcurrentHashMap<>();
+
     private final LoadingCache<String, GroupHistory> histories = Caffeine.newBuilder()
             .refreshAfterWrite(HISTORY_REFRESH_INTERVAL)
             .expireAfterWrite(HISTORY_EXPIRY)
@@ -112,17 +118,20 @@ public final class Dashboard {
     private GroupHistory readHistory(String group) {
         List<GroupEvent> events =
                 EventReader.readEvents(client, monitor.findGroup(group).stream().toList());
-        return new GroupHistory(
-                monitor.findPrimary(group).map(this::readMigrations).orElse(List.of()), events);
+        monitor.findPrimary(group)
+                .flatMap(this::readMigrations)
+                .ifPresent(migrations -> lastMigrations.put(group, migrations));
+        return new GroupHistory(lastMigrations.getOrDefault(group, List.of()), events);
     }
 
-    private List<GroupMigration> readMigrations(GroupMember primary) {
+    private Optional<List<GroupMigration>> readMigrations(GroupMember primary) {
         try {
-            return client.call(primary.httpAddress(), MigrationApi.LIST, Empty.INSTANCE, ClusterClient.STATUS_TIMEOUT)
-                    .migrations();
+            return Optional.of(
+                    client.call(primary.httpAddress(), MigrationApi.LIST, Empty.INSTANCE, ClusterClient.STATUS_TIMEOUT)
+                            .migrations());
         } catch (OperationException e) {
             // The group's problems on the same page report the unavailable primary.
-            return List.of();
+            return Optional.empty();
         }
     }
 

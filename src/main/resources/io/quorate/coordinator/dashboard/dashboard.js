@@ -1,10 +1,11 @@
 // Polls the coordinator and renders the page. The URL fragment selects one group.
 import {
-  createBadge, createElement, createGroupLink, createHeading, createTable, formatClockTime, formatSeconds,
+  createBadge, createElement, createGroupLink, createHeading, createTable, formatClockTime, formatDateTime,
+  formatSeconds,
 } from './elements.js';
 import { renderGrid, renderSummary, renderTopology } from './groups.js';
 import { renderMigrations } from './migrations.js';
-import { createPlot } from './plot.js';
+import { createEventLegend, createLogarithmicAxis, createPlot } from './plot.js';
 
 const REFRESH_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 10000;
@@ -26,13 +27,15 @@ function renderProblems(problems) {
 function renderTraffic(samples, markedEvents) {
   return [createElement('div', { class: 'columns' },
     createPlot('Requests/s', samples, { writes_per_second: 'writes', reads_per_second: 'reads' }, markedEvents),
-    createPlot('Highest p99, ms', samples, { write_p99_millis: 'writes', read_p99_millis: 'reads' }, markedEvents),
-    createPlot('Highest apply lag, s', samples, { lag_seconds: 'lag' }, markedEvents))];
+    createPlot('Highest p99, ms', samples, { write_p99_millis: 'writes', read_p99_millis: 'reads' }, markedEvents,
+      createLogarithmicAxis),
+    createPlot('Highest apply lag, s', samples, { lag_seconds: 'lag' }, markedEvents)),
+  markedEvents.length > 0 && createEventLegend(markedEvents)];
 }
 
 function renderEvents(events) {
   const rows = events.map((event) => [
-    `${event.time.slice(0, 10)} ${formatClockTime(event.time)}`,
+    formatDateTime(event.time),
     createGroupLink(event.group),
     createBadge(event.type),
     event.subject,
@@ -55,12 +58,12 @@ function updateSection(id, children) {
 }
 
 function renderPage(page, selectedName) {
-  const { groups, problems, migrations, traffic, events } = page;
+  const { groups, problems, traffic, events } = page;
   const selected = groups.length === 1 ? groups[0] : groups.find((group) => group.name === selectedName);
   document.title = problems.length > 0 ? `(${problems.length}) Quorate` : 'Quorate';
   updateSection('summary', renderSummary(groups));
   updateSection('problems', groups.length > 0 ? renderProblems(problems) : []);
-  updateSection('migrations', renderMigrations(migrations));
+  updateSection('migrations', renderMigrations(page));
   updateSection('groups', selected ? renderTopology(selected, groups.length) : renderGrid(page));
   updateSection('traffic', traffic.length > 0 ? renderTraffic(traffic, selected ? events : []) : []);
   updateSection('events', renderEvents(events));

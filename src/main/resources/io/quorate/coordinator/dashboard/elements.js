@@ -42,6 +42,8 @@ export function formatSeconds(seconds) {
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
+export const formatDateTime = (time) => `${time.slice(0, 10)} ${formatClockTime(time)}`;
+
 export function formatClockTime(time) {
   return new Date(time).toISOString().slice(11, 19);
 }

@@ -11,12 +11,17 @@ const getSeverity = (group) => group.problems[0]?.severity ?? 'healthy';
 const getRank = (group) => (group.primary === null ? -1 : SEVERITIES.indexOf(getSeverity(group)));
 const getNodeState = (node) => (node.role === 'primary' ? 'primary' : node.state);
 
+function renderShare(items, isHealthy, severity) {
+  const text = `${items.filter(isHealthy).length}/${items.length}`;
+  return items.every(isHealthy) ? text : createBadge(severity, text);
+}
+
 export function renderSummary(groups) {
   const nodes = groups.flatMap((group) => group.nodes);
   const countPrimaries = (zone) => nodes.filter((node) => node.zone === zone && node.role === 'primary').length;
   const figures = {
-    'writable groups': `${groups.filter((group) => group.primary !== null).length}/${groups.length}`,
-    'reachable nodes': `${nodes.filter((node) => node.state !== 'unreachable').length}/${nodes.length}`,
+    'writable groups': renderShare(groups, (group) => group.primary !== null, 'critical'),
+    'reachable nodes': renderShare(nodes, (node) => node.state !== 'unreachable', 'warning'),
     'primaries by zone': listZones(nodes).map((zone) => `${zone}: ${countPrimaries(zone)}`).join(', '),
   };
   return Object.entries(figures).map(([label, value]) =>

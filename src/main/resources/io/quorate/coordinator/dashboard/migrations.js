@@ -1,7 +1,7 @@
 // The progress of rollouts, and of the nodes in the migration of one group.
 import {
   createBadge, createElement, createGroupLink, createHeading, createLine, createNote, createProgressBar, createTable,
-  formatCount, formatPercent, formatSeconds,
+  formatCount, formatDateTime, formatPercent, formatSeconds,
 } from './elements.js';
 
 const STATES = ['completed', 'ready', 'running', 'paused', 'blocked', 'queued', 'rolled_back'];
@@ -40,16 +40,20 @@ function renderGroupDetails(group) {
   return [...conflicts, hasActiveNode && renderNodeProgress(group)];
 }
 
-function renderMigration(migration) {
+function renderMigration(migration, unwritableGroups) {
   const active = !isFinished(migration);
   const { groups } = migration;
   const rollout = groups.length > 1;
+  const outdated = active && !rollout && unwritableGroups.includes(groups[0].group);
   return createElement('div', { class: 'migration' },
     createLine(
       createElement('strong', {}, migration.id),
       createBadge(migration.state),
+      outdated && createBadge('warning', 'last report; the group has no primary'),
       active && createElement('strong', {}, formatPercent(migration.progress)),
-      migration.state === 'running' && createElement('strong', {}, `ETA ${formatSeconds(migration.eta_seconds)}`),
+      migration.state === 'running' && !outdated
+        && createElement('strong', {}, `ETA ${formatSeconds(migration.eta_seconds)}`),
+      createNote(`started ${formatDateTime(migration.started_at)}`),
       createNote(`elapsed ${formatSeconds(migration.elapsed_seconds)}`),
       createNote(`database ${migration.database}`),
       createNote(rollout ? `${groups.length} groups` : `group ${groups[0].group}`),
@@ -60,6 +64,8 @@ function renderMigration(migration) {
     rollout ? renderBlockedGroups(groups) : renderGroupDetails(groups[0]));
 }
 
-export function renderMigrations(migrations) {
-  return migrations.length === 0 ? [] : [createHeading('Migrations'), ...migrations.map(renderMigration)];
+export function renderMigrations({ migrations, groups }) {
+  if (migrations.length === 0) return [];
+  const unwritableGroups = groups.filter((group) => group.primary === null).map((group) => group.name);
+  return [createHeading('Migrations'), ...migrations.map((migration) => renderMigration(migration, unwritableGroups))];
 }

@@ -59,6 +59,9 @@ class DashboardIT {
             browser.clickElement(".tile[href='#g2']");
             waitForText(browser, ".node.unreachable", "applied unknown");
 
+            cluster.getProcess(cluster.waitForPrimary("g2")).kill();
+            waitForText(browser, "#migrations", "last report");
+
             cluster.getProcess("c1").kill();
             waitForText(browser, "#connection", "Outdated");
         }
