@@ -4,10 +4,11 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An entry of a group's history. Nodes that report the same event give it the same {@code logIndex} and {@code type}.
+ * An entry of a group's history.
  *
- * @param subject the promoted or replaced node, or the migration id
+ * @param subject the promoted node, or the migration id
  * @param durationMillis the duration of the promotion or migration, if known
+ * @param epoch the epoch that a promotion started; null for other events
  */
 public record GroupEvent(
         Instant time,
@@ -16,11 +17,18 @@ public record GroupEvent(
         Type type,
         String subject,
         String cause,
-        @Nullable Long durationMillis) {
+        @Nullable Long durationMillis,
+        @Nullable Long epoch) {
+    /** Equal for all reports of one event. {@code position} is the epoch of a promotion, and otherwise the log index. */
+    public record Key(Type type, long position) {}
+
+    public Key getKey() {
+        return new Key(type, epoch == null ? logIndex : epoch);
+    }
+
     public enum Type {
         PROMOTION,
         CUT_OVER,
-        ROLLBACK,
-        MEMBERSHIP
+        ROLLBACK
     }
 }

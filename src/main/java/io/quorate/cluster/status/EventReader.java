@@ -19,8 +19,6 @@ import java.util.stream.Collectors;
 public final class EventReader {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-    private record EventKey(long logIndex, GroupEvent.Type type) {}
-
     private EventReader() {}
 
     /** Returns the events of {@code groups}, oldest first. */
@@ -39,10 +37,7 @@ public final class EventReader {
                 group.nodes().stream().filter(node -> node.status() != null).toList();
         return Parallel.mapAll(reachable, node -> readNodeEvents(client, node.member())).stream()
                 .flatMap(List::stream)
-                .collect(Collectors.toMap(
-                        event -> new EventKey(event.logIndex(), event.type()),
-                        event -> event,
-                        BinaryOperator.minBy(preference)))
+                .collect(Collectors.toMap(GroupEvent::getKey, event -> event, BinaryOperator.minBy(preference)))
                 .values();
     }
 

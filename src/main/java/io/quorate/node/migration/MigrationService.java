@@ -170,7 +170,14 @@ public final class MigrationService implements AutoCloseable {
                 finished instanceof Stage.Completed ? GroupEvent.Type.CUT_OVER : GroupEvent.Type.ROLLBACK;
         long durationMillis = migration.getElapsedTime(finished.time()).toMillis();
         return new GroupEvent(
-                finished.time(), group.name(), finished.logIndex(), type, migration.getId(), cause, durationMillis);
+                finished.time(),
+                group.name(),
+                finished.logIndex(),
+                type,
+                migration.getId(),
+                cause,
+                durationMillis,
+                null);
     }
 
     /** Call it after apply has stopped and before the store closes. */

@@ -61,7 +61,7 @@ public final class EventHistory implements AutoCloseable {
 
     /** Ignores an event that is already recorded, as happens when the log is applied again after a restart. */
     public synchronized void record(GroupEvent event) {
-        if (events.stream().anyMatch(known -> known.logIndex() == event.logIndex() && known.type() == event.type())) {
+        if (events.stream().anyMatch(known -> known.getKey().equals(event.getKey()))) {
             return;
         }
         if (events.size() >= MAX_EVENT_COUNT) {

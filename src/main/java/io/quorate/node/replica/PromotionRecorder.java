@@ -5,12 +5,14 @@ import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs role changes, and records each promotion of this node in the event history. Runs on the replication thread. */
+/** Logs role changes, and records each promotion that this node sees in the event history. Runs on the replication thread. */
 final class PromotionRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(PromotionRecorder.class);
 
@@ -18,6 +20,10 @@ final class PromotionRecorder {
     private final EventHistory history;
     /** When this node lost the previous primary; empty while it has one, and until it has had one. */
     private OptionalLong primaryLossNanos = OptionalLong.empty();
+
+    private String primaryLossCause = "";
+    /** Initially above every epoch, because the first primary after a start may have been promoted long before. */
+    private long lastPrimaryEpoch = Long.MAX_VALUE;
 
     private boolean hadPrimary;
 
@@ -32,19 +38,35 @@ final class PromotionRecorder {
             Long durationMillis = primaryLossNanos.isEmpty()
                     ? null
                     : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - primaryLossNanos.getAsLong());
-            history.record(new GroupEvent(
-                    Instant.now(),
-                    node.group(),
+            recordPromotion(state, commitIndex, commitIndex == 1 ? "group created" : cause, durationMillis);
+        } else if (state.role() == Role.REPLICA && state.primary() != null && state.epoch() > lastPrimaryEpoch) {
+            // Keeps the promotion in the group's history while the promoted node is down.
+            recordPromotion(
+                    state,
                     commitIndex,
-                    GroupEvent.Type.PROMOTION,
-                    node.id(),
-                    commitIndex == 1 ? "group created" : cause,
-                    durationMillis));
+                    "seen by %s: %s".formatted(node.id(), hadPrimary ? cause : primaryLossCause),
+                    null);
         }
         boolean hasPrimary = state.primary() != null && state.role() != Role.STARTING;
-        if (hasPrimary != hadPrimary) {
-            primaryLossNanos = hasPrimary ? OptionalLong.empty() : OptionalLong.of(System.nanoTime());
+        if (hasPrimary) {
+            lastPrimaryEpoch = state.epoch();
+            primaryLossNanos = OptionalLong.empty();
+        } else if (hadPrimary) {
+            primaryLossCause = cause;
+            primaryLossNanos = OptionalLong.of(System.nanoTime());
         }
         hadPrimary = hasPrimary;
+    }
+
+    private void recordPromotion(RoleState state, long commitIndex, String cause, @Nullable Long durationMillis) {
+        history.record(new GroupEvent(
+                Instant.now(),
+                node.group(),
+                commitIndex,
+                GroupEvent.Type.PROMOTION,
+                Objects.requireNonNull(state.primary()).name(),
+                cause,
+                durationMillis,
+                state.epoch()));
     }
 }
