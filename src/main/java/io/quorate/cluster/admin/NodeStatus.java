@@ -52,7 +52,6 @@ public record NodeStatus(
         LAGGING,
         /** A replica that follows a primary and serves no reads yet. */
         RECOVERING,
-        INSTALLING_SNAPSHOT,
         /** A replica that has no contact with a primary. */
         NO_PRIMARY
     }

@@ -144,7 +144,7 @@ final class ProblemFinder {
                                 status.applyLagSeconds(),
                                 status.schemaVersion());
                     case EMPTY, RECOVERING -> "catching up, serves no reads: applied_index=" + status.appliedIndex();
-                    case INSTALLING_SNAPSHOT -> "installing a snapshot";
+
                     case NO_PRIMARY -> "has no contact with the primary; check the network between the peer addresses";
                 });
     }

@@ -40,8 +40,7 @@ public final class AdminService {
     private AdminService() {}
 
     public static void registerRoutes(HttpRoutes routes, PrometheusRegistry registry, Dependencies node) {
-        DrainMarker drainMarker = node.drainMarker();
-        StatusReader statusReader = new StatusReader(node, drainMarker);
+        StatusReader statusReader = new StatusReader(node);
         NodeMetrics.registerGauges(registry, statusReader::readStatus);
         routes.addPublicPage("/primary", _ -> answerCheck(statusReader.readStatus(), NodeStatus::isWritable));
         routes.addPublicPage(
@@ -52,14 +51,17 @@ public final class AdminService {
         routes.addEndpoint(NodeApi.STATUS, _ -> statusReader.readStatus());
         routes.addEndpoint(
                 NodeApi.EVENTS, _ -> new NodeApi.EventList(node.events().get()));
-        routes.addAction(NodeApi.DRAIN, request -> drainMarker.setDrained(request.drained()));
+        routes.addAction(NodeApi.DRAIN, request -> node.drainMarker().setDrained(request.drained()));
 
         GroupOperations operations = new GroupOperations(node.config(), node.replica());
         routes.addAction(NodeApi.CREATE_GROUP, operations::createGroup);
         routes.addEndpoint(NodeApi.FAILOVER, operations::runFailover);
         routes.addEndpoint(NodeApi.SWITCHOVER, operations::runSwitchover);
         routes.addAction(NodeApi.TRUST_DISK, _ -> operations.trustDisk());
+        registerFaultRoutes(routes, node);
+    }
 
+    private static void registerFaultRoutes(HttpRoutes routes, Dependencies node) {
         routes.addAction(
                 NodeApi.DELAY_APPLY,
                 request -> requireFaultInjection(node).setApplyDelay(Duration.ofMillis(request.delayMillis())));

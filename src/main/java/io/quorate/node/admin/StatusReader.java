@@ -18,11 +18,9 @@ final class StatusReader {
     private static final long FETCH_TIMEOUT_SECONDS = 5;
 
     private final AdminService.Dependencies node;
-    private final DrainMarker drainMarker;
 
-    StatusReader(AdminService.Dependencies node, DrainMarker drainMarker) {
+    StatusReader(AdminService.Dependencies node) {
         this.node = node;
-        this.drainMarker = drainMarker;
     }
 
     NodeStatus readStatus() {
@@ -40,7 +38,7 @@ final class StatusReader {
                 state == State.RUNNING || state == State.PROMOTING ? NodeStatus.Role.PRIMARY : NodeStatus.Role.REPLICA,
                 state,
                 NodeStatus.Trust.valueOf(replication.trust().name()),
-                drainMarker.isDrained(),
+                node.drainMarker().isDrained(),
                 replication.roleState().epoch(),
                 primary == null ? null : primary.name(),
                 replication.lastPosition().index(),
