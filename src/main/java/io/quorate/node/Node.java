@@ -86,12 +86,13 @@ public final class Node implements AutoCloseable {
         drainMarker = new DrainMarker(options.config().dataDirectory());
         NodeConfig config = options.config();
         DataDirectory directory = options.getDataDirectory();
-        tls = resources.register(TlsContexts.open(options.credentials(), config.id()));
         Path witnessDirectory =
                 WitnessDirectory.getNodeDirectory(options.credentials().clusterId(), config.id());
         storage = resources.register(new NodeStorage(directory, witnessDirectory, options.memoryProfile()));
         store = storage.getStore();
         events = resources.register(new EventHistory(directory.getEventFile()));
+        // Opened last, because its libraries are still being loaded in the background.
+        tls = resources.register(TlsContexts.open(options.credentials(), config.id()));
         network = new PeerNetwork(
                 NettyTransport.createEventLoopGroup("replication", 1).next(), tls, config.group());
         applyLoop = new ApplyLoop(store, pacer, traffic::recordWrite, this::haltOnFailure);
@@ -207,7 +208,7 @@ public final class Node implements AutoCloseable {
         resources.register(store::flush);
         resources.register(applyLoop);
         resources.register(driver);
-        driver.start(engine::isMemoryUsageHigh);
+        driver.start(engine::isMemoryUsageHigh, engine::areWorkersSaturated);
         resources.register(PeriodicTask.start("maintain the storage", MAINTENANCE_INTERVAL, driver::maintainStorage));
         network.startListening(options.config().peerAddress());
     }

@@ -36,6 +36,11 @@ public final class SqlEngine implements AutoCloseable {
         return services.isMemoryUsageHigh();
     }
 
+    /** Returns whether long statements are queued for a processor. */
+    public boolean areWorkersSaturated() {
+        return services.areWorkersSaturated();
+    }
+
     /** Ends the lock waits of an epoch that is no longer writable. */
     public void handleStepDown() {
         services.getTransactions().handleStepDown();

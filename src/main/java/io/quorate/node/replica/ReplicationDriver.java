@@ -61,7 +61,8 @@ public final class ReplicationDriver implements AutoCloseable {
     private final TableRepair tableRepair;
     private final FirstReadGate firstReadGate = new FirstReadGate();
     private long snapshotIndex;
-    private BooleanSupplier isLongPauseExpected = () -> false;
+    private BooleanSupplier isMemoryUsageHigh = () -> false;
+    private BooleanSupplier areWorkersSaturated = () -> false;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
     private volatile boolean awaitingApply;
 
@@ -93,10 +94,13 @@ public final class ReplicationDriver implements AutoCloseable {
     /**
      * Starts the protocol and the apply thread. Every entry handler must have been registered.
      *
-     * @param isLongPauseExpected whether a garbage collection could currently outlast the replicas' timeout
+     * @param isMemoryUsageHigh whether a garbage collection could currently outlast the replicas' timeout
+     * @param areWorkersSaturated whether long statements are queued. Their collections outlast that timeout only on a
+     *     saturated host, which recent stalls indicate (journal/small-profile.md)
      */
-    public void start(BooleanSupplier isLongPauseExpected) {
-        this.isLongPauseExpected = isLongPauseExpected;
+    public void start(BooleanSupplier isMemoryUsageHigh, BooleanSupplier areWorkersSaturated) {
+        this.isMemoryUsageHigh = isMemoryUsageHigh;
+        this.areWorkersSaturated = areWorkersSaturated;
         applyLoop.start(() -> {
             if (awaitingApply) {
                 executor.execute(executor::requestPoll);
@@ -132,7 +136,8 @@ public final class ReplicationDriver implements AutoCloseable {
         protocol.onApplied(appliedIndex);
         log.setAppliedIndex(appliedIndex);
         protocol.setReadiness(findReadiness());
-        protocol.setLongPauseExpected(isLongPauseExpected.getAsBoolean());
+        protocol.setLongPauseExpected(isMemoryUsageHigh.getAsBoolean()
+                || (areWorkersSaturated.getAsBoolean() && executor.hasStalledRecently()));
         int delayMillis = protocol.poll(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         transport.flushMessages();
 

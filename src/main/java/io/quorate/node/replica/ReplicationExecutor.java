@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
 final class ReplicationExecutor implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicationExecutor.class);
     private static final int STALL_WARNING_MILLIS = 250;
+    private static final int MIN_STALL_MILLIS = 100;
+    private static final long RECENT_STALL_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private final EventLoop eventLoop;
     private final IntSupplier poller;
@@ -28,6 +30,7 @@ final class ReplicationExecutor implements Executor {
 
     private @Nullable ScheduledFuture<?> timer;
     private long timerDeadlineNanos;
+    private long lastStallNanos = System.nanoTime() - RECENT_STALL_NANOS;
     private volatile boolean stopped;
 
     /** {@code poller} returns the milliseconds after which it must run again if there is no input. */
@@ -76,6 +79,11 @@ final class ReplicationExecutor implements Executor {
         }
     }
 
+    /** Returns whether a pause of the process or host has recently delayed a poll. Must be called on the replication thread. */
+    boolean hasStalledRecently() {
+        return System.nanoTime() - lastStallNanos < RECENT_STALL_NANOS;
+    }
+
     private void runPoll() {
         pollQueued = false;
         int delayMillis = poller.getAsInt();
@@ -92,6 +100,9 @@ final class ReplicationExecutor implements Executor {
 
     private void handleTimer() {
         long stallMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timerDeadlineNanos);
+        if (stallMillis > MIN_STALL_MILLIS) {
+            lastStallNanos = System.nanoTime();
+        }
         if (stallMillis > STALL_WARNING_MILLIS) {
             LOG.warn(
                     "the replication thread was stalled for {} ms: a garbage collection, or an overloaded or paused host",

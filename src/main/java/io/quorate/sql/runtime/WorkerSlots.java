@@ -28,6 +28,10 @@ public final class WorkerSlots {
                                 .formatted(maxQueueLength));
     }
 
+    public boolean hasWaitingWorkers() {
+        return slots.hasQueuedThreads();
+    }
+
     void acquireSlot() {
         slots.acquireUninterruptibly();
     }

@@ -56,6 +56,10 @@ public final class EngineServices {
         return memoryPoolSize - memoryPool.availablePermits() > HIGH_MEMORY_POOL_USAGE * memoryPoolSize;
     }
 
+    public boolean areWorkersSaturated() {
+        return workerSlots.hasWaitingWorkers();
+    }
+
     public TransactionManager getTransactions() {
         return transactions;
     }
