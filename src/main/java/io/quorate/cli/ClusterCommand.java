@@ -2,7 +2,6 @@ package io.quorate.cli;
 
 import io.quorate.cluster.Address;
 import io.quorate.cluster.ClusterConfig;
-import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.ClusterClient;
@@ -56,7 +55,7 @@ public abstract class ClusterCommand extends BaseCommand implements Callable<Int
             if (!hasClusterFile()) {
                 throw OperationException.ofInvalidInput("no cluster file; pass --cluster FILE or set QUORATE_CLUSTER");
             }
-            cluster = ClusterFile.read(Path.of(clusterFile));
+cluster = CommandPreloader.readCluster(Path.of(clusterFile));
         }
         return cluster;
     }

@@ -20,7 +20,6 @@ import io.quorate.cli.setup.LocalCommand;
 import io.quorate.cli.setup.NodeCommand;
 import io.quorate.cli.setup.RouterCommand;
 import io.quorate.cli.setup.UserCommand;
-import io.quorate.cluster.admin.LibraryPreloader;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
@@ -72,9 +71,9 @@ public final class Main implements IVersionProvider {
     boolean versionRequested;
 
     public static void main(String[] arguments) {
-        if (arguments.length > 0 && arguments[0].equals("status")) {
-            LibraryPreloader.startPreloading();
-        }
+        // picocli would search every jar for Groovy.
+        System.setProperty("picocli.disable.closures", "true");
+        CommandPreloader.startPreloading(List.of(arguments));
         System.exit(createCommandLine(arguments).execute(arguments));
     }
 
@@ -83,6 +82,7 @@ public final class Main implements IVersionProvider {
         List<Class<?>> named = SUBCOMMANDS.stream()
                 .filter(type -> arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .limit(1)
                 .toList();
         CommandLine commandLine = new CommandLine(new Main());
         (named.isEmpty() ? SUBCOMMANDS : named).forEach(type -> commandLine.addSubcommand(new CommandLine(type)));

@@ -1,6 +1,7 @@
 package io.quorate.cli;
 
 import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.LibraryPreloader;
 import io.quorate.cluster.ProcessConfig;
 import io.quorate.cluster.local.JvmOptions;
 import io.quorate.cluster.security.Credentials;
@@ -31,6 +32,7 @@ public abstract class ServerCommand<P extends ProcessConfig> extends ClusterComm
             JvmOptions.listEnvironment(process, getCluster()).entrySet().forEach(getOut()::println);
             return;
         }
+        LibraryPreloader.waitForLogging();
         Logger log = LoggerFactory.getLogger(ServerCommand.class);
         AutoCloseable server = startServer(getCluster(), Credentials.read(getCluster()), process);
         Runtime.getRuntime()

@@ -7,6 +7,7 @@ import io.quorate.log.FileOpener;
 import io.quorate.log.LogFiles;
 import io.quorate.log.LogSettings;
 import io.quorate.platform.Directories;
+import io.quorate.platform.NativeMemory;
 import io.quorate.replication.RecoveredState;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +70,12 @@ public final class NodeStorage implements AutoCloseable {
                 recovered.state().epoch(),
                 recovered.lastIndex(),
                 recovered.appliedIndex());
+    }
+
+    /** Loads the native libraries that the constructor would otherwise load. */
+    public static void loadLibraries() {
+        RocksDB.loadLibrary();
+        var _ = NativeMemory.getMachineBytes();
     }
 
     private static @Nullable Store openIntactStore(DataDirectory directory, StoreOptions options) {

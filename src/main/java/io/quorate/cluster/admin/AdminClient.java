@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.quorate.cluster.Address;
+import io.quorate.cluster.LibraryPreloader;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.security.Credentials;

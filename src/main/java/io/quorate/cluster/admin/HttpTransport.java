@@ -62,7 +62,7 @@ final class HttpTransport implements AutoCloseable {
     }
 
     Channel openChannel(Address address, BatchDeadline deadline) throws IOException {
-        SslContext tls = address.isLoopback() ? null : getTlsContext();
+        SslContext tls = address.isLoopback() ? null : getTlsContext(Files.readString(authorityFile));
         ChannelFuture connection = new Bootstrap()
                 .group(eventLoops)
                 .channel(NettyTransport.getSocketChannelClass())
@@ -109,8 +109,7 @@ final class HttpTransport implements AutoCloseable {
         var _ = eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 
-    private synchronized SslContext getTlsContext() throws IOException {
-        String pem = Files.readString(authorityFile);
+    private synchronized SslContext getTlsContext(String pem) throws IOException {
         if (authorities == null || !authorities.pem().equals(pem)) {
             authorities = new TrustedAuthorities(
                     pem,

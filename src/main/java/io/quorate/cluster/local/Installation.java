@@ -21,12 +21,16 @@ final class Installation {
         return Files.isRegularFile(CODE_LOCATION) ? CODE_LOCATION.toString() : System.getProperty("java.class.path");
     }
 
+    static boolean isOwnJar(String classPath) {
+        return Files.isRegularFile(CODE_LOCATION) && classPath.equals(CODE_LOCATION.toString());
+    }
+
     /** Returns the class-data archive that {@code bin/quorate} has created for this jar, if there is one. */
     static Optional<File> findClassArchive() {
         File archive = CODE_LOCATION.resolveSibling("quorate.jsa").toFile();
         boolean current = Files.isRegularFile(CODE_LOCATION)
                 && archive.length() > 0
-                && archive.lastModified() > CODE_LOCATION.toFile().lastModified();
+                && archive.lastModified() == CODE_LOCATION.toFile().lastModified();
         return current ? Optional.of(archive) : Optional.empty();
     }
 

@@ -20,7 +20,6 @@ public final class JvmOptions {
     private static final String MALLOC_VARIABLE = "GLIBC_TUNABLES";
 
     private static final List<String> COMMON = List.of(
-            "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-Djava.library.path=" + Installation.getNativeLibraryDirectory(),
             "-XX:+ExitOnOutOfMemoryError",
@@ -109,7 +108,6 @@ public final class JvmOptions {
 
     public static List<String> listOptions(ProcessConfig process, MemoryProfile profile) {
         List<String> options = new ArrayList<>(COMMON);
-        // With --enable-native-access the JVM uses the archive without its module graph, and logs that as an error.
         Installation.findClassArchive()
                 .ifPresent(archive -> options.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds=off")));
         if (profile == MemoryProfile.SMALL) {

@@ -26,7 +26,11 @@ public record LaunchOptions(boolean faultInjection, boolean detached, String cla
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvmOptions);
         command.addAll(extraJvmOptions);
-        command.addAll(List.of("-cp", classPath, "io.quorate.cli.Main"));
+        // The jar's manifest enables native access. The option would keep the JVM from using its archived module graph.
+        command.addAll(
+                Installation.isOwnJar(classPath)
+                        ? List.of("-jar", classPath)
+                        : List.of("--enable-native-access=ALL-UNNAMED", "-cp", classPath, "io.quorate.cli.Main"));
         command.addAll(arguments);
         return command;
     }

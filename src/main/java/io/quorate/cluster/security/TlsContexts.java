@@ -3,6 +3,7 @@ package io.quorate.cluster.security;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.quorate.cluster.LibraryPreloader;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.PeriodicTask;
 import java.io.IOException;
@@ -30,6 +31,9 @@ public final class TlsContexts implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TlsContexts.class);
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(2);
 
+    /** Netty passes the key through a key store in memory. The default type would spend 0.15 s on encrypting it. */
+    private static final String KEY_STORE_TYPE = "JKS";
+
     private record Contexts(SslContext server, SslContext peerServer, SslContext peerClient, Instant expiry) {}
 
     private final Credentials credentials;
@@ -47,6 +51,7 @@ public final class TlsContexts implements AutoCloseable {
     }
 
     public static TlsContexts open(Credentials credentials, String processId) {
+        LibraryPreloader.waitForNetty();
         try {
             return new TlsContexts(credentials, processId);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
@@ -120,8 +125,9 @@ public final class TlsContexts implements AutoCloseable {
         List<X509Certificate> authorities = material.parseAuthorities();
         PrivateKey key = material.parsePrivateKey();
         List<X509Certificate> chain = material.parseCertificateChain();
-        SslContextBuilder serverBuilder =
-                SslContextBuilder.forServer(key, chain).trustManager(authorities);
+        SslContextBuilder serverBuilder = SslContextBuilder.forServer(key, chain)
+                .keyStoreType(KEY_STORE_TYPE)
+                .trustManager(authorities);
         SslContext server = serverBuilder.protocols("TLSv1.3", "TLSv1.2").build();
         SslContext peerServer = serverBuilder
                 .protocols("TLSv1.3")
@@ -129,6 +135,7 @@ public final class TlsContexts implements AutoCloseable {
                 .build();
         SslContext peerClient = SslContextBuilder.forClient()
                 .keyManager(key, chain)
+                .keyStoreType(KEY_STORE_TYPE)
                 .trustManager(authorities)
                 .endpointIdentificationAlgorithm(null)
                 .protocols("TLSv1.3")
