@@ -55,7 +55,7 @@ public abstract class ClusterCommand extends BaseCommand implements Callable<Int
             if (!hasClusterFile()) {
                 throw OperationException.ofInvalidInput("no cluster file; pass --cluster FILE or set QUORATE_CLUSTER");
             }
-cluster = CommandPreloader.readCluster(Path.of(clusterFile));
+            cluster = CommandPreloader.readCluster(Path.of(clusterFile));
         }
         return cluster;
     }
