@@ -174,9 +174,13 @@ final class DataStatementGenerator {
         return names.isEmpty() ? Optional.empty() : Optional.of(schemas.chooseElement(names));
     }
 
+    /** Returns a total order. Strings with different prefixes can be equal, and their bytes then break the tie. */
     private String listKeyColumns() {
-        return table.getIndexColumns(table.primaryKey()).stream()
-                .map(Column::name)
-                .collect(joining(", "));
+        List<Column> columns = table.getIndexColumns(table.primaryKey());
+        Stream<String> tieBreakers = columns.stream()
+                .filter(column -> table.primaryKey().hasPrefixPart()
+                        && column.type().collation().usesUnicodeAlgorithm())
+                .map(column -> "HEX(" + column.name() + ")");
+        return Stream.concat(columns.stream().map(Column::name), tieBreakers).collect(joining(", "));
     }
 }

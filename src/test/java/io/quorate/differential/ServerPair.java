@@ -14,12 +14,13 @@ import java.util.stream.Stream;
 
 /** Runs statements on Quorate and on MySQL, and collects the differences between their outcomes. */
 final class ServerPair {
-    /** {@code versionChangeCount} is the number of queries whose rows differed as {@link Mysql9Changes} allows. */
+    /** {@code versionChangeCount} is the number of queries whose rows differed as {@link Mysql9Changes} allows, and {@code uncheckedParameterCount} that of writes in which MySQL rejected a value only as a literal. */
     record Result(
             List<String> differences,
             int comparedCount,
             int unsupportedCount,
             int versionChangeCount,
+            int uncheckedParameterCount,
             boolean lostReference) {}
 
     /** MySQL has crashed or closed its connection. */
@@ -34,12 +35,16 @@ final class ServerPair {
     /** The errors that MySQL gives for some parameters but not for equal literals. Quorate treats both alike. */
     private static final Set<Integer> PARAMETER_ERRORS = Set.of(1264, 1267, 1364, 3854, 3988);
 
+    /** The errors for a negative number in a BIGINT UNSIGNED, and for a binary string in a text or JSON column. */
+    private static final Set<Integer> LITERAL_ERRORS = Set.of(1264, 1366, 3144);
+
     private final Connection quorate;
     private final Connection mysql;
     private final List<String> differences = new ArrayList<>();
     private int comparedCount;
     private int unsupportedCount;
     private int versionChangeCount;
+    private int uncheckedParameterCount;
 
     /** Creates and selects {@code database} on both servers. */
     ServerPair(Connection quorate, Connection mysql, String database) {
@@ -70,7 +75,12 @@ final class ServerPair {
 
     Result getResult() {
         return new Result(
-                List.copyOf(differences), comparedCount, unsupportedCount, versionChangeCount, isReferenceLost());
+                List.copyOf(differences),
+                comparedCount,
+                unsupportedCount,
+                versionChangeCount,
+                uncheckedParameterCount,
+                isReferenceLost());
     }
 
     private boolean isReferenceLost() {
@@ -98,7 +108,11 @@ final class ServerPair {
             return actual;
         }
         comparedCount++;
-        Outcome expected = callReference(sql, () -> executeStatement(mysql, removeIndexAccess(sql), prepared));
+        Outcome expected = callReference(
+                sql,
+                () -> prepared && LITERAL_ERRORS.stream().anyMatch(actual::hasErrorCode)
+                        ? executeRejectedWrite(removeIndexAccess(sql), actual)
+                        : executeStatement(mysql, removeIndexAccess(sql), prepared));
         if (prepared && actual instanceof Outcome.Rows && expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) {
             return compareStatement(sql, false, rowsDependOnVersion, context);
         }
@@ -120,6 +134,18 @@ final class ServerPair {
                             context));
         }
         return actual;
+    }
+
+    /** MySQL stores some invalid values if they are parameters. Quorate must then give MySQL's error for the literals. */
+    private Outcome executeRejectedWrite(String sql, Outcome actual) {
+        Outcome.executeStatement(mysql, "BEGIN");
+        Outcome expected = executeStatement(mysql, sql, true);
+        Outcome.executeStatement(mysql, "ROLLBACK");
+        if (expected.matches(actual) || PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode)) {
+            return expected;
+        }
+        uncheckedParameterCount++;
+        return Outcome.executeStatement(mysql, sql);
     }
 
     private Outcome callReference(String sql, Supplier<Outcome> call) {

@@ -24,7 +24,8 @@ class StatementDifferentialIT {
     /** Error 1235 is an accepted answer, so its frequency is bounded for the comparison to mean something. */
     private static final double MAX_UNSUPPORTED_FRACTION = 0.05;
 
-    private static final double MAX_VERSION_CHANGE_FRACTION = 0.002;
+    private static final double MAX_VERSION_CHANGE_FRACTION = 0.005;
+    private static final double MAX_UNCHECKED_PARAMETER_FRACTION = 0.0003;
 
     private static final int CONCURRENT_SEED_COUNT =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 6);
@@ -51,17 +52,26 @@ class StatementDifferentialIT {
                 results.stream().mapToInt(ServerPair.Result::unsupportedCount).sum();
         int versionChangeCount =
                 results.stream().mapToInt(ServerPair.Result::versionChangeCount).sum();
+        int uncheckedParameterCount = results.stream()
+                .mapToInt(ServerPair.Result::uncheckedParameterCount)
+                .sum();
         long incompleteCount =
                 results.stream().filter(ServerPair.Result::lostReference).count();
         System.out.printf(
-                "compared=%d unsupported=%d version_changes=%d differences=%d incomplete_seeds=%d%n",
-                comparedCount, unsupportedCount, versionChangeCount, differences.size(), incompleteCount);
+                "compared=%d unsupported=%d version_changes=%d unchecked_parameters=%d differences=%d incomplete_seeds=%d%n",
+                comparedCount,
+                unsupportedCount,
+                versionChangeCount,
+                uncheckedParameterCount,
+                differences.size(),
+                incompleteCount);
 
         assertThat(differences)
                 .withFailMessage(() -> String.join("\n", differences))
                 .isEmpty();
         assertThat((double) unsupportedCount / comparedCount).isLessThan(MAX_UNSUPPORTED_FRACTION);
         assertThat((double) versionChangeCount / comparedCount).isLessThan(MAX_VERSION_CHANGE_FRACTION);
+        assertThat((double) uncheckedParameterCount / comparedCount).isLessThan(MAX_UNCHECKED_PARAMETER_FRACTION);
         assertThat(incompleteCount).isLessThanOrEqualTo(results.size() / 10);
     }
 

@@ -106,6 +106,9 @@ public final class ColumnConversion {
                         > target.length()) {
             throw new SqlException(ErrorCode.DATA_TRUNCATED, "Data truncated for column '" + column.name() + "'");
         }
+        if (value instanceof Float number && target.kind() == TypeKind.BIGINT && Math.abs(number) >= 0x1p63f) {
+            throw SqlException.unsupported("limiting a FLOAT to the range of BIGINT in column " + column.name());
+        }
         boolean hasTrailingCharacters = source.kind().isString()
                 && target.kind() == TypeKind.DECIMAL
                 && NumericText.parse(ValueFormat.format(value, 0, ZoneOffset.UTC))

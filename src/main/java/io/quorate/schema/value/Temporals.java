@@ -13,6 +13,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.Temporal;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -26,6 +27,10 @@ public final class Temporals {
     private static final Pattern DELIMITED_DATE_TIME = Pattern.compile(
             "(\\d{1,4})\\p{Punct}++(\\d{1,4})\\p{Punct}++(\\d{1,4}+)"
                     + "(?:(?:T|[\\s\\p{Punct}]++)(\\d{1,4}+)(?:\\p{Punct}++(\\d{1,4}+)(?:\\p{Punct}++(\\d{1,4}+)(?:\\.(\\d*+))?)?)?)?");
+    private static final Pattern DATE_TIME_BEFORE_LETTERS =
+            Pattern.compile(DELIMITED_DATE_TIME.pattern() + " ?\\p{Alpha}++");
+    private static final Pattern DATE_TIME_WITH_OFFSET = Pattern.compile(
+            "(.{8,10}[ T]\\d\\d?:\\d\\d:\\d\\d(?:\\.\\d*+)?)((?!-00:00)[-+](?:0\\d|1[0-3]):[0-5]\\d|\\+14:00)");
     private static final String COMPACT_FIELDS =
             "(\\d\\d)(\\d\\d?+)T?(\\d\\d?+)?(\\d\\d?+)?(?:(\\d\\d?+)(?:\\.(\\d*+))?)?";
     private static final Pattern COMPACT_DATE_TIME = Pattern.compile("(\\d{4})" + COMPACT_FIELDS);
@@ -53,8 +58,31 @@ public final class Temporals {
             case Instant instant -> LocalDateTime.ofInstant(instant, zone);
             case Duration time -> LocalDate.now(zone).atStartOfDay().plus(time);
             case Number number -> convertNumberToDateTime(Numbers.toDecimal(number));
-            default -> parseDateTime(ValueFormat.format(value, 0, zone));
+            default -> parseDateTimeInZone(ValueFormat.format(value, 0, zone), zone);
         };
+    }
+
+    /** Converts a date and time that ends with an offset, such as +02:00, to {@code zone}. */
+    private static @Nullable LocalDateTime parseDateTimeInZone(String text, ZoneId zone) {
+        LocalDateTime dateTime = parseDateTime(text);
+        if (dateTime != null) {
+            return dateTime;
+        }
+        Matcher parts = DATE_TIME_WITH_OFFSET.matcher(text);
+        LocalDateTime local = parts.matches() ? parseDateTime(parts.group(1)) : null;
+        return local == null ? null : LocalDateTime.ofInstant(local.toInstant(ZoneOffset.of(parts.group(2))), zone);
+    }
+
+    /** Returns whether {@code text} is a date and time that ends with an offset which changes it in {@code zone}. */
+    public static boolean hasOtherOffset(String text, ZoneId zone) {
+        Matcher parts = DATE_TIME_WITH_OFFSET.matcher(text);
+        return parts.matches() && !Objects.equals(parseDateTime(parts.group(1)), parseDateTimeInZone(text, zone));
+    }
+
+    /** Parses a delimited date with an optional time that letters follow, or returns null if {@code text} is not one. */
+    public static @Nullable LocalDateTime parseDateTimeBeforeLetters(String text) {
+        Matcher fields = DATE_TIME_BEFORE_LETTERS.matcher(text.strip());
+        return fields.matches() ? buildDateTime(fields) : null;
     }
 
     /** Converts any value to a time, which can exceed {@link #MAX_TIME}, or returns null if it is invalid. */

@@ -77,20 +77,24 @@ final class ConditionAnalyzer {
         KeyCondition.Operator operator = OPERATORS.get(call.name());
         if (operator != null) {
             return operands.getFirst() instanceof Node.ColumnName
-                    ? createCondition(operator, operands)
-                    : createCondition(operator.swapOperands(), operands.reversed());
+                    ? createCondition(call.name(), operator, operands)
+                    : createCondition(call.name(), operator.swapOperands(), operands.reversed());
         }
         return switch (call.name()) {
-            case "IN" -> createCondition(KeyCondition.Operator.EQUAL, operands);
+            case "IN" -> createCondition(call.name(), KeyCondition.Operator.EQUAL, operands);
             case "ISNULL" ->
-                createCondition(KeyCondition.Operator.NULL_SAFE_EQUAL, List.of(operands.getFirst(), Node.Literal.NULL));
+                createCondition(
+                        call.name(),
+                        KeyCondition.Operator.NULL_SAFE_EQUAL,
+                        List.of(operands.getFirst(), Node.Literal.NULL));
             case "NOT" ->
                 operands.getFirst() instanceof Node.Call test && test.name().equals("ISNULL")
-                        ? createCondition(KeyCondition.Operator.NOT_NULL, test.arguments())
+                        ? createCondition(call.name(), KeyCondition.Operator.NOT_NULL, test.arguments())
                         : List.of();
-            case "LIKE" -> operands.size() == 2 ? createCondition(KeyCondition.Operator.LIKE, operands) : List.of();
+            case "LIKE" ->
+                operands.size() == 2 ? createCondition(call.name(), KeyCondition.Operator.LIKE, operands) : List.of();
             case "BETWEEN" ->
-                createCondition(KeyCondition.Operator.GREATER_OR_EQUAL, operands).stream()
+                createCondition(call.name(), KeyCondition.Operator.GREATER_OR_EQUAL, operands).stream()
                         .flatMap(bounds -> Stream.of(
                                 new KeyCondition(
                                         bounds.position(),
@@ -106,7 +110,8 @@ final class ConditionAnalyzer {
     }
 
     /** Returns one condition on the first operand, or none if no index can answer it. */
-    private List<KeyCondition> createCondition(KeyCondition.Operator operator, List<Node> operandNodes) {
+    private List<KeyCondition> createCondition(
+            String operation, KeyCondition.Operator operator, List<Node> operandNodes) {
         if (!(operandNodes.getFirst() instanceof Node.ColumnName name)) {
             return List.of();
         }
@@ -119,8 +124,7 @@ final class ConditionAnalyzer {
         }
         List<Expression> values = new ArrayList<>();
         for (Expression value : operands.subList(1, operands.size())) {
-            Comparison comparison =
-                    Comparison.of(operator.isEquality() ? List.of(column, value) : operands, operator.name());
+            Comparison comparison = Comparison.of(operator.isEquality() ? List.of(column, value) : operands, operation);
             if (!value.constant() || !comparison.matchesIndexOrder(column.type())) {
                 return List.of();
             }

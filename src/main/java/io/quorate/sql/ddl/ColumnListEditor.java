@@ -6,6 +6,7 @@ import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.ValueFormat;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class ColumnListEditor {
                 throw createDropError(drop.name());
             }
         }
+        clauses.listAll(TableClause.ChangeColumn.class).forEach(this::checkNotAfterItself);
         List<Column> uneditedColumns = new ArrayList<>(columns);
         for (TableClause.ColumnEdit edit : clauses.listAll(TableClause.ColumnEdit.class)) {
             Column column = uneditedColumns.remove(getPosition(uneditedColumns, edit.name()));
@@ -59,6 +61,18 @@ final class ColumnListEditor {
             columns.replaceAll(column -> column.type().hasCollation() ? convertColumn(column) : column);
         }
         return columns;
+    }
+
+    /** MySQL reports this error before any in the column's default. */
+    private void checkNotAfterItself(TableClause.ChangeColumn change) {
+        String preceding = change.position() == null ? null : change.position().precedingColumn();
+        if (preceding != null
+                && clauses.listAll(TableClause.ColumnEdit.class).size()
+                                + clauses.listAll(TableClause.AddColumn.class).size()
+                        == 1
+                && preceding.equalsIgnoreCase(change.name())) {
+            throw createUnknownColumnError(preceding);
+        }
     }
 
     /** MySQL carries a default over as text, in which a FLOAT has six digits. */
@@ -112,10 +126,19 @@ final class ColumnListEditor {
     }
 
     private Column convertColumn(Column column) {
+        TypeKind kind = column.type().kind();
+        // MySQL would size the column by its old type.
+        if (kind.isLargeObject()
+                && kind != TypeKind.LONGTEXT
+                && source.findColumnById(column.id())
+                        .filter(old -> old.type().kind() != kind)
+                        .isPresent()) {
+            throw SqlException.unsupported(
+                    "CONVERT TO together with a change of a column to " + kind + "; use two statements");
+        }
         // A TEXT type grows to keep its capacity unless this statement adds the column.
-        boolean keepsKind = column.type().kind().isLargeObject()
-                && tableCollation != Collation.BINARY
-                && column.id() >= source.nextColumnId();
+        boolean keepsKind =
+                kind.isLargeObject() && tableCollation != Collation.BINARY && column.id() >= source.nextColumnId();
         Column converted = column.withType(
                 keepsKind
                         ? column.type().withCollation(tableCollation)
@@ -134,7 +157,10 @@ final class ColumnListEditor {
         return IntStream.range(0, candidates.size())
                 .filter(position -> candidates.get(position).name().equalsIgnoreCase(name))
                 .findFirst()
-                .orElseThrow(() -> new SqlException(
-                        ErrorCode.UNKNOWN_COLUMN, "Unknown column '%s' in '%s'".formatted(name, source.name())));
+                .orElseThrow(() -> createUnknownColumnError(name));
+    }
+
+    private SqlException createUnknownColumnError(String name) {
+        return new SqlException(ErrorCode.UNKNOWN_COLUMN, "Unknown column '%s' in '%s'".formatted(name, source.name()));
     }
 }

@@ -99,7 +99,9 @@ final class IndexListEditor {
         }
         // MySQL accepts the storage size of any other type as its whole length.
         if (keyColumn.prefixLength() > maxPrefixLength
-                && (kind.isString() || keyColumn.prefixLength() != TableValidator.getValueSize(column.type()))) {
+                && (kind.isString()
+                        || kind == TypeKind.ENUM
+                        || keyColumn.prefixLength() != TableValidator.getValueSize(column.type()))) {
             throw new SqlException(
                     ErrorCode.INVALID_PREFIX_KEY,
                     "Incorrect prefix key; column '%s' isn't a string, or is shorter than the prefix length %d"

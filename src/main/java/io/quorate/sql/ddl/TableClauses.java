@@ -1,7 +1,9 @@
 package io.quorate.sql.ddl;
 
 import io.quorate.schema.Collation;
+import io.quorate.schema.SqlException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The clauses of one statement, in order. */
@@ -15,6 +17,15 @@ public record TableClauses(List<TableClause> clauses) {
     }
 
     Collation resolveCollation(Collation inherited) {
+        if (contains(TableClause.ConvertColumns.class)
+                && listAll(TableClause.SetCollation.class).stream()
+                                .map(clause -> clause.collation().collation())
+                                .filter(Objects::nonNull)
+                                .distinct()
+                                .count()
+                        > 1) {
+            throw SqlException.unsupported("CONVERT TO together with another collation for the table");
+        }
         return listAll(TableClause.SetCollation.class).stream()
                 .map(TableClause.SetCollation::collation)
                 .reduce(CollationClause.NONE, CollationClause::mergeWith)

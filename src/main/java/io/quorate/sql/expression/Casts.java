@@ -32,7 +32,7 @@ public final class Casts {
             case DECIMAL ->
                 Conversions.toDecimal(operand)
                         .mapValue(type, (value, context) -> fitDecimal((BigDecimal) value, type, context));
-            case DOUBLE -> Conversions.toDouble(operand);
+            case DOUBLE -> Conversions.toDouble(operand).mapValue(type, (value, _) -> value);
             case FLOAT ->
                 Conversions.toDouble(operand).mapValue(type, (value, _) ->
                         (float) ResultLimits.checkFinite(((Double) value).floatValue(), "CAST"));
@@ -79,7 +79,10 @@ public final class Casts {
 
     private static Expression bindIntegerCast(Expression operand, ColumnType type) {
         boolean saturates = operand.getKind() == TypeKind.DECIMAL;
-        return Conversions.toInteger(operand).mapValue(type, (value, _) -> {
+        // A cast to UNSIGNED rounds every decimal, also one that other conversions truncate.
+        Expression source =
+                saturates && type.unsigned() ? operand.mapValue(operand.type(), (value, _) -> value) : operand;
+        return Conversions.toInteger(source).mapValue(type, (value, _) -> {
             long bits = ((Number) value).longValue();
             return type.unsigned()
                     ? Numbers.fromUnsigned(bits)

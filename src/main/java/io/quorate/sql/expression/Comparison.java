@@ -8,14 +8,19 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Temporals;
+import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** The representation in which MySQL compares a set of operands; {@code collation} applies to strings. */
-public record Comparison(Domain domain, Collation collation) {
+public record Comparison(Domain domain, Collation collation, String operation) {
+    /** The operations in which MySQL converts fewer constants than in a comparison of two values. */
+    private static final Set<String> LIST_OPERATIONS = Set.of("IN", "BETWEEN", "CASE");
+
     /** Stands for the zero date, which is lower than every stored date. */
     private static final LocalDateTime ZERO_DATE = LocalDateTime.of(-1, 1, 1, 0, 0);
 
@@ -37,9 +42,16 @@ public record Comparison(Domain domain, Collation collation) {
         operands.forEach(operand -> Conversions.refuseJson(operand, "comparing JSON values"));
         if (operands.stream().allMatch(operand -> Types.isStringLike(operand.type()))
                 || comparesTimeAsString(operands)) {
-            return new Comparison(Domain.STRING, CollationRules.mergeCollations(operands, Collation.BINARY, operation));
+            return new Comparison(
+                    Domain.STRING, CollationRules.mergeCollations(operands, Collation.BINARY, operation), operation);
         }
-        return new Comparison(findDomain(operands), Collation.BINARY);
+        if (operation.equals("BETWEEN")) {
+            // MySQL first converts the constant strings to latin1, the character set of numbers and dates.
+            operands.stream()
+                    .filter(operand -> operand.constant() && operand.getKind().isText())
+                    .forEach(operand -> Conversions.toStringOf(operand, Collation.LATIN1_SWEDISH_CI));
+        }
+        return new Comparison(findDomain(operands, operation), Collation.BINARY, operation);
     }
 
     /** MySQL converts a string to TIME only if it is a constant that is compared with a column. */
@@ -48,13 +60,13 @@ public record Comparison(Domain domain, Collation collation) {
                 .filter(operand -> operand.getKind() != TypeKind.TIME)
                 .toList();
         boolean convertsConstants = others.stream().allMatch(Expression::constant)
-                && operands.stream().anyMatch(operand -> operand.evaluator() instanceof Evaluator.ColumnValue);
+                && operands.stream().anyMatch(Expression::isColumn);
         return !others.isEmpty()
                 && others.stream().allMatch(operand -> Types.isStringLike(operand.type()))
                 && !convertsConstants;
     }
 
-    private static Domain findDomain(List<Expression> operands) {
+    private static Domain findDomain(List<Expression> operands, String operation) {
         if (operands.stream().anyMatch(operand -> operand.getKind().isBitOrYear())) {
             return findBitOrYearDomain(operands);
         }
@@ -67,17 +79,24 @@ public record Comparison(Domain domain, Collation collation) {
         if (!temporals.isEmpty() && !numbers.isEmpty() && temporals.size() + numbers.size() < operands.size()) {
             throw SqlException.unsupported("comparing dates or times, numbers and strings in one predicate");
         }
+        boolean hasDate = temporals.stream().anyMatch(operand -> operand.getKind() == TypeKind.DATE);
+        if (hasDate
+                && operands.stream().anyMatch(operand -> !operand.constant() && Types.isStringLike(operand.type()))) {
+            // MySQL ignores the time of day in such a string.
+            throw SqlException.unsupported("comparing a DATE with a string that is not a constant without CAST");
+        }
         // MySQL converts a numeric constant to the type of the temporal column that it is compared with.
         boolean convertsNumbers = numbers.stream().allMatch(Expression::constant)
-                && !temporals.stream().allMatch(Expression::constant)
-                && (operands.size() == 2 || operands.getFirst().getKind().isTemporal());
+                && temporals.stream().anyMatch(Expression::isColumn)
+                && !operation.equals("CASE")
+                && (!LIST_OPERATIONS.contains(operation)
+                        || operands.getFirst().getKind().isTemporal());
         if (numbers.isEmpty() || convertsNumbers) {
-            return temporals.stream().allMatch(operand -> operand.getKind() == TypeKind.TIME)
-                    ? Domain.TIME
-                    : Domain.DATETIME;
+            return findTemporalDomain(temporals, operation);
         }
-        if (operands.getFirst().getKind().isTemporal()
-                && !operands.getFirst().constant()
+        if (operands.size() > 2
+                && operands.getFirst().getKind().isTemporal()
+                && operands.getFirst().isColumn()
                 && numbers.stream().anyMatch(Expression::constant)) {
             throw SqlException.unsupported("comparing a date or time with both constant and other numbers");
         }
@@ -89,6 +108,17 @@ public record Comparison(Domain domain, Collation collation) {
                                 && operand.constant()
                                 && operand.getKind().isString()));
         return exact ? Domain.EXACT : Domain.DOUBLE;
+    }
+
+    /** Of a constant date that is compared with a TIME column, MySQL uses only the time of day. */
+    private static Domain findTemporalDomain(List<Expression> temporals, String operation) {
+        boolean convertsConstants =
+                !LIST_OPERATIONS.contains(operation) && temporals.stream().anyMatch(Expression::isColumn);
+        return temporals.stream()
+                        .allMatch(operand ->
+                                operand.getKind() == TypeKind.TIME || (convertsConstants && operand.constant()))
+                ? Domain.TIME
+                : Domain.DATETIME;
     }
 
     private static Domain findBitOrYearDomain(List<Expression> operands) {
@@ -128,12 +158,12 @@ public record Comparison(Domain domain, Collation collation) {
             case STRING -> Conversions.toStringOf(operand, collation);
             case DATETIME ->
                 operand.constant() && !operand.getKind().isTemporal()
-                        ? operand.mapValue(ColumnType.of(TypeKind.DATETIME), Comparison::convertDateConstant)
+                        ? operand.mapValue(ColumnType.of(TypeKind.DATETIME), this::convertDateConstant)
                                 .cacheIfConstant()
                         : convertDateValue(operand);
             case TIME ->
                 Conversions.toTime(
-                        operand.getKind().isNumeric()
+                        operand.constant() && !operand.getKind().isTemporal()
                                 ? operand.mapValue(operand.type(), Comparison::checkTimeConstant)
                                 : operand);
         };
@@ -153,18 +183,20 @@ public record Comparison(Domain domain, Collation collation) {
         return value;
     }
 
-    private static Object checkTimeConstant(Object number, EvaluationContext context) {
-        Duration time = Temporals.toTime(number, context.getTimeZone());
-        if (time == null || time.toNanosPart() != 0 || time.abs().compareTo(Temporals.MAX_TIME) > 0) {
+    private static Object checkTimeConstant(Object value, EvaluationContext context) {
+        Duration time = Temporals.toTime(value, context.getTimeZone());
+        if (time == null
+                || time.abs().compareTo(Temporals.MAX_TIME) > 0
+                || (value instanceof Number && time.toNanosPart() != 0)) {
             throw SqlException.unsupported(
-                    "comparing a time with the number " + number + ", which is not a time in whole seconds");
+                    "comparing a time with " + ValueFormat.describeValue(value, 0) + " without CAST");
         }
-        return number;
+        return value;
     }
 
     /** An invalid string is compared as the zero date, with a warning. */
     private static Expression convertDateValue(Expression operand) {
-        if (!operand.getKind().isString()) {
+        if (!Types.isStringLike(operand.type())) {
             return Conversions.toDateTime(operand);
         }
         Expression converter = Conversions.toDateTime(Expression.ofColumn(operand.type(), false, 0));
@@ -173,17 +205,21 @@ public record Comparison(Domain domain, Collation collation) {
                 (value, context) -> requireNonNullElse(converter.evaluate(new Object[] {value}, context), ZERO_DATE));
     }
 
-    private static Object convertDateConstant(Object value, EvaluationContext context) {
-        LocalDateTime dateTime = Temporals.toDateTime(value, context.getTimeZone());
+    private Object convertDateConstant(Object value, EvaluationContext context) {
+        if (value instanceof Text && Temporals.hasOtherOffset(value.toString(), context.getTimeZone())) {
+            // MySQL applies the offset in some comparisons only.
+            throw SqlException.unsupported("comparing a date with a string in another time zone without CAST");
+        }
+        LocalDateTime dateTime = Conversions.readDateTime(value, context);
         if (dateTime != null) {
-            return Temporals.roundDateTime(dateTime, ColumnType.MAX_TEMPORAL_SCALE);
+            return dateTime;
         }
         String text = ValueFormat.describeValue(value, 0);
         if (ZERO_DATE_TEXT.matcher(text).matches()) {
             return ZERO_DATE;
         }
-        throw value instanceof Number
-                ? SqlException.unsupported("comparing a date with the number " + text + ", which is not a date")
+        throw value instanceof Number || LIST_OPERATIONS.contains(operation)
+                ? SqlException.unsupported("comparing a date with " + text + ", which is not a date")
                 : new SqlException(ErrorCode.INCORRECT_VALUE, "Incorrect DATETIME value: '" + text + "'");
     }
 }

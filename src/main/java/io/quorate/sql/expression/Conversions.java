@@ -102,11 +102,14 @@ public final class Conversions {
                     .cacheIfConstant();
         }
         Expression number = toNumber(operand);
+        ColumnType type = Types.createDecimalType(Types.getIntegerDigits(number.type()), 0);
+        if (number.evaluator() instanceof Evaluator.SelectedNumber selected) {
+            return Expression.deriveFrom(
+                    List.of(number), type, selected.converter().apply(Conversions::toDecimal));
+        }
         return number.getKind() == TypeKind.DECIMAL
                 ? number
-                : number.mapValue(
-                        Types.createDecimalType(Types.getIntegerDigits(number.type()), 0),
-                        (value, _) -> Numbers.toDecimal((Number) value));
+                : number.mapValue(type, (value, _) -> Numbers.toDecimal((Number) value));
     }
 
     /** Converts to a {@code Long}, or a {@code BigInteger} of at most 64 bits: strings are truncated and numbers rounded. */
@@ -115,17 +118,21 @@ public final class Conversions {
             return operand.mapValue(ColumnType.BIGINT, Conversions::parseInteger)
                     .cacheIfConstant();
         }
+        if (operand.evaluator() instanceof Evaluator.SelectedNumber selected) {
+            return Expression.deriveFrom(
+                    List.of(operand),
+                    ColumnType.BIGINT,
+                    selected.converter().apply(alternative -> Casts.bindCast(alternative, ColumnType.BIGINT)));
+        }
         boolean hasFractionalSeconds =
                 operand.getKind().isTemporal() && operand.type().scale() > 0;
-        if (hasFractionalSeconds && !(operand.evaluator() instanceof Evaluator.ColumnValue)) {
+        if (hasFractionalSeconds && !operand.isColumn()) {
             // Whether MySQL rounds the time or the number depends on the function that computes it.
             throw SqlException.unsupported("converting a computed time with fractional seconds to an integer");
         }
         RoundingMode roundingMode =
                 operand.evaluator() instanceof Evaluator.UnixTime ? RoundingMode.DOWN : RoundingMode.HALF_UP;
-        TypeKind roundedKind = operand.getKind() == TypeKind.TIME ? TypeKind.TIME : TypeKind.DATETIME;
-        Expression number =
-                toNumber(hasFractionalSeconds ? Casts.bindCast(operand, ColumnType.of(roundedKind)) : operand);
+        Expression number = toNumber(hasFractionalSeconds ? roundToSeconds(operand) : operand);
         return number.getKind().isInteger()
                 ? number
                 : number.mapValue(
@@ -133,6 +140,19 @@ public final class Conversions {
                         (value, _) -> value instanceof BigDecimal decimal
                                 ? clampInteger(decimal.setScale(0, roundingMode))
                                 : (Object) roundToLong(((Number) value).doubleValue()));
+    }
+
+    private static Expression roundToSeconds(Expression temporal) {
+        if (temporal.getKind() == TypeKind.TIME) {
+            return Casts.bindCast(temporal, ColumnType.of(TypeKind.TIME));
+        }
+        return toDateTime(temporal).mapValue(ColumnType.of(TypeKind.DATETIME), (value, _) -> {
+            LocalDateTime rounded = Temporals.roundDateTime((LocalDateTime) value, 0);
+            if (rounded.getYear() > Temporals.MAX_YEAR) {
+                throw SqlException.unsupported("converting a time that rounds past the year 9999 to an integer");
+            }
+            return rounded;
+        });
     }
 
     private static long roundToLong(double value) {
@@ -155,6 +175,9 @@ public final class Conversions {
         }
         if (operand.evaluator() instanceof Evaluator.Literal(Object value) && value != null) {
             convertWithoutLoss(getBytes(value), fromBytes, target);
+        }
+        if (operand.evaluator() instanceof Evaluator.ConstantString constant) {
+            convertWithoutLoss(getBytes(constant.value()), fromBytes, target);
         }
         return string.mapValue(string.type(), (value, _) -> convertWithoutLoss(getBytes(value), fromBytes, target));
     }
@@ -180,21 +203,24 @@ public final class Conversions {
                     (value, _) -> createString(BitAndYearValues.toBytes((Number) value, operand.type()), collation));
         }
         refuseBitOrYear(operand, "a string");
+        if (operand.evaluator() instanceof Evaluator.SelectedNumber selected) {
+            return Expression.deriveFrom(
+                    List.of(operand),
+                    type,
+                    selected.converter().apply(alternative -> toStringOf(alternative, collation)));
+        }
         if (operand.getKind().getFamily() == type.kind().getFamily()) {
             return Expression.deriveFrom(List.of(operand), type, operand.evaluator())
                     .withNullable(operand.nullable());
         }
-        if (operand.getKind() == TypeKind.FLOAT
-                && !operand.constant()
-                && !(operand.evaluator() instanceof Evaluator.ColumnValue)) {
+        if (operand.getKind() == TypeKind.FLOAT && !operand.constant() && !operand.isColumn()) {
             // MySQL prints 6 or 17 digits, depending on the function.
             throw SqlException.unsupported("converting a computed FLOAT to a string");
         }
         int scale = operand.type().scale();
         CharacterSet characterSet = operand.type().collation().getCharacterSet();
         return toOutput(operand).mapValue(type, (value, context) -> {
-            Text text = ValueFormat.toText(
-                    value, scale, context.getTimeZone(), operand.evaluator() instanceof Evaluator.ColumnValue);
+            Text text = ValueFormat.toText(value, scale, context.getTimeZone(), operand.isColumn());
             return collation == Collation.BINARY ? new Binary(characterSet.encodeText(text)) : text;
         });
     }
@@ -214,10 +240,19 @@ public final class Conversions {
     }
 
     public static Expression toDateTime(Expression operand) {
-        return toTemporal(operand, TypeKind.DATETIME, (value, context) -> {
-            LocalDateTime dateTime = Temporals.toDateTime(value, context.getTimeZone());
-            return dateTime == null ? null : Temporals.roundDateTime(dateTime, ColumnType.MAX_TEMPORAL_SCALE);
-        });
+        return toTemporal(operand, TypeKind.DATETIME, Conversions::readDateTime);
+    }
+
+    /** Returns null for an invalid value. Trailing letters, such as the Z of ISO 8601, cause only a warning. */
+    public static @Nullable LocalDateTime readDateTime(Object value, EvaluationContext context) {
+        LocalDateTime dateTime = Temporals.toDateTime(value, context.getTimeZone());
+        if (dateTime == null && value instanceof Text text) {
+            dateTime = Temporals.parseDateTimeBeforeLetters(text.toString());
+            if (dateTime != null) {
+                context.reportInvalidData(createTruncationError("datetime", value));
+            }
+        }
+        return dateTime == null ? null : Temporals.roundDateTime(dateTime, ColumnType.MAX_TEMPORAL_SCALE);
     }
 
     public static Expression toTime(Expression operand) {

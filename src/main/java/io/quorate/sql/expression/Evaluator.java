@@ -1,5 +1,7 @@
 package io.quorate.sql.expression;
 
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,13 @@ public interface Evaluator {
 
     /** Selects among decimals; {@code output} shows the selected one with its own scale instead of the common one. */
     record VariableScale(@Override Evaluator delegate, Evaluator output) implements Delegating {}
+
+    /** Selects a floating-point result; {@code converter} applies a conversion to the selected alternative itself. */
+    record SelectedNumber(@Override Evaluator delegate, Function<UnaryOperator<Expression>, Evaluator> converter)
+            implements Delegating {}
+
+    /** Computes a string from literals alone, which MySQL converts to another character set before it reads a row. */
+    record ConstantString(@Override Evaluator delegate, Object value) implements Delegating {}
 
     /** Returns decimal seconds, which are truncated instead of rounded to an integer. */
     record UnixTime(@Override Evaluator delegate) implements Delegating {}

@@ -63,6 +63,11 @@ public record Expression(
         return type.kind();
     }
 
+    /** Returns whether this is a column itself, to whose type MySQL converts some constants. */
+    public boolean isColumn() {
+        return evaluator instanceof Evaluator.ColumnValue;
+    }
+
     boolean isNullLiteral() {
         return coercibility == Coercibility.IGNORABLE;
     }

@@ -64,15 +64,8 @@ final class ConditionalFunctions {
     }
 
     private static Expression bindSimpleCase(FunctionCall call) {
-        Expression operand = call.getArgument(0);
-        if (operand.getKind().isInteger()
-                && !operand.type().unsigned()
-                && listConditions(call, 1)
-                        .anyMatch(candidate -> candidate.getKind() == TypeKind.BIGINT
-                                && candidate.type().unsigned())) {
-            // MySQL compares only the bits here, so that -1 equals the largest unsigned value.
-            throw SqlException.unsupported("CASE of a signed integer with a BIGINT UNSIGNED alternative");
-        }
+        Expression operand = MixedSignedness.guardOperand(
+                call, call.getArgument(0), listConditions(call, 1).toList());
         List<EqualityTest> tests = listConditions(call, 1)
                 .map(candidate -> EqualityTest.of(operand, candidate, "CASE"))
                 .toList();
@@ -104,12 +97,20 @@ final class ConditionalFunctions {
         List<Expression> converted = convertAll(results, type);
         Function<List<Expression>, Evaluator> selectFrom = alternatives -> (row, context) ->
                 alternatives.get(selector.applyAsInt(row, context)).evaluate(row, context);
-        Evaluator evaluator = type.kind() == TypeKind.DECIMAL
-                ? new Evaluator.VariableScale(
-                        selectFrom.apply(converted),
+        Evaluator selection = selectFrom.apply(converted);
+        Evaluator evaluator = switch (type.kind()) {
+            case DECIMAL ->
+                new Evaluator.VariableScale(
+                        selection,
                         selectFrom.apply(convertAll(
-                                results.stream().map(Conversions::toOutput).toList(), type)))
-                : markMixedAlternatives(results, type, selectFrom.apply(converted));
+                                results.stream().map(Conversions::toOutput).toList(), type)));
+            case FLOAT, DOUBLE ->
+                new Evaluator.SelectedNumber(
+                        selection,
+                        conversion -> selectFrom.apply(
+                                results.stream().map(conversion).toList()));
+            default -> markMixedAlternatives(results, type, selection);
+        };
         return call.createResult(type, evaluator)
                 .withCoercibility(Expression.deriveFrom(
                                 results, type, converted.getFirst().evaluator())
@@ -155,6 +156,7 @@ final class ConditionalFunctions {
                         .orElseThrow(),
                 call.mergeCollations(alternatives));
         List<Expression> strings = convertAll(alternatives, type);
+
         Evaluator selection = (row, context) ->
                 position.evaluate(row, context) instanceof Long number && number >= 1 && number <= strings.size()
                         ? strings.get(number.intValue() - 1).evaluate(row, context)
@@ -167,21 +169,40 @@ final class ConditionalFunctions {
         Expression operand = call.getArgument(0);
         call.arguments().forEach(argument -> Conversions.refuseBitOrYear(argument, "an argument of NULLIF"));
         EqualityTest test = EqualityTest.of(operand, call.getArgument(1), call.getName());
+        checkNullIfOperands(operand, call.getArgument(1));
         Expression result = call.createResult(operand.type(), (row, context) -> {
                     Object value = operand.evaluate(row, context);
                     return test.matches(value, row, context) ? null : value;
                 })
                 .withNullable(true);
-        if (operand.evaluator() instanceof Evaluator.VariableScale) {
-            throw SqlException.unsupported("NULLIF of an IF or CASE over decimals without CAST");
-        }
-        TypeKind otherKind = call.getArgument(1).getKind();
-        if (operand.type().hasCollation() && (otherKind.isBinary() || (operand.constant() && otherKind.isNumeric()))) {
-            throw SqlException.unsupported("NULLIF of text and " + otherKind + " without CAST");
+        if (operand.getKind().isFloatingPoint()) {
+            return result.withEvaluator(new Evaluator.SelectedNumber(result.evaluator(), conversion -> {
+                Expression converted = conversion.apply(operand);
+                return (row, context) ->
+                        result.evaluate(row, context) == null ? null : converted.evaluate(row, context);
+            }));
         }
         return operand.getKind().isTemporal()
                 ? Conversions.toStringOf(result, call.getConnectionCollation()).mapEvaluator(Evaluator.Converted::new)
                 : result;
+    }
+
+    /** Refuses the operands for which MySQL returns {@code operand} as it has converted it for the comparison. */
+    private static void checkNullIfOperands(Expression operand, Expression other) {
+        if (operand.evaluator() instanceof Evaluator.VariableScale) {
+            throw SqlException.unsupported("NULLIF of an IF or CASE over decimals without CAST");
+        }
+        TypeKind otherKind = other.getKind();
+        boolean convertsText = operand.type().hasCollation()
+                && (otherKind.isBinary() || (operand.constant() && otherKind.isNumeric()));
+        boolean convertsConstant = operand.constant()
+                && !other.constant()
+                && (operand.getKind().getFamily() != otherKind.getFamily()
+                        || operand.type().collation() != other.type().collation()
+                        || otherKind.isTemporal());
+        if (convertsText || convertsConstant) {
+            throw SqlException.unsupported("NULLIF of " + operand.getKind() + " and " + otherKind + " without CAST");
+        }
     }
 
     private static Expression bindExtremum(FunctionCall call, int direction) {

@@ -56,10 +56,11 @@ final class EncodingFunctions {
                 "HEX",
                 1,
                 call -> call.getArgument(0).getKind().isNumeric()
-                        ? call.bindStringFunction(
-                                arguments ->
-                                        Long.toHexString(arguments.getBits(0)).toUpperCase(Locale.ROOT),
-                                INTEGER)
+                        ? call.mapArguments(NumericFunctions::convertBitOperand)
+                                .bindStringFunction(
+                                        arguments -> Long.toHexString(arguments.getBits(0))
+                                                .toUpperCase(Locale.ROOT),
+                                        INTEGER)
                         : bindEncoder(call, HEX.withUpperCase()::formatHex));
         registry.define("CONV", 3, EncodingFunctions::bindRadixConversion);
         registry.define("JSON_EXTRACT", 2, FunctionRegistry.UNLIMITED, EncodingFunctions::bindJsonExtraction);

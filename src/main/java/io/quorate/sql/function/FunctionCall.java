@@ -18,6 +18,7 @@ import io.quorate.sql.syntax.Node;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,22 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
                 : null;
     }
 
+    /** Records the value of a text {@code result} that is computed from literals, of which some are not ASCII. */
+    Expression markConstantString(Expression result) {
+        boolean isConstantString = result.constant()
+                && result.getKind().isText()
+                && !(result.evaluator() instanceof Evaluator.Delegating)
+                && hasNonAsciiLiteral(syntax)
+                && hasOnlyLiterals(syntax);
+        Object value = isConstantString ? binding.evaluateConstant(result) : null;
+        return value == null ? result : result.withEvaluator(new Evaluator.ConstantString(result.evaluator(), value));
+    }
+
+    private static boolean hasNonAsciiLiteral(Node node) {
+        return (node instanceof Node.Literal literal && literal.value() instanceof Text text && !text.isAscii())
+                || node.getChildren().stream().anyMatch(FunctionCall::hasNonAsciiLiteral);
+    }
+
     private static boolean hasOnlyLiterals(Node node) {
         return node instanceof Node.Literal
                 || (!node.getChildren().isEmpty()
@@ -83,6 +100,10 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
                     : 0;
         }
         return Types.getTemporalScale(getArgument(index).type());
+    }
+
+    FunctionCall mapArguments(UnaryOperator<Expression> function) {
+        return new FunctionCall(syntax, arguments.stream().map(function).toList(), binding);
     }
 
     FunctionCall resolveCollationConflicts() {

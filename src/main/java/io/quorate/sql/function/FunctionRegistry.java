@@ -42,7 +42,8 @@ final class FunctionRegistry {
                     ErrorCode.INCORRECT_PARAMETER_COUNT,
                     "Incorrect parameter count in the call to native function '" + call.getName() + "'");
         }
-        return ResultDigits.narrowType(call.getName(), definition.binder().apply(call));
+        return call.markConstantString(
+                ResultDigits.narrowType(call.getName(), definition.binder().apply(call)));
     }
 
     /** Defines a function under each of the comma-separated {@code names}. */

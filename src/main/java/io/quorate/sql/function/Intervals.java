@@ -12,6 +12,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Temporals;
+import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.expression.Casts;
 import io.quorate.sql.expression.Conversions;
@@ -154,7 +155,7 @@ final class Intervals {
 
     private static @Nullable Object addToString(Arguments arguments, List<Unit> fields, int sign) {
         String text = arguments.getString(0);
-        LocalDateTime operand = Temporals.parseDateTime(text);
+        LocalDateTime operand = Conversions.readDateTime(Text.of(text), arguments.context());
         if (operand == null) {
             arguments.context().reportInvalidData(Conversions.createTruncationError("datetime", text));
             return null;

@@ -8,13 +8,11 @@ import io.quorate.schema.value.Numbers;
 import io.quorate.sql.expression.Casts;
 import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Conversions;
-import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.Types;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
@@ -114,10 +112,7 @@ final class NumericFunctions {
                         && argument.coercibility().compareTo(Coercibility.HEXADECIMAL) < 0)) {
             throw SqlException.unsupported("bit operations on binary strings");
         }
-        List<Expression> operands = call.arguments().stream()
-                .map(NumericFunctions::convertBitOperand)
-                .toList();
-        return new FunctionCall(call.syntax(), operands, call.binding())
+        return call.mapArguments(NumericFunctions::convertBitOperand)
                 .bindFunction(
                         ColumnType.BIGINT_UNSIGNED,
                         arguments -> Numbers.fromUnsigned(operator.applyAsLong(
@@ -125,13 +120,13 @@ final class NumericFunctions {
                         ArgumentType.INTEGER);
     }
 
-    private static Expression convertBitOperand(Expression operand) {
+    static Expression convertBitOperand(Expression operand) {
         if (operand.getKind() == TypeKind.DECIMAL) {
             return Casts.bindCast(
                     operand, ColumnType.BIGINT.withUnsigned(operand.type().unsigned()));
         }
         // A string column saturates at the signed range, as a decimal does.
-        return operand.getKind().isString() && operand.evaluator() instanceof Evaluator.ColumnValue
+        return operand.getKind().isString() && operand.isColumn()
                 ? Conversions.toInteger(operand)
                         .mapValue(
                                 ColumnType.BIGINT,

@@ -2,6 +2,7 @@ package io.quorate.sql.function;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
 import io.quorate.sql.expression.Comparison;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Evaluator;
@@ -12,8 +13,8 @@ import io.quorate.sql.expression.Types;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -111,34 +112,54 @@ final class Predicates {
         });
     }
 
-    /** Compares the operand with each candidate in the domain of that pair, and with constants by binary search. */
+    /** Compares the operand with each candidate in the domain of that pair: by binary search if all are constant, and otherwise in order. */
     private static Expression bindIn(FunctionCall call) {
+        List<Expression> list = call.arguments().subList(1, call.arguments().size());
+        boolean isConstantList = list.stream().allMatch(Expression::constant);
+        if (!isConstantList
+                && call.getArgument(0).getKind().isTemporal()
+                && list.stream()
+                                .map(candidate -> candidate.getKind().isNumeric())
+                                .distinct()
+                                .count()
+                        > 1) {
+            throw SqlException.unsupported("a date or time IN a list of numbers and other values");
+        }
+        Expression operand = isConstantList
+                        && list.stream()
+                                .allMatch(candidate -> candidate.getKind().isInteger())
+                ? call.getArgument(0)
+                : MixedSignedness.guardOperand(call, call.getArgument(0), list);
+        Function<Expression, Comparison> comparisons = selectComparisons(call, list);
+        List<Expression> tests = new ArrayList<>();
+        if (isConstantList) {
+            list.stream()
+                    .collect(Collectors.groupingBy(comparisons, LinkedHashMap::new, Collectors.toList()))
+                    .forEach((comparison, group) -> tests.add(bindMembership(operand, group, comparison)));
+        } else {
+            list.forEach(
+                    candidate -> tests.add(bindMembership(operand, List.of(candidate), comparisons.apply(candidate))));
+        }
+        return tests.size() == 1 ? tests.getFirst() : bindConnective(call, tests, true);
+    }
+
+    /** Returns the comparison of the operand of IN with each candidate. All strings share one collation. */
+    private static Function<Expression, Comparison> selectComparisons(FunctionCall call, List<Expression> list) {
         Expression operand = call.getArgument(0);
         boolean comparesStrings = Types.isStringLike(operand.type())
-                && call.arguments().stream().skip(1).anyMatch(candidate -> Types.isStringLike(candidate.type()));
+                && list.stream().anyMatch(candidate -> Types.isStringLike(candidate.type()));
         Collation listCollation = comparesStrings ? call.mergeCollations(call.arguments()) : Collation.BINARY;
+        return candidate -> comparesStrings && Types.isStringLike(candidate.type())
+                ? new Comparison(Comparison.Domain.STRING, listCollation, call.getName())
+                : Comparison.of(List.of(operand, candidate), call.getName());
+    }
 
-        Map<Comparison, List<Expression>> candidates = call.arguments().stream()
-                .skip(1)
-                .collect(Collectors.groupingBy(
-                        candidate -> comparesStrings && Types.isStringLike(candidate.type())
-                                ? new Comparison(Comparison.Domain.STRING, listCollation)
-                                : Comparison.of(List.of(operand, candidate), call.getName()),
-                        LinkedHashMap::new,
-                        Collectors.toList()));
-        List<Expression> tests = new ArrayList<>();
-        candidates.forEach((comparison, group) -> {
-            List<Expression> keys = group.stream().map(comparison::createKey).toList();
-            tests.add(KeySet.bindMembership(
-                    comparison.createKey(operand),
-                    Expression.deriveFrom(
-                            group,
-                            ColumnType.BIGINT,
-                            (row, context) -> KeySet.of(keys.stream()
-                                    .map(key -> key.evaluate(row, context))
-                                    .toArray()))));
-        });
-        return tests.size() == 1 ? tests.getFirst() : bindConnective(call, tests, true);
+    private static Expression bindMembership(Expression operand, List<Expression> candidates, Comparison comparison) {
+        List<Expression> keys = candidates.stream().map(comparison::createKey).toList();
+        Evaluator keySet = (row, context) ->
+                KeySet.of(keys.stream().map(key -> key.evaluate(row, context)).toArray());
+        return KeySet.bindMembership(
+                comparison.createKey(operand), Expression.deriveFrom(candidates, ColumnType.BIGINT, keySet));
     }
 
     /** Binds OR if {@code decisiveValue} is true, and otherwise AND. */

@@ -11,12 +11,14 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.collation.CollationKeys;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.SqlLimits;
+import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.SortKeys;
 import io.quorate.sql.expression.Types;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
@@ -119,8 +121,9 @@ final class StringSearchFunctions {
                                 : Conversions.toNumber(argument))
                         .toList(),
                 call.getName());
+        Expression targetKey = MixedSignedness.guardOperand(call, keys[0], List.of(keys));
         return call.createResult(ColumnType.BIGINT, (row, context) -> {
-                    Object target = keys[0].evaluate(row, context);
+                    Object target = targetKey.evaluate(row, context);
                     for (int i = 1; target != null && i < keys.length; i++) {
                         if (SortKeys.compareKeys(target, keys[i].evaluate(row, context)) == 0) {
                             return (long) i;
@@ -128,6 +131,7 @@ final class StringSearchFunctions {
                     }
                     return 0L;
                 })
-                .withNullable(false);
+                .withNullable(false)
+                .withCoercibility(comparesStrings ? Coercibility.IMPLICIT : Coercibility.NUMERIC);
     }
 }

@@ -118,14 +118,7 @@ public final class TemporalFunctions {
                         ? call.bindFunction(
                                 createType(call, TypeKind.DATETIME), TemporalFunctions::convertUnixTime, DECIMAL)
                         : call.bindStringFunction(TemporalFunctions::convertUnixTime, DECIMAL, STRING));
-        registry.define(
-                "CONVERT_TZ",
-                3,
-                call -> call.bindFunction(
-                        ColumnType.of(TypeKind.DATETIME, 0, call.getTemporalScale(0)),
-                        TemporalFunctions::convertTimeZone,
-                        DATETIME,
-                        BYTES));
+        registry.define("CONVERT_TZ", 3, TemporalFunctions::bindTimeZoneConversion);
     }
 
     private static void registerFormats(FunctionRegistry registry) {
@@ -140,7 +133,8 @@ public final class TemporalFunctions {
                 "DAYNAME",
                 1,
                 call -> call.bindStringFunction(
-                        arguments -> DateFormats.formatDateTime(arguments.getDateTime(0), "%W"), DATETIME));
+                                arguments -> DateFormats.formatDateTime(arguments.getDateTime(0), "%W"), DATETIME)
+                        .mapEvaluator(Evaluator.Converted::new));
         registry.define(
                 "MONTHNAME",
                 1,
@@ -253,6 +247,19 @@ public final class TemporalFunctions {
                 Instant.EPOCH.plus(toDuration(arguments.getDecimal(0))),
                 arguments.context().getTimeZone());
         return arguments.getCount() == 1 ? dateTime : DateFormats.formatDateTime(dateTime, arguments.getString(1));
+    }
+
+    private static Expression bindTimeZoneConversion(FunctionCall call) {
+        Expression result = call.bindFunction(
+                ColumnType.of(TypeKind.DATETIME, 0, call.getTemporalScale(0)),
+                TemporalFunctions::convertTimeZone,
+                DATETIME,
+                BYTES);
+        TypeKind kind = call.getArgument(0).getKind();
+        // MySQL returns a date outside the range of TIMESTAMP unchanged, and as a number it then has no time of day.
+        return kind == TypeKind.DATETIME || kind == TypeKind.TIMESTAMP
+                ? result
+                : result.mapEvaluator(Evaluator.Converted::new);
     }
 
     private static @Nullable Object convertTimeZone(Arguments arguments) {
