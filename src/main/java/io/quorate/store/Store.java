@@ -92,18 +92,13 @@ public final class Store implements AutoCloseable {
                 .orElse(null);
     }
 
-    /** Returns the replicated records whose keys start with {@code prefix}, by the rest of the key. */
+    /** Returns the metadata records whose keys start with {@code prefix}, by the rest of the key. */
     public SortedMap<String, byte[]> listMetadata(String prefix) {
         return callDatabase(database -> database.listMetadata(prefix));
     }
 
     public byte @Nullable [] readLocalMetadata(String key) {
         return readMetadata(Database.LOCAL_PREFIX + key);
-    }
-
-    /** Returns the node-local records whose keys start with {@code prefix}, by the rest of the key. */
-    public SortedMap<String, byte[]> listLocalMetadata(String prefix) {
-        return listMetadata(Database.LOCAL_PREFIX + prefix);
     }
 
     /** Returns the keyspaces in the order of {@code names}. Creating the missing ones blocks for some fsyncs. */

@@ -65,7 +65,7 @@ class SnapshotTest {
         assertThat(target.getStore().getAppliedIndex()).isEqualTo(2);
         assertThat(target.readRows()).containsExactly("[1, 5, a]");
         assertThat(target.getStore().readMetadata("replicated")).containsExactly(1);
-        assertThat(target.getStore().listLocalMetadata("")).isEmpty();
+        assertThat(target.getStore().listMetadata(Database.LOCAL_PREFIX)).isEmpty();
         assertThat(target.listUnreferencedKeyspaces()).isEmpty();
     }
 

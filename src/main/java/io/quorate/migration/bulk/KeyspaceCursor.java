@@ -9,13 +9,13 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 
 /** Reads a key range through a RocksDB iterator, without allocating for each entry. */
-public final class KeyspaceCursor extends EntryCursor {
+final class KeyspaceCursor extends EntryCursor {
     private final Slice upperBound;
     private final ReadOptions options;
     private final RocksIterator iterator;
     private boolean started;
 
-    public KeyspaceCursor(KeyspaceView view, KeyRange range) {
+    KeyspaceCursor(KeyspaceView view, KeyRange range) {
         upperBound = new Slice(range.end());
         options = view.createReadOptions().setIterateUpperBound(upperBound);
         iterator = view.database().newIterator(view.handle(), options);

@@ -22,8 +22,8 @@ import org.rocksdb.Slice;
  */
 public final class RangeSplitter {
     private static final int MAX_DEPTH = 96;
-    /** Ranges are assembled from pieces of at most this fraction of their size. */
-    private static final int PIECES_PER_RANGE = 4;
+    /** Ranges are assembled from subranges of at most this fraction of their size. */
+    private static final int SUBRANGES_PER_RANGE = 4;
 
     private final KeyspaceView view;
     private final RocksIterator iterator;
@@ -63,26 +63,28 @@ public final class RangeSplitter {
         byte[] lastKey = readKey();
         targetBytes = toRangeBytes.applyAsLong(estimateBytes(firstKey, lastKey));
         boundaries.add(firstKey);
-        addPieces(firstKey, lastKey, 0);
+        addSubranges(firstKey, lastKey, 0);
         boundaries.add(KeyRange.getSuccessor(lastKey));
         return KeyRange.fromBoundaries(boundaries);
     }
 
-    private void addPieces(byte[] firstKey, byte[] lastKey, int depth) throws IOException {
-        long pieceBytes = estimateBytes(firstKey, lastKey);
-        if (pieceBytes <= targetBytes / PIECES_PER_RANGE || depth == MAX_DEPTH || Arrays.equals(firstKey, lastKey)) {
-            if (currentRangeBytes > 0 && currentRangeBytes + pieceBytes > targetBytes) {
+    private void addSubranges(byte[] firstKey, byte[] lastKey, int depth) throws IOException {
+        long subrangeBytes = estimateBytes(firstKey, lastKey);
+        if (subrangeBytes <= targetBytes / SUBRANGES_PER_RANGE
+                || depth == MAX_DEPTH
+                || Arrays.equals(firstKey, lastKey)) {
+            if (currentRangeBytes > 0 && currentRangeBytes + subrangeBytes > targetBytes) {
                 boundaries.add(firstKey);
                 currentRangeBytes = 0;
             }
-            currentRangeBytes += pieceBytes;
+            currentRangeBytes += subrangeBytes;
             return;
         }
         iterator.seek(computeMidpoint(firstKey, lastKey));
         byte[] upperFirstKey = readKey();
         iterator.prev();
-        addPieces(firstKey, readKey(), depth + 1);
-        addPieces(upperFirstKey, lastKey, depth + 1);
+        addSubranges(firstKey, readKey(), depth + 1);
+        addSubranges(upperFirstKey, lastKey, depth + 1);
     }
 
     /** Returns a key that is greater than {@code low} and at most {@code high}. */

@@ -2,7 +2,6 @@ package io.quorate.migration.shadow;
 
 import io.quorate.migration.bulk.BulkReader;
 import io.quorate.migration.bulk.ChangeSink;
-import io.quorate.migration.bulk.KeyspaceCursor;
 import io.quorate.migration.bulk.KeyspaceView;
 import io.quorate.migration.shadow.BuildState.Stage;
 import io.quorate.migration.shadow.ShadowLayout.Part;
@@ -90,8 +89,8 @@ final class CatchUp {
         }
         long remainingEntries = context.limits().maxDrainEntries() << generation;
         try (ReadView view = context.openReadView();
-                EntryCursor delta = new KeyspaceCursor(
-                        KeyspaceView.of(view, context.keyspaces().laterDelta()), DeltaFormat.getRange(generation))) {
+                EntryCursor delta = KeyspaceView.of(view, context.keyspaces().laterDelta())
+                        .openCursor(DeltaFormat.getRange(generation))) {
             while (remainingEntries >= 0 && delta.advance()) {
                 remainingEntries--;
             }
@@ -146,12 +145,9 @@ final class CatchUp {
     /** Copies the first entries of {@code range} into {@code batch}, and returns the rest of the range. */
     private Optional<KeyRange> drainEntries(Keyspace target, KeyRange range, Batch batch) {
         ChangeSink sink = new ChangeSink.OfBatch(batch, target);
+        Keyspace deltaKeyspace = context.keyspaces().getDelta(capture.getState().generation());
         try (ReadView view = context.openReadView();
-                EntryCursor delta = new KeyspaceCursor(
-                        KeyspaceView.of(
-                                view,
-                                context.keyspaces().getDelta(capture.getState().generation())),
-                        range)) {
+                EntryCursor delta = KeyspaceView.of(view, deltaKeyspace).openCursor(range)) {
             while (delta.advance()) {
                 if (batch.getSizeBytes() >= DRAIN_STEP_BYTES) {
                     return Optional.of(new KeyRange(delta.copyKey(), range.end()));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks logins. Each distinct proof is hashed once, on a thread of its own, and its result is cached; concurrent
- * logins share that computation, so a reconnect storm costs one hash for each account.
+ * logins share that computation, so a mass reconnection costs one hash for each account.
  *
  * <p>Only a proof that is not in the cache counts toward the rate limit. A client that repeats an outdated password
  * therefore does not block the other clients of its host. Thread-safe.
@@ -42,7 +42,7 @@ public final class Authenticator implements AutoCloseable {
     private final Function<String, @Nullable Account> accountLookup;
     private final LoginRateLimiter accountLimiter;
 
-    /** Separate, so that a flood of invented names cannot evict the buckets of accounts. */
+    /** Separate, so that many unknown user names cannot evict the buckets of accounts. */
     private final LoginRateLimiter unknownUserLimiter;
 
     private final ExecutorService hashExecutor = Executors.newSingleThreadExecutor(

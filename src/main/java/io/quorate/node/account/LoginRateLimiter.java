@@ -52,7 +52,7 @@ final class LoginRateLimiter {
         addRefillTime(createKey(login), REFILL_INTERVAL);
     }
 
-    /** Returns the token of a password that was right. */
+    /** Returns the token of a valid password. */
     synchronized void releaseToken(Login login) {
         addRefillTime(createKey(login), REFILL_INTERVAL.negated());
     }

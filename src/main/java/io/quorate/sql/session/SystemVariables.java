@@ -63,74 +63,76 @@ final class SystemVariables {
     private static void defineSettings() {
         defineSwitches(true, "autocommit", "sql_notes");
         defineSwitches(false, "transaction_read_only", "sql_safe_updates");
-        define("utf8mb4", SystemVariables::parseCharacterSet, "character_set_client", "character_set_connection");
-        define(
+        defineVariables(
+                "utf8mb4", SystemVariables::parseCharacterSet, "character_set_client", "character_set_connection");
+        defineVariables(
                 "utf8mb4",
                 (name, value) -> value == null ? null : parseCharacterSet(name, value),
                 "character_set_results");
-        define(Collation.DEFAULT.getSqlName(), SystemVariables::parseCollation, "collation_connection");
-        define(DEFAULT_SQL_MODE, SystemVariables::parseSqlMode, "sql_mode");
-        define("SYSTEM", SystemVariables::parseTimeZone, "time_zone");
-        define("REPEATABLE-READ", SystemVariables::parseIsolation, "transaction_isolation");
-        define(Numbers.fromUnsigned(-1), createIntegerParser(0, Long.MAX_VALUE), "sql_select_limit");
-        define(1024L, createIntegerParser(4, Long.MAX_VALUE), "group_concat_max_len");
-        define(50L, createIntegerParser(1, 1L << 30), "innodb_lock_wait_timeout");
-        define(0L, createIntegerParser(0, (1L << 32) - 1), "max_execution_time");
-        define(28_800L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "wait_timeout");
+        defineVariables(Collation.DEFAULT.getSqlName(), SystemVariables::parseCollation, "collation_connection");
+        defineVariables(DEFAULT_SQL_MODE, SystemVariables::parseSqlMode, "sql_mode");
+        defineVariables("SYSTEM", SystemVariables::parseTimeZone, "time_zone");
+        defineVariables("REPEATABLE-READ", SystemVariables::parseIsolation, "transaction_isolation");
+        defineVariables(Numbers.fromUnsigned(-1), createIntegerParser(0, Long.MAX_VALUE), "sql_select_limit");
+        defineVariables(1024L, createIntegerParser(4, Long.MAX_VALUE), "group_concat_max_len");
+        defineVariables(50L, createIntegerParser(1, 1L << 30), "innodb_lock_wait_timeout");
+        defineVariables(0L, createIntegerParser(0, (1L << 32) - 1), "max_execution_time");
+        defineVariables(28_800L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "wait_timeout");
     }
 
     /** These control features that do not exist here or that are only hints, so no value changes a result. */
     private static void defineInertSettings() {
         defineSwitches(true, "foreign_key_checks", "unique_checks", "sql_log_bin", "session_track_schema");
         defineSwitches(false, "session_track_state_change", "sql_warnings");
-        define(
+        defineVariables(
                 "time_zone,autocommit,character_set_client,character_set_results,character_set_connection",
                 SystemVariables::parseNameList,
                 "session_track_system_variables");
-        define(86_400L, createIntegerParser(0, MAX_TIMEOUT_SECONDS), "information_schema_stats_expiry");
-        define(28_800L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "interactive_timeout");
-        define(30L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "net_read_timeout");
-        define(60L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "net_write_timeout");
-        define(MAX_TIMEOUT_SECONDS, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "lock_wait_timeout");
+        defineVariables(86_400L, createIntegerParser(0, MAX_TIMEOUT_SECONDS), "information_schema_stats_expiry");
+        defineVariables(28_800L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "interactive_timeout");
+        defineVariables(30L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "net_read_timeout");
+        defineVariables(60L, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "net_write_timeout");
+        defineVariables(MAX_TIMEOUT_SECONDS, createIntegerParser(1, MAX_TIMEOUT_SECONDS), "lock_wait_timeout");
     }
 
     /** MySQL lets a session change these; here only the default is implemented. */
     private static void defineFixedSettings() {
         Parser fixed = SystemVariables::parseFixedValue;
-        define(
+        defineVariables(
                 true,
                 fixed,
                 "sql_quote_show_create",
                 "explicit_defaults_for_timestamp",
                 "sql_require_primary_key",
                 "sql_big_selects");
-        define(false, fixed, "sql_auto_is_null");
-        define(1L, fixed, "auto_increment_increment", "auto_increment_offset");
-        define((long) Arithmetic.DIVISION_SCALE_INCREMENT, fixed, "div_precision_increment");
-        define("InnoDB", fixed, "default_storage_engine");
-        define("en_US", fixed, "lc_time_names", "lc_messages");
-        define("NONE", fixed, "terminology_use_previous");
-        define("utf8mb4", fixed, "character_set_server", "character_set_database");
-        define(Collation.DEFAULT.getSqlName(), fixed, "collation_server", "collation_database");
-        define(0L, fixed, "identity", "last_insert_id", "default_week_format");
+        defineVariables(false, fixed, "sql_auto_is_null");
+        defineVariables(1L, fixed, "auto_increment_increment", "auto_increment_offset");
+        defineVariables((long) Arithmetic.DIVISION_SCALE_INCREMENT, fixed, "div_precision_increment");
+        defineVariables("InnoDB", fixed, "default_storage_engine");
+        defineVariables("en_US", fixed, "lc_time_names", "lc_messages");
+        defineVariables("NONE", fixed, "terminology_use_previous");
+        defineVariables("utf8mb4", fixed, "character_set_server", "character_set_database");
+        defineVariables(Collation.DEFAULT.getSqlName(), fixed, "collation_server", "collation_database");
+        defineVariables(0L, fixed, "identity", "last_insert_id", "default_week_format");
     }
 
     private static void defineServerProperties() {
         Parser readOnly = (name, _) -> {
             throw new SqlException(ErrorCode.READ_ONLY_VARIABLE, "Variable '" + name + "' is a read only variable");
         };
-        define(ServerProperties.VERSION, readOnly, "version");
-        define("Quorate", readOnly, "version_comment");
-        define("", readOnly, "license", "init_connect", "gtid_executed", "gtid_purged");
-        define("OFF", readOnly, "gtid_mode");
+        defineVariables(ServerProperties.VERSION, readOnly, "version");
+        defineVariables("Quorate", readOnly, "version_comment");
+        defineVariables("", readOnly, "license", "init_connect", "gtid_executed", "gtid_purged");
+        defineVariables("OFF", readOnly, "gtid_mode");
         // Flyway then creates its history table without CREATE TABLE ... SELECT.
-        define("ON", readOnly, "enforce_gtid_consistency");
-        define("UTC", readOnly, "system_time_zone");
-        define("utf8mb3", readOnly, "character_set_system");
-        define(false, readOnly, "read_only", "super_read_only", "innodb_read_only", "performance_schema", "log_bin");
-        define(0L, readOnly, "lower_case_table_names", "quorate_epoch", "warning_count");
-        define((long) ServerProperties.MAX_PACKET_BYTES, readOnly, "max_allowed_packet");
-        define(16_384L, readOnly, "net_buffer_length");
+        defineVariables("ON", readOnly, "enforce_gtid_consistency");
+        defineVariables("UTC", readOnly, "system_time_zone");
+        defineVariables("utf8mb3", readOnly, "character_set_system");
+        defineVariables(
+                false, readOnly, "read_only", "super_read_only", "innodb_read_only", "performance_schema", "log_bin");
+        defineVariables(0L, readOnly, "lower_case_table_names", "quorate_epoch", "warning_count");
+        defineVariables((long) ServerProperties.MAX_PACKET_BYTES, readOnly, "max_allowed_packet");
+        defineVariables(16_384L, readOnly, "net_buffer_length");
     }
 
     static Set<String> listNames() {
@@ -178,7 +180,7 @@ final class SystemVariables {
         return definition;
     }
 
-    private static void define(Object defaultValue, Parser parser, String... names) {
+    private static void defineVariables(Object defaultValue, Parser parser, String... names) {
         Object value = switch (defaultValue) {
             case String text -> Text.of(text);
             case Boolean enabled -> Conversions.fromBoolean(enabled);
@@ -190,7 +192,7 @@ final class SystemVariables {
     }
 
     private static void defineSwitches(boolean defaultValue, String... names) {
-        define(defaultValue, SystemVariables::parseSwitch, names);
+        defineVariables(defaultValue, SystemVariables::parseSwitch, names);
     }
 
     private static Object parseSwitch(String name, @Nullable Object value) {

@@ -83,11 +83,11 @@ final class LockTable {
     }
 
     void releaseLock(KeyLock lock, Transaction transaction, @Nullable CompletableFuture<@Nullable Void> commit) {
-        removeIf(lock.release(transaction, commit), lock);
+        removeIfRetired(lock.release(transaction, commit), lock);
     }
 
     void finishCommit(KeyLock lock, CompletableFuture<@Nullable Void> commit) {
-        removeIf(lock.finishCommit(commit), lock);
+        removeIfRetired(lock.finishCommit(commit), lock);
     }
 
     /** Makes every waiting request check its epoch. */
@@ -113,7 +113,7 @@ final class LockTable {
                 case CONFLICT -> {
                     return null;
                 }
-                case RETIRED -> removeIf(true, lock);
+                case RETIRED -> removeIfRetired(true, lock);
             }
         }
     }
@@ -130,7 +130,7 @@ final class LockTable {
             }
             return lock;
         } finally {
-            removeIf(contended.removeWaiter(wait.signal()), contended);
+            removeIfRetired(contended.removeWaiter(wait.signal()), contended);
         }
     }
 
@@ -174,7 +174,7 @@ final class LockTable {
         }
     }
 
-    private void removeIf(boolean retired, KeyLock lock) {
+    private void removeIfRetired(boolean retired, KeyLock lock) {
         if (retired) {
             locks.remove(lock.key, lock);
         }

@@ -253,7 +253,7 @@ public final class TableWrites {
         return value;
     }
 
-    /** The view must be newer than the lock, or it could miss a commit whose pending image is gone. */
+    /** The view must be newer than the lock, or it could miss a commit whose pending image has been removed. */
     private byte[] readStoredValue(int indexNumber, KeyLock.Key key) {
         try (ReadView view = openLatestView()) {
             if (indexNumber == TableLayout.PRIMARY) {

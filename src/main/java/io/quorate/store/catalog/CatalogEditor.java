@@ -84,7 +84,7 @@ public final class CatalogEditor {
 
     private void checkDatabaseExists(String name) {
         if (!databases.containsKey(name)) {
-            throw new SqlException(ErrorCode.UNKNOWN_DATABASE, "Unknown database '" + name + "'");
+            throw SqlException.unknownDatabase(name);
         }
     }
 

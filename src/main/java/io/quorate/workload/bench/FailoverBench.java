@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
 public final class FailoverBench {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration TIME_AFTER_PROMOTION = Duration.ofSeconds(1);
-    private static final Duration SETTLE_TIME = Duration.ofSeconds(3);
+    private static final Duration STABILIZATION_TIME = Duration.ofSeconds(3);
 
     /** How the primary is lost. */
     public enum Variant {
@@ -118,7 +118,7 @@ public final class FailoverBench {
         NodeObservation primary = monitor.waitForPrimary();
         List<NodeObservation> replicas = new ArrayList<>(monitor.listReplicas());
         if (!variant.hasDeadReplica()) {
-            Timing.sleep(SETTLE_TIME);
+            Timing.sleep(STABILIZATION_TIME);
             return replacePrimary(primary, replicas);
         }
         NodeObservation deadReplica = replicas.remove(random.nextInt(replicas.size()));
@@ -126,14 +126,14 @@ public final class FailoverBench {
         if (variant == Variant.BACKLOG) {
             replicas.forEach(replica -> faults.delayApply(replica, MigrationRun.APPLY_DELAY));
         }
-        Timing.sleep(SETTLE_TIME);
+        Timing.sleep(STABILIZATION_TIME);
         double gapMillis = replacePrimary(primary, replicas);
         faults.restartNode(deadReplica);
         Timing.waitUntil(
                 "every node serves reads again",
                 RECOVERY_TIMEOUT,
                 () -> monitor.getNodes().stream().allMatch(NodeObservation::isServing));
-        Timing.sleep(SETTLE_TIME);
+        Timing.sleep(STABILIZATION_TIME);
         traffic.waitForBacklog();
         return gapMillis;
     }

@@ -24,9 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class TableReader {
     private static final int RANGE_READ_PERCENT = 10;
     private static final Duration RETRY_DELAY = Duration.ofMillis(1);
+    private static final int RANGE_LIMIT = 10;
     private static final String RANGE_COLUMN = "customer_id";
-    private static final String RANGE_READ =
-            "SELECT * FROM " + TableLayout.TABLE + " WHERE customer_id = ? ORDER BY customer_id, created_at LIMIT 10";
+    private static final String RANGE_READ = "SELECT * FROM " + TableLayout.TABLE
+            + " WHERE customer_id = ? ORDER BY customer_id, created_at LIMIT " + RANGE_LIMIT;
 
     private final TableModel model;
     private final GroupMonitor monitor;
@@ -132,12 +133,15 @@ final class TableReader {
 
     private boolean checkRange(ResultSet rows, RowChecker checker, int row) throws SQLException {
         Object expectedCustomer = model.generateValue(rangeColumns.getFirst(), row, 0);
-        while (rows.next()) {
-            if (!Objects.equals(expectedCustomer, rows.getLong(RANGE_COLUMN))
-                    || !checker.isPossibleState(checker.readRow(rows))) {
+        int rowCount = 0;
+        boolean containsRow = false;
+        for (; rows.next(); rowCount++) {
+            @Nullable Object[] values = checker.readRow(rows);
+            if (!Objects.equals(expectedCustomer, rows.getLong(RANGE_COLUMN)) || !checker.isPossibleState(values)) {
                 return false;
             }
+            containsRow |= checker.getRowNumber(values) == row;
         }
-        return true;
+        return containsRow || rowCount == RANGE_LIMIT || !model.getLedger().hasLoadedIndexEntries(row);
     }
 }

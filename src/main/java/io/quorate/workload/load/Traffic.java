@@ -9,7 +9,7 @@ import java.time.Duration;
 public record Traffic(RequestSchedule writes, RequestSchedule reads, Tasks tasks) implements AutoCloseable {
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(20);
-    private static final Duration SETTLE_TIME = Duration.ofMillis(500);
+    private static final Duration REPLY_WAIT_TIME = Duration.ofMillis(500);
 
     /** Waits, for a limited time, until the requests that queued up during a start or a fault have been sent. */
     public void waitForBacklog() {
@@ -18,7 +18,7 @@ public record Traffic(RequestSchedule writes, RequestSchedule reads, Tasks tasks
 
     /** Waits until the requests scheduled in {@code range} have had time to complete. */
     public void waitForReplies(TimeRange range) {
-        Timing.sleepUntil(range.endNanos() + SETTLE_TIME.toNanos());
+        Timing.sleepUntil(range.endNanos() + REPLY_WAIT_TIME.toNanos());
     }
 
     @Override

@@ -113,6 +113,11 @@ public final class WriteLedger {
         return getField(row, Field.DELETE_SENT) > 0;
     }
 
+    /** Returns whether every node must have the row with the values of its indexed columns that the loader wrote. */
+    public boolean hasLoadedIndexEntries(int row) {
+        return isLoaded(row) && !wasDeleteSent(row) && getField(row, Field.INDEXED_VERSION) == 0;
+    }
+
     int getRowCount() {
         return rowCount.get();
     }

@@ -311,7 +311,7 @@ class ShadowBuilderTest {
     private void assertBuildIsDeleted() {
         assertThat(node.getBuildDirectory()).doesNotExist();
         assertThat(openShadowRows().hasData()).isFalse();
-        assertThat(node.getStore().listLocalMetadata("")).isEmpty();
+        assertThat(node.getStore().listMetadata("").keySet()).noneMatch(key -> key.contains("shadow/"));
     }
 
     private int countShadowRows() {
