@@ -19,3 +19,4 @@
 | `SELECT s, MAX(d) ... WHERE s = 'x'` returned NULL for `s` if every `d` was NULL | The same |
 | Grouping in index order counted the memory of finished groups, and failed with error 1038 | Review; now `SessionTest` |
 | Savepoints, aliases, warning messages and one system variable had no size limit | The same |
+| A deposed primary granted a waiting `GET_LOCK` when it closed the holder's session, although the router kept the lock for that holder. A grant now needs a majority's confirmation. | The promise check, during a partition; now `SessionTest` |

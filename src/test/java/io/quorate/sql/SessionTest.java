@@ -83,6 +83,24 @@ class SessionTest extends EngineTestBase {
     }
 
     @Test
+    void refusesNamedLockThatIsReleasedAfterStepDown() {
+        first.executeAll("DO GET_LOCK('lock', 0)");
+        var waiting = second.startStatement("SELECT GET_LOCK('lock', -1)");
+        assertNoReply(waiting);
+        engine.stepDown();
+        first.close();
+        assertThat(getSummary(waiting)).isEqualTo("error 1290");
+        assertThat(third.execute("SELECT IS_FREE_LOCK('lock')")).isEqualTo("1");
+    }
+
+    @Test
+    void refusesNamedLockWithoutMajority() {
+        log.loseMajority();
+        assertThat(first.execute("SELECT GET_LOCK('lock', 0)")).isEqualTo("error 1290");
+        assertThat(first.execute("SELECT IS_FREE_LOCK('lock')")).isEqualTo("1");
+    }
+
+    @Test
     void refusesStatementsOutsideRequiredEpoch() {
         first.updateSession(session -> session.requireEpoch(1));
         engine.stepDown();

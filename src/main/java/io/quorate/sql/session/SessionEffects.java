@@ -141,7 +141,26 @@ final class SessionEffects implements SessionAccess {
                     session.services.getTransactions().getEpochAge(epoch)));
         }
         session.state.markChanged();
-        return session.services.namedLocks.acquireLock(name, session, control, timeout);
+        boolean acquired = session.services.namedLocks.acquireLock(name, session, control, timeout);
+        if (acquired && epoch != CommitService.NO_EPOCH) {
+            confirmNamedLock(name, epoch);
+        }
+        return acquired;
+    }
+
+    /** Releases the lock and throws if {@code epoch} has ended, since its holder keeps it on the next primary. */
+    private void confirmNamedLock(String name, long epoch) {
+        CommitService commitService = session.services.commitService;
+        try {
+            control.awaitResult(CommitService.adaptCallback(callback -> commitService.confirmEpoch(epoch, callback)));
+            // A primary still confirms its epoch during a switchover, when routers already move their sessions.
+            if (commitService.getWritableEpoch() != epoch) {
+                throw commitService.createWriteRefusal();
+            }
+        } catch (SqlException e) {
+            session.services.namedLocks.releaseLock(name, session);
+            throw e;
+        }
     }
 
     @Override
