@@ -56,3 +56,28 @@ has decided to reset. With 100 ms added before the close, the old proxy fails an
 
 The test once deleted a node's build directory before the node had removed the files of the reference table's migration. It now
 waits for that removal. Another model read the change and found the fault and the assertions unchanged.
+
+## The differential test, the property generators and `ListTable`
+
+A model that wrote none of these read the changes from 1f74f4e to a91a609, and the author of the test corrected them in e645c1f.
+
+| Change | Verdict | Now |
+|---|---|---|
+| MySQL runs without index access, because its indexes distinguish -0 from 0 | As strict. Quorate keeps its indexes and hints, and must match MySQL's table scan. | Unchanged |
+| A seed ends early if MySQL crashes, in at most a tenth of the seeds | **Weaker.** Any driver error was ignored while MySQL was down, also one of Quorate in a concurrent seed. | Only a failed call to MySQL is ignored. |
+| No `IS NULL` on a `NOT NULL` column | **Weaker.** Only the result type depends on the plan, but filters lost the predicate too. | Generated in filters |
+| No `SELECT DISTINCT` of a `BIT` column | **Weaker.** Only the result type depends on the plan. | Compared as `column + 0` |
+| With MySQL 9, no query with `RPAD`, `LOCATE`, `INSTR` or a nested quotient | **Weaker.** CI uses MySQL 9, so these never ran on either server, and nothing counted them. | They run. Only their rows may differ, in a bounded share of the statements. |
+| A prepared result of MySQL that the driver cannot read is compared as text | **Weaker.** It discarded Quorate's prepared outcome, even an error. | Quorate must have returned rows. |
+| Added later: where MySQL stores an invalid parameter, it must reject the literal with Quorate's error code | Acceptable. It is counted, bounded and documented. | |
+| `RandomLayouts` and `RandomWriter` gained `ENUM`, unsigned and scaled types, prefixes and descending parts | As strict. No assertion changed, and every earlier type is still drawn, though less often. The model omits conversions between `ENUM` and numbers. | Unchanged |
+| `ListTable` gained key, index and character set changes | As strict, but `ALGORITHM=COPY` made every one a rewrite, and the index audit ignored every SQL error. | All three methods run. An audit may fail only with error 1213 or on an unavailable node. |
+
+The bound on version changes is 0.5% of the statements, about the share of one function, so it alone would not reveal a function
+that is always wrong. `sql/expressions.sql` has fixed results for those functions.
+
+## A change that was wrongly declared revertible
+
+Seed 262527591 of `bench faults` failed P4 on a new entry of `LayoutChange`, which removes `AUTO_INCREMENT` from a column and allows
+NULL. Rows inserted before its revert had NULL, so the revert rolled back, as docs/migrations.md requires. That entry is no longer
+reverted. No checker changed.

@@ -6,7 +6,7 @@ import java.util.List;
  * Clauses of an ALTER TABLE statement on the {@link ListTable}. None of them changes a value that clients read.
  *
  * @param method the method that the server chooses for the clauses
- * @param revertible whether the server accepts a revert of the clauses
+ * @param revertible whether a revert of the clauses must complete
  */
 record LayoutChange(Method method, boolean revertible, String clauses) {
     /** The methods of docs/migrations.md. */
@@ -28,7 +28,8 @@ record LayoutChange(Method method, boolean revertible, String clauses) {
             ofMetadata("DROP KEY by_token, RENAME KEY replacement TO by_token"),
             ofRewrite(
                     "ADD COLUMN serial_number BIGINT NOT NULL AUTO_INCREMENT, ADD UNIQUE KEY by_serial (serial_number)"),
-            ofMetadata("MODIFY serial_number BIGINT NULL, DROP KEY by_serial"),
+            // Later rows have NULL in the column, so they would not fit a revert.
+            ofMetadata("MODIFY serial_number BIGINT NULL, DROP KEY by_serial").withoutRevert(),
             // Rolls back, and so fails the run, if two rows got the same number.
             ofIndexBuild("ADD UNIQUE KEY by_serial (serial_number)"),
             ofMetadata("DROP COLUMN serial_number").withoutRevert(),

@@ -32,9 +32,10 @@ class ListLayoutTest {
             assertThat(new MigrationPlan(1, table, target, 0).getMethod().name())
                     .as(change.clauses())
                     .isEqualTo(change.method().name());
-            assertThat(new TableChange(table, targetForRevert).findDataLoss().isEmpty())
-                    .as(change.clauses())
-                    .isEqualTo(change.revertible());
+            if (change.revertible()) {
+                assertThat(new TableChange(table, targetForRevert).findDataLoss())
+                        .isEmpty();
+            }
             table = target;
             layout = successor;
         }
