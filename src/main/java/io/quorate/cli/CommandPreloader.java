@@ -35,7 +35,10 @@ final class CommandPreloader {
         }
     }
 
-    /** Returns the preloaded content of {@code file}, or reads it if another file was preloaded or the preloading failed. */
+    /**
+     * Returns the preloaded content of {@code file}, or reads it if another file was preloaded or the preloading
+     * failed.
+     */
     static ClusterConfig readCluster(Path file) {
         return preloadedCluster
                 .join()

@@ -77,7 +77,10 @@ public final class Main implements IVersionProvider {
         System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    /** Registers only the subcommand that {@code arguments} name, if any, because building all of them slows every start. */
+    /**
+     * Registers only the subcommand that {@code arguments} name, if any, because building all of them slows every
+     * start.
+     */
     public static CommandLine createCommandLine(String... arguments) {
         List<Class<?>> named = SUBCOMMANDS.stream()
                 .filter(type -> arguments.length > 0

@@ -10,7 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
-/** The {@code run} subcommand of a node, router or coordinator, which serves in the foreground until SIGTERM or SIGINT. */
+/**
+ * The {@code run} subcommand of a node, router or coordinator, which serves in the foreground until SIGTERM or SIGINT.
+ */
 public abstract class ServerCommand<P extends ProcessConfig> extends ClusterCommand {
     @Option(
             names = "--print-jvm-options",

@@ -21,7 +21,10 @@ public final class LibraryPreloader {
 
     private LibraryPreloader() {}
 
-    /** Starts to initialize Netty and TLS on one thread, and runs {@code initializers}, which must not use them, on others. */
+    /**
+     * Starts to initialize Netty and TLS on one thread, and runs {@code initializers}, which must not use them, on
+     * others.
+     */
     public static void startPreloading(Runnable... initializers) {
         loggingInitialization = CompletableFuture.runAsync(LibraryPreloader::initializeLogging, THREAD_PER_TASK);
         nettyInitialization = loggingInitialization.thenRunAsync(LibraryPreloader::initializeNetty, THREAD_PER_TASK);
@@ -36,8 +39,8 @@ public final class LibraryPreloader {
     }
 
     /**
-     * Must precede the first use of Netty. Its class initializers depend on each other, so two threads that run them at once
-     * can deadlock.
+     * Must precede the first use of Netty. Its class initializers depend on each other, so two threads that run them at
+     * once can deadlock.
      */
     public static void waitForNetty() {
         nettyInitialization.join();

@@ -29,7 +29,9 @@ public final class NettyTransport {
         return createEventLoopGroup(threadName, threadCount, () -> threadCount);
     }
 
-    /** Creates event loops of which only the first {@code activeCount} get new channels. An unused one has no thread. */
+    /**
+     * Creates event loops of which only the first {@code activeCount} get new channels. An unused one has no thread.
+     */
     public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount, IntSupplier activeCount) {
         AtomicInteger channelCounter = new AtomicInteger();
         return new MultiThreadIoEventLoopGroup(

@@ -3,7 +3,9 @@ package io.quorate.cluster;
 import java.nio.file.Path;
 import java.util.UUID;
 
-/** Locates disk witnesses. They must be on a file system that survives a process restart and is empty after a reboot. */
+/**
+ * Locates disk witnesses. They must be on a file system that survives a process restart and is empty after a reboot.
+ */
 public final class WitnessDirectory {
     private static final String ROOT_VARIABLE = "QUORATE_WITNESS_DIRECTORY";
 

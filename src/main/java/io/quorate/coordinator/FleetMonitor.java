@@ -16,7 +16,10 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The most recent view of every group, and a short history of its traffic. One thread refreshes it; any thread may read it. */
+/**
+ * The most recent view of every group, and a short history of its traffic. One thread refreshes it; any thread may read
+ * it.
+ */
 public final class FleetMonitor {
     private static final int HISTORY_LENGTH = 300;
 

@@ -22,7 +22,9 @@ public final class EntryLists {
         return entry.payload().length + ENTRY_OVERHEAD_BYTES;
     }
 
-    /** Returns a view from list index {@code start}: at least one entry, and no more once they total {@code maxBytes}. */
+    /**
+     * Returns a view from list index {@code start}: at least one entry, and no more once they total {@code maxBytes}.
+     */
     static List<LogEntry> slice(List<LogEntry> entries, int start, int maxBytes) {
         int end = start;
         long byteCount = 0;

@@ -39,7 +39,10 @@ final class EntryLoader implements AutoCloseable {
         this.listener = listener;
     }
 
-    /** Returns loaded entries, or an empty list after starting to load them. Entries up to {@code durableIndex} are on disk. */
+    /**
+     * Returns loaded entries, or an empty list after starting to load them. Entries up to {@code durableIndex} are on
+     * disk.
+     */
     List<LogEntry> readEntries(long fromIndex, long durableIndex, int maxBytes) {
         int chunkIndex = findChunk(fromIndex);
         if (chunkIndex < 0) {

@@ -80,7 +80,9 @@ final class SegmentPool implements AutoCloseable {
         executor.execute(() -> prewriteFile(durationNanos));
     }
 
-    /** Prewrites a file unless one is ready, spread over {@code durationNanos} because a burst delays the log's fsyncs. */
+    /**
+     * Prewrites a file unless one is ready, spread over {@code durationNanos} because a burst delays the log's fsyncs.
+     */
     void prewriteFile(long durationNanos) {
         if (!freeFiles.isEmpty()) {
             return;

@@ -74,7 +74,9 @@ public record BuildEstimate(long rowCount, long builtBytes, long runBytes, Durat
         return (long) (getRequiredBytes() * (1 - progress));
     }
 
-    /** Describes the voters that lack space if the others are no majority. A voter that is not listed may have space. */
+    /**
+     * Describes the voters that lack space if the others are no majority. A voter that is not listed may have space.
+     */
     public Optional<String> findDiskShortage(Map<String, Long> availableBytesByVoter, int voterCount) {
         List<String> shortages = availableBytesByVoter.entrySet().stream()
                 .filter(voter -> voter.getValue() < getRequiredBytes())

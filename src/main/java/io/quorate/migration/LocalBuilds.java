@@ -93,7 +93,8 @@ public final class LocalBuilds implements AutoCloseable {
 
     /**
      * Suspends the unfinished builds if {@code availableBytes} is negative, so that their space goes to the log, and
-     * restarts a suspended build once it fits beside the others. A ready build is kept, because the cut-over may already count on it.
+     * restarts a suspended build once it fits beside the others. A ready build is kept, because the cut-over may
+     * already count on it.
      */
     public void adaptToDiskSpace(long availableBytes) {
         Map<Boolean, List<LocalBuild>> buildsByActivity = builds.values().stream()

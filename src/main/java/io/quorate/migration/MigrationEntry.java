@@ -23,7 +23,9 @@ public sealed interface MigrationEntry {
         }
     }
 
-    /** Makes a metadata-only change that a queued migration needs before it can start. The table's writes must be held. */
+    /**
+     * Makes a metadata-only change that a queued migration needs before it can start. The table's writes must be held.
+     */
     record Prepare(String id, MigrationPlan plan) implements MigrationEntry {}
 
     /** Starts a migration that is first in its table's queue. */

@@ -16,8 +16,8 @@ import java.util.Locale;
 import java.util.Optional;
 
 /**
- * Applies migration entries, without I/O of its own. Every node makes the same transitions and rejects the same entries;
- * of a cut-over and a rollback, the first in the log wins. Local state can only delay a cut-over.
+ * Applies migration entries, without I/O of its own. Every node makes the same transitions and rejects the same
+ * entries; of a cut-over and a rollback, the first in the log wins. Local state can only delay a cut-over.
  */
 public final class MigrationStateMachine {
     static final int MAX_UNFINISHED_COUNT = 64;

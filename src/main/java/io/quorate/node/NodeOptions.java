@@ -8,7 +8,9 @@ import io.quorate.cluster.security.Credentials;
 public record NodeOptions(
         NodeConfig config, Credentials credentials, MemoryProfile memoryProfile, boolean faultInjectionEnabled) {
 
-    /** Event loops bound the read rate (journal/client-performance.md); on loopback, the whole group shares the host. */
+    /**
+     * Event loops bound the read rate (journal/client-performance.md); on loopback, the whole group shares the host.
+     */
     int getSqlThreadCount() {
         return Math.clamp(
                 Runtime.getRuntime().availableProcessors() / 2,

@@ -78,7 +78,9 @@ public final class BackgroundScheduler {
         }
     }
 
-    /** Must be called every {@link #ADJUSTMENT_INTERVAL}. Does nothing in a process that was started with a nice value. */
+    /**
+     * Must be called every {@link #ADJUSTMENT_INTERVAL}. Does nothing in a process that was started with a nice value.
+     */
     public void adjustThreads() {
         if (hasOperatorPriority) {
             return;

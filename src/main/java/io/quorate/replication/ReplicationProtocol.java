@@ -33,7 +33,9 @@ public interface ReplicationProtocol {
     /** Reports that there is no connection to {@code peer} and that an attempt to connect was refused. */
     void onPeerDown(NodeId peer);
 
-    /** Reports that {@code peer} sends or accepts part of a large message, which delays heartbeats and their replies. */
+    /**
+     * Reports that {@code peer} sends or accepts part of a large message, which delays heartbeats and their replies.
+     */
     void onTransferProgress(NodeId peer);
 
     /** Completes {@link LogStorage#requestSync}. */
@@ -50,7 +52,9 @@ public interface ReplicationProtocol {
     /** Appends a DATA entry and returns its index, or {@link #REFUSED}, after which all of {@code epoch} is refused. */
     long submit(long epoch, byte[] payload);
 
-    /** Returns a ticket for {@link ReplicationListener#onReadsConfirmed}, ascending in an epoch, or {@link #REFUSED}. */
+    /**
+     * Returns a ticket for {@link ReplicationListener#onReadsConfirmed}, ascending in an epoch, or {@link #REFUSED}.
+     */
     long requestReadConfirmation(long epoch);
 
     /** Gives up the entries through {@code index}, which must not exceed the durable applied index of the tables. */

@@ -56,7 +56,9 @@ final class GroupMonitor {
                 (router.limits().getRequestMemory().getCapacityBytes() * MAX_HELD_MEMORY_FRACTION));
     }
 
-    /** Starts watching. The nodes of {@code clusterFileGroup} are used until a node reports the replicated membership. */
+    /**
+     * Starts watching. The nodes of {@code clusterFileGroup} are used until a node reports the replicated membership.
+     */
     void start(GroupConfig clusterFileGroup) {
         resetMembers(clusterFileGroup);
         long intervalNanos = NodeState.INTERVAL.toNanos();

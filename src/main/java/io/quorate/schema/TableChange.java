@@ -51,14 +51,20 @@ public record TableChange(TableDefinition source, TableDefinition target) {
         return Collections.max(List.of(effect, isExtended ? KeyEffect.ORDER_PRESERVED : KeyEffect.DISTINCT));
     }
 
-    /** Returns whether a column of the target's {@code index} has the values of a {@link RowNumberColumn}, which are distinct. */
+    /**
+     * Returns whether a column of the target's {@code index} has the values of a {@link RowNumberColumn}, which are
+     * distinct.
+     */
     public boolean containsRowNumber(IndexDefinition index) {
         return RowNumberColumn.findIn(source)
                 .filter(column -> index.columnIds().contains(column.id()))
                 .isPresent();
     }
 
-    /** Returns whether the target has a new AUTO_INCREMENT column, and the source has none that uses the table's counter. */
+    /**
+     * Returns whether the target has a new AUTO_INCREMENT column, and the source has none that uses the table's
+     * counter.
+     */
     public boolean addsFirstAutoIncrementColumn() {
         return source.findAutoIncrementPosition() < 0
                 && target.columns().stream()
@@ -118,8 +124,8 @@ public record TableChange(TableDefinition source, TableDefinition target) {
     }
 
     /**
-     * Returns the {@linkplain #planTarget planned target} of the change that undoes this completed one. It is valid only
-     * if {@link #findDataLoss()} is empty.
+     * Returns the {@linkplain #planTarget planned target} of the change that undoes this completed one. It is valid
+     * only if {@link #findDataLoss()} is empty.
      */
     public TableDefinition planInverse() {
         // Stored rows can still hold fields of the columns that this change added, so their ids stay retired.

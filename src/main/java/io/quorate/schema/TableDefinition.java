@@ -96,7 +96,9 @@ public record TableDefinition(
         return new TableDefinition(id, database, name, columns, newIndexes, nextColumnId, collation, comment);
     }
 
-    /** Replaces each {@link IndexDefinition#UNASSIGNED} keyspace id, in index order, with one from {@code allocator}. */
+    /**
+     * Replaces each {@link IndexDefinition#UNASSIGNED} keyspace id, in index order, with one from {@code allocator}.
+     */
     public TableDefinition assignKeyspaceIds(LongSupplier allocator) {
         List<IndexDefinition> assigned = new ArrayList<>(indexes);
         assigned.replaceAll(index ->

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What DDL and metadata statements use of their session. They run on a worker thread, and may block. */
 public interface StatementContext {
-    /** A session of this node, for SHOW PROCESSLIST; {@code statement} has its literals removed and is null when idle. */
+    /**
+     * A session of this node, for SHOW PROCESSLIST; {@code statement} has its literals removed and is null when idle.
+     */
     record SessionSummary(
             long connectionId,
             String user,

@@ -44,7 +44,9 @@ final class BatchWriter {
     private static final int MAX_PARALLEL_BYTES_PER_RECORD = 1 << 10;
     private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
-    /** The caller's small partition occupies RocksDB while the other writers wake, so that theirs form one write group. */
+    /**
+     * The caller's small partition occupies RocksDB while the other writers wake, so that theirs form one write group.
+     */
     private static final int SHARES_PER_WRITER = 4;
 
     private static final ExecutorService WRITERS = Executors.newCachedThreadPool(

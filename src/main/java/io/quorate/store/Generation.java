@@ -40,7 +40,9 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
         }
     }
 
-    /** Returns the keyspaces that are neither in the catalog nor empty and ready for an id that is yet to be assigned. */
+    /**
+     * Returns the keyspaces that are neither in the catalog nor empty and ready for an id that is yet to be assigned.
+     */
     List<Keyspace> listUnreferencedKeyspaces() {
         Set<KeyspaceName> referenced =
                 Set.copyOf(KeyspaceSet.listNames(tables.getCatalog().listTables()));
@@ -50,8 +52,8 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
     }
 
     /**
-     * Ensures that the keyspaces for the next {@code count} ids exist. RocksDB rewrites the options of all column families
-     * whenever it creates some, so a store with many of them creates more than it needs.
+     * Ensures that the keyspaces for the next {@code count} ids exist. RocksDB rewrites the options of all column
+     * families whenever it creates some, so a store with many of them creates more than it needs.
      */
     void createSpareKeyspaces(int count) {
         if (!database.hasKeyspaces(listNextNames(count))) {

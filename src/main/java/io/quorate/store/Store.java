@@ -137,7 +137,9 @@ public final class Store implements AutoCloseable {
         return callDatabase(Database::readFlushedIndex);
     }
 
-    /** Flushes, and hard-links the files into {@code target}, which must not exist. Blocks the caller, but not apply. */
+    /**
+     * Flushes, and hard-links the files into {@code target}, which must not exist. Blocks the caller, but not apply.
+     */
     public StoreCheckpoint createCheckpoint(Path target) {
         return callDatabase(database -> database.getWriter().callWithAtomicWrites(() -> {
             try (Checkpoint checkpoint = Checkpoint.create(database.getRocksDb())) {

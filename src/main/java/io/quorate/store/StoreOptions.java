@@ -22,7 +22,10 @@ public record StoreOptions(long rowCacheBytes, long blockCacheBytes, long writeB
             scaleToMachine(16, 256L << 20),
             4);
 
-    /** The allocator can hold twice these sizes, and a small machine needs the rest as page cache (journal/large-tables.md). */
+    /**
+     * The allocator can hold twice these sizes, and a small machine needs the rest as page cache
+     * (journal/large-tables.md).
+     */
     private static long scaleToMachine(int divisor, long maxBytes) {
         return Math.min(NativeMemory.getMachineBytes() / divisor, maxBytes);
     }

@@ -14,7 +14,9 @@ final class Mysql9Changes {
     private Mysql9Changes() {}
 
     /**
-     * Returns whether {@code query} computes with a quotient, which MySQL 9.6 rounds first; pads with a string that can be empty; searches for a substring, which there can match one of another size; or groups by a nullable TIME column, whose NULLs it can leave in separate groups.
+     * Returns whether {@code query} computes with a quotient, which MySQL 9.6 rounds first; pads with a string that can
+     * be empty; searches for a substring, which there can match one of another size; or groups by a nullable TIME
+     * column, whose NULLs it can leave in separate groups.
      */
     static boolean mayAffectQuery(String query, TableDefinition table) {
         return (query.contains(" / ") && !FINAL_QUOTIENT.matcher(query).matches())

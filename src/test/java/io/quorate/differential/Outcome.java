@@ -23,7 +23,9 @@ sealed interface Outcome {
     record Update(long affectedRows) implements Outcome {}
 
     record Failure(int errorCode, String message) implements Outcome {
-        /** The code for a result with the type code of ENUM, which MySQL sends by mistake and the driver cannot read. */
+        /**
+         * The code for a result with the type code of ENUM, which MySQL sends by mistake and the driver cannot read.
+         */
         static final int UNREADABLE_ENUM = 0;
 
         static Failure of(String sql, SQLException error) {

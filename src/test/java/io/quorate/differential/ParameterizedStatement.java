@@ -18,7 +18,10 @@ import java.util.regex.Pattern;
 
 /** A statement for the binary protocol: its text with placeholders, and their values. */
 record ParameterizedStatement(String text, List<Object> values) {
-    /** The literals that {@link SqlLiterals} prints. A number after BY is a column position, and a string in double quotes stays a literal. */
+    /**
+     * The literals that {@link SqlLiterals} prints. A number after BY is a column position, and a string in double
+     * quotes stays a literal.
+     */
     private static final Pattern LITERAL = Pattern.compile(
             "\"[^\"]*\"|(?:(?<type>DATE |TIME |TIMESTAMP |_binary x))?'(?<string>(?:[^'\\\\]++|''|\\\\.)*+)'"
                     + "|(?<![\\w.]|BY )(?<number>-?\\d+(?:\\.\\d+)?(?:e-?\\d+)?)|(?<!IS |NOT )\\bNULL\\b");

@@ -14,7 +14,10 @@ import java.util.stream.Stream;
 
 /** Runs statements on Quorate and on MySQL, and collects the differences between their outcomes. */
 final class ServerPair {
-    /** {@code versionChangeCount} is the number of queries whose rows differed as {@link Mysql9Changes} allows, and {@code uncheckedParameterCount} that of writes in which MySQL rejected a value only as a literal. */
+    /**
+     * {@code versionChangeCount} is the number of queries whose rows differed as {@link Mysql9Changes} allows, and
+     * {@code uncheckedParameterCount} that of writes in which MySQL rejected a value only as a literal.
+     */
     record Result(
             List<String> differences,
             int comparedCount,
@@ -136,7 +139,9 @@ final class ServerPair {
         return actual;
     }
 
-    /** MySQL stores some invalid values if they are parameters. Quorate must then give MySQL's error for the literals. */
+    /**
+     * MySQL stores some invalid values if they are parameters. Quorate must then give MySQL's error for the literals.
+     */
     private Outcome executeRejectedWrite(String sql, Outcome actual) {
         Outcome.executeStatement(mysql, "BEGIN");
         Outcome expected = executeStatement(mysql, sql, true);
@@ -173,7 +178,10 @@ final class ServerPair {
                 : sql;
     }
 
-    /** The literals of a select list stay: MySQL derives the type of a placeholder there from its context, not its value. */
+    /**
+     * The literals of a select list stay: MySQL derives the type of a placeholder there from its context, not its
+     * value.
+     */
     private static Outcome executeStatement(Connection connection, String sql, boolean prepared) {
         if (!prepared) {
             return Outcome.executeStatement(connection, sql);

@@ -17,8 +17,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Opens real files, and fails from a chosen operation on. A power loss drops any subset of the sectors and the new files
- * that were not fsynced. As on Linux, the sectors of a failed fsync stay in the page cache and no later fsync writes them.
+ * Opens real files, and fails from a chosen operation on. A power loss drops any subset of the sectors and the new
+ * files that were not fsynced. As on Linux, the sectors of a failed fsync stay in the page cache and no later fsync
+ * writes them.
  */
 final class FaultyDisk implements FileOpener {
     private static final int SECTOR_BYTES = 512;

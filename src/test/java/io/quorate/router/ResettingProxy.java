@@ -63,7 +63,10 @@ final class ResettingProxy implements AutoCloseable {
         return List.copyOf(proxiedNodes.values());
     }
 
-    /** Resets a connection just after a matching request has been delivered, or instead of delivering a matching response. */
+    /**
+     * Resets a connection just after a matching request has been delivered, or instead of delivering a matching
+     * response.
+     */
     void setResetCondition(Predicate<RelayMessage> condition) {
         resetCondition = condition;
     }

@@ -37,7 +37,9 @@ final class MigrationClient {
     private final Duration timeout;
     private final Consumer<String> warningPrinter;
     private final Set<String> printedWarnings = ConcurrentHashMap.newKeySet();
-    /** The groups of an id known to be a rollout do not show its overall state, so only a coordinator may answer for it. */
+    /**
+     * The groups of an id known to be a rollout do not show its overall state, so only a coordinator may answer for it.
+     */
     private boolean rollout;
 
     MigrationClient(ClusterConfig cluster, ClusterClient client, Duration timeout, Consumer<String> warningPrinter) {

@@ -14,7 +14,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** A command that changes the drain markers of the nodes that {@code --zone}, {@code --host} or {@code --node} selects. */
+/**
+ * A command that changes the drain markers of the nodes that {@code --zone}, {@code --host} or {@code --node} selects.
+ */
 abstract class NodeSelectionCommand extends ClusterCommand {
     record Result(List<String> nodes, List<String> unreachableNodes) {}
 

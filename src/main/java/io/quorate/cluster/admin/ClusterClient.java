@@ -107,7 +107,10 @@ public final class ClusterClient implements AutoCloseable {
                         .toList();
     }
 
-    /** Returns the primary of {@code group}, or refuses if there is none by {@code deadline} or no majority is reachable. */
+    /**
+     * Returns the primary of {@code group}, or refuses if there is none by {@code deadline} or no majority is
+     * reachable.
+     */
     public GroupMember waitForPrimary(GroupConfig group, Deadline deadline) {
         Deadline majorityDeadline = Deadline.after(NO_MAJORITY_TIMEOUT);
         while (true) {
@@ -129,7 +132,9 @@ public final class ClusterClient implements AutoCloseable {
         }
     }
 
-    /** Calls the primary of {@code group}, following failovers for as long as the request has certainly had no effect. */
+    /**
+     * Calls the primary of {@code group}, following failovers for as long as the request has certainly had no effect.
+     */
     public <Q, R> R callPrimary(GroupConfig group, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
         Deadline deadline = Deadline.after(timeout);
         while (true) {

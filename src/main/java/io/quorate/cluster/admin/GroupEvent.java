@@ -19,7 +19,9 @@ public record GroupEvent(
         String cause,
         @Nullable Long durationMillis,
         @Nullable Long epoch) {
-    /** Equal for all reports of one event. {@code position} is the epoch of a promotion, and otherwise the log index. */
+    /**
+     * Equal for all reports of one event. {@code position} is the epoch of a promotion, and otherwise the log index.
+     */
     public record Key(Type type, long position) {}
 
     public Key getKey() {

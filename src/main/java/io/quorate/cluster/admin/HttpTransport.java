@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Blocking HTTP/1.1 connections to the processes of a cluster, with TLS unless the address is loopback. Thread-safe.
  *
- * <p>Connecting and sending are separate steps, so that the caller knows whether a failed request can have been delivered.
+ * <p>Connecting and sending are separate steps, so that the caller knows whether a failed request can have been
+ * delivered.
  */
 final class HttpTransport implements AutoCloseable {
     private static final int MAX_RESPONSE_BYTES = 64 << 20;

@@ -42,7 +42,9 @@ public final class NodeApi {
 
     private NodeApi() {}
 
-    /** Limits the disk space that the node's migrations see; a negative value means that the log's reserve is in use. */
+    /**
+     * Limits the disk space that the node's migrations see; a negative value means that the log's reserve is in use.
+     */
     public record LimitDiskRequest(long availableBytes) {}
 
     public record ResetResult(int connectionCount) {}

@@ -11,7 +11,10 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
-/** Gauges that are computed from the same subjects, which are read once in each scrape. Add all gauges before registering the set. */
+/**
+ * Gauges that are computed from the same subjects, which are read once in each scrape. Add all gauges before
+ * registering the set.
+ */
 public final class GaugeSet<T> implements MultiCollector {
     private record Definition<S>(String name, String help, ToDoubleFunction<S> getValue) {}
 

@@ -75,8 +75,8 @@ public final class HttpRoutes {
     }
 
     /**
-     * Adds a GET route for browsers, which sign in with {@code password}. Endpoints never accept this scheme, so another site
-     * cannot use a browser's cached credentials to change anything.
+     * Adds a GET route for browsers, which sign in with {@code password}. Endpoints never accept this scheme, so
+     * another site cannot use a browser's cached credentials to change anything.
      */
     public void addProtectedPage(String path, String password, Function<WebRequest, WebResponse> handler) {
         String basic = Base64.getEncoder().encodeToString((Credentials.ADMIN_USER + ":" + password).getBytes(UTF_8));

@@ -26,7 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** The processes of a cluster whose files are all in one directory. Thread-safe. Closing it leaves the processes running. */
+/**
+ * The processes of a cluster whose files are all in one directory. Thread-safe. Closing it leaves the processes
+ * running.
+ */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int START_CONCURRENCY =

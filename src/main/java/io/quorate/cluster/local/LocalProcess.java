@@ -193,7 +193,10 @@ public final class LocalProcess {
         return Deadline.after(timeout).waitUntil(() -> hasExited(handle), POLL_INTERVAL);
     }
 
-    /** An orphan stays a zombie in a container without an init process. It holds no resources once its last thread has ended. */
+    /**
+     * An orphan stays a zombie in a container without an init process. It holds no resources once its last thread has
+     * ended.
+     */
     private static boolean hasExited(ProcessHandle handle) {
         String status = readProcessStatus(handle);
         return !handle.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));

@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The shape of a local cluster: groups {@code g1...} of five nodes in three zones, routers {@code r1...} and coordinators {@code c1...}. */
+/**
+ * The shape of a local cluster: groups {@code g1...} of five nodes in three zones, routers {@code r1...} and
+ * coordinators {@code c1...}.
+ */
 public record LocalTopology(
         int groupCount, int routerCount, int coordinatorCount, MemoryProfile memoryProfile, PortLayout ports) {
     private static final List<String> ZONES = List.of("a", "b", "c");

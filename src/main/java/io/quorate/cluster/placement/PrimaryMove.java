@@ -14,7 +14,10 @@ import java.util.function.Consumer;
 public record PrimaryMove(String group, GroupMember source, GroupMember target) {
     private static final int MAX_CONCURRENT_MOVES = 16;
 
-    /** Executes {@code moves} in parallel. A failed one is passed to {@code failureHandler} and does not stop the others. */
+    /**
+     * Executes {@code moves} in parallel. A failed one is passed to {@code failureHandler} and does not stop the
+     * others.
+     */
     public static void executeAll(
             List<PrimaryMove> moves,
             AdminClient client,

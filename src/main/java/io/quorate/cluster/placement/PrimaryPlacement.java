@@ -28,7 +28,8 @@ public final class PrimaryPlacement {
 
     /**
      * Returns moves that take the primary role off drained nodes, then moves of {@code rebalanceable} groups that each
-     * reduce the difference between the primary counts of two zones, or of two hosts without increasing that of their zones.
+     * reduce the difference between the primary counts of two zones, or of two hosts without increasing that of their
+     * zones.
      */
     public static List<PrimaryMove> planMoves(List<GroupView> groups, Predicate<GroupView> rebalanceable) {
         PrimaryPlacement placement = new PrimaryPlacement(groups);

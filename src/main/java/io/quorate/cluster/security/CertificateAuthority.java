@@ -67,7 +67,9 @@ public final class CertificateAuthority {
         this.privateKey = privateKey;
     }
 
-    /** Creates the authority that signs future certificates, and adds it to the authorities that are already trusted. */
+    /**
+     * Creates the authority that signs future certificates, and adds it to the authorities that are already trusted.
+     */
     public static void create(Credentials credentials) {
         try {
             KeyPair keyPair = generateKeyPair("RSA", new RSAKeyGenParameterSpec(3072, RSAKeyGenParameterSpec.F4));

@@ -42,7 +42,9 @@ record Outage(String subject, List<GroupView> groups, List<NodeView> nodes) {
                 .toList();
     }
 
-    /** Returns whether {@link #toProblem} already reports {@code problem}. It never covers a group that refuses writes. */
+    /**
+     * Returns whether {@link #toProblem} already reports {@code problem}. It never covers a group that refuses writes.
+     */
     boolean covers(Problem problem) {
         return problem.node() != null
                 ? nodes.stream().anyMatch(node -> node.id().equals(problem.node()))

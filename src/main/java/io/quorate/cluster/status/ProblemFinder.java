@@ -93,7 +93,9 @@ final class ProblemFinder {
         }
     }
 
-    /** Mentions recovery in the description only, so that a script that runs every problem's command cannot lose data. */
+    /**
+     * Mentions recovery in the description only, so that a script that runs every problem's command cannot lose data.
+     */
     private String describeLastResort() {
         return view.listStatuses().stream()
                 .filter(status -> status.trust() != Trust.STALE)

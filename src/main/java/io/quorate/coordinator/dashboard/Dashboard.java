@@ -31,7 +31,10 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the dashboard's files and its data. The groups are asked for events and migrations only while a browser is watching. */
+/**
+ * Serves the dashboard's files and its data. The groups are asked for events and migrations only while a browser is
+ * watching.
+ */
 public final class Dashboard {
     private static final Duration HISTORY_REFRESH_INTERVAL = Duration.ofSeconds(1);
     private static final Duration HISTORY_EXPIRY = Duration.ofSeconds(15);

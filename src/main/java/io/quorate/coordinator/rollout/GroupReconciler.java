@@ -13,8 +13,8 @@ import java.util.List;
 /**
  * Sends one admitted group the requests that make its migration match its task.
  *
- * <p>Every request is idempotent or is tied to the task's attempt, so duplicates from another coordinator cannot start a
- * migration twice or cancel a later attempt. A late pause or throttle is corrected in the next round.
+ * <p>Every request is idempotent or is tied to the task's attempt, so duplicates from another coordinator cannot start
+ * a migration twice or cancel a later attempt. A late pause or throttle is corrected in the next round.
  */
 record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task) {
     sealed interface Result {}

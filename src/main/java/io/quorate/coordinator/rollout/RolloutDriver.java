@@ -11,7 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Advances rollouts in rounds: reconcile the admitted groups, then record their outcomes and new admissions in one
- * compare-and-set. Coordinators elect no leader: of two concurrent rounds, one update fails and is recomputed. Thread-safe.
+ * compare-and-set. Coordinators elect no leader: of two concurrent rounds, one update fails and is recomputed.
+ * Thread-safe.
  */
 final class RolloutDriver {
     private final RolloutStore store;

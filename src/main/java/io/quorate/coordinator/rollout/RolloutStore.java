@@ -12,6 +12,9 @@ public interface RolloutStore {
     /** Returns at most {@code limit} rollouts, newest first. */
     List<Rollout> listNewestRollouts(int limit);
 
-    /** Stores {@code rollout} if the stored revision is the previous one, or absent for revision 1; returns whether it did. */
+    /**
+     * Stores {@code rollout} if the stored revision is the previous one, or absent for revision 1; returns whether it
+     * did.
+     */
     boolean compareAndSet(Rollout rollout);
 }

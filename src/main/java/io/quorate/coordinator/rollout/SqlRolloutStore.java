@@ -79,7 +79,10 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
         return selectRollouts("ORDER BY created_at_millis DESC LIMIT ?", limit);
     }
 
-    /** After a lost reply, the repeated statement finds its own revision and returns false; callers then read the row again. */
+    /**
+     * After a lost reply, the repeated statement finds its own revision and returns false; callers then read the row
+     * again.
+     */
     @Override
     public boolean compareAndSet(Rollout rollout) {
         byte[] document = Json.MAPPER.writeValueAsBytes(rollout);

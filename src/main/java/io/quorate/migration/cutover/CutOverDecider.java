@@ -24,7 +24,9 @@ public final class CutOverDecider {
     static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(1);
     /** The cut-over does not wait to spare a node a shorter block of its apply than this. */
     static final Duration TOLERATED_APPLY_BLOCK = Duration.ofMillis(100);
-    /** A switchover closes client connections, so the primary must both be and stay this far behind a ready majority. */
+    /**
+     * A switchover closes client connections, so the primary must both be and stay this far behind a ready majority.
+     */
     static final Duration SWITCHOVER_THRESHOLD = Duration.ofSeconds(15);
 
     /** The least time for which failed builds wait for a silent voter. It covers the restart of a process. */
@@ -90,8 +92,8 @@ public final class CutOverDecider {
     }
 
     /**
-     * Returns null unless builds have failed and the other reporting voters are no majority. The wait for a silent voter
-     * is proportional to the work that a rollback discards.
+     * Returns null unless builds have failed and the other reporting voters are no majority. The wait for a silent
+     * voter is proportional to the work that a rollback discards.
      */
     private @Nullable Decision decideForFailedBuilds(
             List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Gives the builds of one node the worker time that its foreground latencies leave free. Thread-safe.
  *
  * <p>The budget, in workers that may run at once, grows while every signal stays near its value from before the
- * builds, and shrinks otherwise. It has a floor, so that a build always finishes. Every node's build affects the write latency but only the primary can measure it, so the primary shares its readings.
+ * builds, and shrinks otherwise. It has a floor, so that a build always finishes. Every node's build affects the write
+ * latency but only the primary can measure it, so the primary shares its readings.
  */
 public final class Pacer {
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);

@@ -8,7 +8,10 @@ final class RateLimiter {
 
     private long availableNanos = System.nanoTime();
 
-    /** Reserves {@code costNanos} and returns the nanoseconds to sleep. Sleeps are few and long, because the scheduler tends to wake a thread on a processor that is busy. */
+    /**
+     * Reserves {@code costNanos} and returns the nanoseconds to sleep. Sleeps are few and long, because the scheduler
+     * tends to wake a thread on a processor that is busy.
+     */
     synchronized long reserve(long costNanos, long nowNanos) {
         long delayNanos = Math.max(availableNanos - nowNanos, -BURST_NANOS) + costNanos;
         availableNanos = nowNanos + delayNanos;

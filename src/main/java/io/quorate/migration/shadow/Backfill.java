@@ -120,7 +120,9 @@ final class Backfill {
         idleBuffers.add(buffers);
     }
 
-    /** Copies rows until the segment is full, appends their count to {@code result}, and returns whether none remain. */
+    /**
+     * Copies rows until the segment is full, appends their count to {@code result}, and returns whether none remain.
+     */
     private boolean copyRows(
             EntryCursor source, TableFileWriter rowWriter, SortBuffer[] buffers, WorkMeter meter, ByteWriter result)
             throws IOException {

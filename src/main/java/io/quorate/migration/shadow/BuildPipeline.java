@@ -20,7 +20,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
-/** Takes one attempt through its phases on the calling thread. After a restart, each phase skips its completed tasks. */
+/**
+ * Takes one attempt through its phases on the calling thread. After a restart, each phase skips its completed tasks.
+ */
 final class BuildPipeline implements AutoCloseable {
     private static final long CONFLICT_POLL_NANOS = MILLISECONDS.toNanos(20);
     private static final int CONFLICTS_PER_CHECK = 50;
@@ -70,7 +72,9 @@ final class BuildPipeline implements AutoCloseable {
         flushExecutor.close();
     }
 
-    /** Compactions would compete with the build to rewrite the source, which is about to be dropped, or the new files. */
+    /**
+     * Compactions would compete with the build to rewrite the source, which is about to be dropped, or the new files.
+     */
     private List<Keyspace> listDeferredKeyspaces() {
         if (context.keyspaces().source().estimateBytes() <= MIN_BYTES_TO_DEFER_COMPACTIONS) {
             return List.of();

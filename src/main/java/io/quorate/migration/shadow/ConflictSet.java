@@ -73,7 +73,9 @@ final class ConflictSet {
         }
     }
 
-    /** Checks up to {@code checkLimit} confirmed suspects again, and returns the first {@code resultLimit} conflicts. */
+    /**
+     * Checks up to {@code checkLimit} confirmed suspects again, and returns the first {@code resultLimit} conflicts.
+     */
     List<Conflict> recheckConflicts(int checkLimit, int resultLimit, Batch batch) {
         List<Conflict> conflicts = new ArrayList<>();
         try (ReadView view = store.openReadView()) {

@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Builds the shadow table of one migration on this node, in the background, and keeps it equal to the converted source
- * until the cut-over. A build resumes after a restart. A build that fails is discarded and repeated once, and again for as long as a committed cut-over waits for it.
+ * until the cut-over. A build resumes after a restart. A build that fails is discarded and repeated once, and again for
+ * as long as a committed cut-over waits for it.
  *
  * <p>Methods are for the apply thread unless they say otherwise.
  */
@@ -97,7 +98,9 @@ public final class ShadowBuilder implements AutoCloseable {
         return progress.createReport(current == null ? null : current.capture(), failure);
     }
 
-    /** Returns whether the shadow table is verified and has no conflict at the applied index. The batch must be written. */
+    /**
+     * Returns whether the shadow table is verified and has no conflict at the applied index. The batch must be written.
+     */
     public boolean confirmReady() {
         Attempt current = attempt;
         return current != null

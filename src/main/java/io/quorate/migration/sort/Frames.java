@@ -36,7 +36,9 @@ public final class Frames {
         return ByteBuffer.wrap(frame.array(), 0, frame.length());
     }
 
-    /** Reads the frame at {@code position} into {@code frame}, with eight spare bytes after it, and returns its payload. */
+    /**
+     * Reads the frame at {@code position} into {@code frame}, with eight spare bytes after it, and returns its payload.
+     */
     public static ByteReader readFrame(FileChannel channel, long position, ByteWriter frame) throws IOException {
         startFrame(frame);
         readFully(channel, position, ByteBuffer.wrap(frame.array(), 0, HEADER_BYTES));

@@ -32,8 +32,9 @@ public final class KeyPrefix {
     }
 
     /**
-     * Replaces the previous key and value in {@code entry} with the next ones of {@code source}, and returns the key length.
-     * The source holds the lengths of the shared key prefix, the key suffix and the value, then the suffix and the value.
+     * Replaces the previous key and value in {@code entry} with the next ones of {@code source}, and returns the key
+     * length. The source holds the lengths of the shared key prefix, the key suffix and the value, then the suffix and
+     * the value.
      */
     public static int readPrefixCompressedEntry(ByteReader source, ByteWriter entry) {
         entry.truncate(source.readVarInt());

@@ -11,7 +11,9 @@ public final class MergingCursor extends EntryCursor {
     private final boolean[] exhausted;
     /** The first eight key bytes of each source, with the sign bit inverted for signed comparison. */
     private final long[] prefixes;
-    /** Node {@code n} has children {@code 2n} and {@code 2n + 1}; source {@code s} is node {@code sources.length + s}. */
+    /**
+     * Node {@code n} has children {@code 2n} and {@code 2n + 1}; source {@code s} is node {@code sources.length + s}.
+     */
     private final int[] losers;
 
     private int winner = NOT_STARTED;

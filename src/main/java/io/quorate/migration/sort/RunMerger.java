@@ -17,8 +17,8 @@ import java.util.stream.Gatherers;
 /**
  * Merges sorted runs in parallel key ranges.
  *
- * <p>If one task cannot read all runs, the keys are divided into large ranges first. In each of those in turn, groups of
- * runs are combined into intermediate runs, which are merged in the same way and then deleted. Neither the size of a
+ * <p>If one task cannot read all runs, the keys are divided into large ranges first. In each of those in turn, groups
+ * of runs are combined into intermediate runs, which are merged in the same way and then deleted. Neither the size of a
  * task nor the share of the data in intermediate runs therefore grows with the table (journal/large-tables.md).
  */
 public final class RunMerger {
@@ -54,8 +54,8 @@ public final class RunMerger {
     }
 
     /**
-     * Submits {@code job} for each partition of {@code runs}, and returns the results in key order. Entries with equal keys
-     * are in one partition. Blocks while intermediate runs exist, so a worker must not call it.
+     * Submits {@code job} for each partition of {@code runs}, and returns the results in key order. Entries with equal
+     * keys are in one partition. Blocks while intermediate runs exist, so a worker must not call it.
      */
     public <T> List<CompletableFuture<T>> submitMerge(
             String name, List<SortedRun> runs, MergeLimits limits, PartitionJob<T> job) throws IOException {

@@ -118,7 +118,9 @@ public final class SortBuffer implements EntrySink {
         }
     }
 
-    /** Stores the key bytes at {@code depth} in {@code order}, and returns whether any key is longer than {@code depth}. */
+    /**
+     * Stores the key bytes at {@code depth} in {@code order}, and returns whether any key is longer than {@code depth}.
+     */
     private boolean loadDigits(int start, int end, int depth) {
         byte[] array = data.array();
         int maxKeyLength = 0;

@@ -11,7 +11,9 @@ final class BlockCompressor {
     private final ByteWriter compressed = new ByteWriter();
     private int blocksToSkip;
 
-    /** Replaces the bytes of {@code buffer} from {@code blockStart} on, or leaves them. Returns the compression type. */
+    /**
+     * Replaces the bytes of {@code buffer} from {@code blockStart} on, or leaves them. Returns the compression type.
+     */
     int compressBlock(ByteWriter buffer, int blockStart) {
         if (blocksToSkip > 0) {
             blocksToSkip--;

@@ -29,7 +29,10 @@ public final class FlushedFiles {
         }
     }
 
-    /** Opens a cursor. If a compaction has replaced one of the files, this method can throw {@link java.nio.file.NoSuchFileException}, and the cursor {@link java.io.EOFException}. */
+    /**
+     * Opens a cursor. If a compaction has replaced one of the files, this method can throw
+     * {@link java.nio.file.NoSuchFileException}, and the cursor {@link java.io.EOFException}.
+     */
     public EntryCursor openCursor(KeyRange range) throws IOException {
         List<LevelCursor> cursors = new ArrayList<>();
         try {

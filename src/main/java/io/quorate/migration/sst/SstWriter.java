@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Writes one or more entries, in key order, as a table file that RocksDB can ingest. Of equal keys it keeps the first. */
+/**
+ * Writes one or more entries, in key order, as a table file that RocksDB can ingest. Of equal keys it keeps the first.
+ */
 public final class SstWriter implements Closeable {
     private static final int FORMAT_VERSION = 5;
     private static final int BLOCK_BYTES = 4000;

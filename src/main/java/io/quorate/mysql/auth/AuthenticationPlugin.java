@@ -32,8 +32,8 @@ public enum AuthenticationPlugin {
     }
 
     /**
-     * Returns the challenge of {@code user}, whose suffix {@code @GROUP} is ignored. It is the same on every connection,
-     * which lets {@link PasswordHash} store a salted hash of the answer (journal/client-authentication.md).
+     * Returns the challenge of {@code user}, whose suffix {@code @GROUP} is ignored. It is the same on every
+     * connection, which lets {@link PasswordHash} store a salted hash of the answer (journal/client-authentication.md).
      */
     public static byte[] computeChallenge(String user) {
         String accountName = user.split("@", 2)[0];

@@ -12,7 +12,8 @@ import io.quorate.schema.SqlException;
 /**
  * The content of a handshake response or of COM_CHANGE_USER.
  *
- * @param nonceResponse the answer to the greeting's nonce; empty in COM_CHANGE_USER, where clients answer different nonces
+ * @param nonceResponse the answer to the greeting's nonce; empty in COM_CHANGE_USER, where clients answer different
+ *     nonces
  * @param database the initial database, or empty
  */
 public record LoginRequest(

@@ -83,8 +83,8 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     /**
-     * Sends whole packets. Large ones close the connection if the client does not read them in time, or, with error 1041,
-     * if other clients' unread responses have used up the memory for them. Thread-safe.
+     * Sends whole packets. Large ones close the connection if the client does not read them in time, or, with error
+     * 1041, if other clients' unread responses have used up the memory for them. Thread-safe.
      */
     public ChannelFuture sendPackets(byte[] packets) {
         return sendBytes(packets, error -> {

@@ -5,7 +5,9 @@ import io.quorate.platform.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Whether this node is drained. The marker is a file, so that it survives the restart for which the node was drained. */
+/**
+ * Whether this node is drained. The marker is a file, so that it survives the restart for which the node was drained.
+ */
 public final class DrainMarker {
     private final Path file;
     private volatile boolean drained;

@@ -31,7 +31,10 @@ public final class GroupOperations {
         this.replica = replica;
     }
 
-    /** Returns if {@code operation} took effect or was unnecessary, and otherwise throws with the protocol's explanation. */
+    /**
+     * Returns if {@code operation} took effect or was unnecessary, and otherwise throws with the protocol's
+     * explanation.
+     */
     public static void waitForSuccess(
             String description, CompletableFuture<OperationResult> operation, Deadline deadline) {
         OperationResult timeout = new OperationResult(

@@ -3,7 +3,9 @@ package io.quorate.node.admin;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.cluster.admin.NodeStatus;
 
-/** The rates and latencies of this node's reads and writes. Recording is wait-free and may be called from any thread. */
+/**
+ * The rates and latencies of this node's reads and writes. Recording is wait-free and may be called from any thread.
+ */
 public final class TrafficMonitor {
     private final LatencyRecorder writes;
     private final LatencyRecorder reads;

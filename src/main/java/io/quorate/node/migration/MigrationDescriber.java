@@ -193,7 +193,9 @@ final class MigrationDescriber {
                 leftOut);
     }
 
-    /** Returns the value that a majority of {@code nodes} reaches or exceeds, where {@code order} puts the best first. */
+    /**
+     * Returns the value that a majority of {@code nodes} reaches or exceeds, where {@code order} puts the best first.
+     */
     private static Optional<Double> findMajorityValue(
             List<NodeProgress> nodes, Function<NodeProgress, @Nullable Double> property, Comparator<Double> order) {
         return nodes.stream()

@@ -65,7 +65,9 @@ public final class PeerNetwork {
         blockedPeers = Set.copyOf(peers);
     }
 
-    /** Answers each request of a {@link RequestChannel} to {@code service} on {@code executor}, which has one thread. */
+    /**
+     * Answers each request of a {@link RequestChannel} to {@code service} on {@code executor}, which has one thread.
+     */
     public void serveRequests(String service, Executor executor, BiFunction<NodeId, byte[], byte[]> handler) {
         addService(service, () -> new RequestServer(this, executor, handler));
     }

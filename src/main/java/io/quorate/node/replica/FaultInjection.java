@@ -10,8 +10,8 @@ public interface FaultInjection {
     void setApplyDelay(Duration delay);
 
     /**
-     * Discards the bulk transfers of {@code peers} and their messages of at least {@code minMessageBytes}, and leaves the
-     * replication connections open. An empty set clears the fault.
+     * Discards the bulk transfers of {@code peers} and their messages of at least {@code minMessageBytes}, and leaves
+     * the replication connections open. An empty set clears the fault.
      */
     void setBlockedPeers(Set<NodeId> peers, int minMessageBytes);
 }

@@ -26,7 +26,9 @@ final class LogRetention {
         this.trimmer = trimmer;
     }
 
-    /** Gives up applied entries that cannot be read, so that a peer that needs them installs a snapshot. Thread-safe. */
+    /**
+     * Gives up applied entries that cannot be read, so that a peer that needs them installs a snapshot. Thread-safe.
+     */
     void discardUnreadableEntries(long lastIndex, Exception cause) {
         if (lastIndex > store.getAppliedIndex()) {
             throw OperationException.ofFailure("cannot read the log, which a restart repairs from peers", cause);

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs role changes, and records each promotion that this node sees in the event history. Runs on the replication thread. */
+/**
+ * Logs role changes, and records each promotion that this node sees in the event history. Runs on the replication
+ * thread.
+ */
 final class PromotionRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(PromotionRecorder.class);
 

@@ -34,7 +34,10 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Connects the I/O-free protocol to the log, the peers and the apply thread. Its state is confined to the replication thread. */
+/**
+ * Connects the I/O-free protocol to the log, the peers and the apply thread. Its state is confined to the replication
+ * thread.
+ */
 public final class ReplicationDriver implements AutoCloseable {
     /** The components that a driver uses and does not own. {@code failureHandler} stops the node. */
     public record Dependencies(

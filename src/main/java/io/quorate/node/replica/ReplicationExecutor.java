@@ -79,7 +79,10 @@ final class ReplicationExecutor implements Executor {
         }
     }
 
-    /** Returns whether a pause of the process or host has recently delayed a poll. Must be called on the replication thread. */
+    /**
+     * Returns whether a pause of the process or host has recently delayed a poll. Must be called on the replication
+     * thread.
+     */
     boolean hasStalledRecently() {
         return System.nanoTime() - lastStallNanos < RECENT_STALL_NANOS;
     }

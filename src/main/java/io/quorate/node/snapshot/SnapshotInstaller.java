@@ -26,7 +26,9 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Downloads and installs a snapshot in the background, trying one peer after another until it succeeds. Thread-safe. */
+/**
+ * Downloads and installs a snapshot in the background, trying one peer after another until it succeeds. Thread-safe.
+ */
 public final class SnapshotInstaller implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotInstaller.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);

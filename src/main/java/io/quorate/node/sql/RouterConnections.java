@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Authenticates the connections of routers, and serves each of their streams with a {@link RouterStream}. Thread-safe. */
+/**
+ * Authenticates the connections of routers, and serves each of their streams with a {@link RouterStream}. Thread-safe.
+ */
 final class RouterConnections implements LoginHandler {
     private final ListenerContext context;
     private final NodeStatePublisher publisher;

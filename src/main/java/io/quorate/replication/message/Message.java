@@ -13,7 +13,9 @@ public sealed interface Message {
     /** A message that only the primary of the envelope's epoch sends. */
     sealed interface FromPrimary extends Message {}
 
-    /** Carries the entries after {@code previous}, or none. A new {@code round} is answered without waiting for fsync. */
+    /**
+     * Carries the entries after {@code previous}, or none. A new {@code round} is answered without waiting for fsync.
+     */
     record Append(long round, LogPosition previous, List<LogEntry> entries, long commitIndex) implements FromPrimary {}
 
     /** Restarts the log of a replica that needs trimmed entries at the committed position {@code base}. */

@@ -39,7 +39,9 @@ final class PromotionWaiters {
         });
     }
 
-    /** {@code hasPrimary} may be outdated: a primary that is cut off from its majority steps down after two timeouts. */
+    /**
+     * {@code hasPrimary} may be outdated: a primary that is cut off from its majority steps down after two timeouts.
+     */
     void waitForFailover(boolean hasPrimary, Consumer<OperationResult> callback) {
         long requestEpoch = node.getEpoch();
         long requestMillis = node.nowMillis;

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 sealed interface FieldConversion {
     int MAX_LONG_DIGITS = 18;
 
-    /** Appends the converted form of the field at {@code offset}, which is not NULL, or appends nothing and returns false. */
+    /**
+     * Appends the converted form of the field at {@code offset}, which is not NULL, or appends nothing and returns
+     * false.
+     */
     boolean tryConvert(byte[] row, int offset, ByteWriter output);
 
     static Optional<FieldConversion> findFor(ColumnType source, ColumnType target) {

@@ -93,8 +93,8 @@ public final class KeyPart {
     }
 
     /**
-     * Returns {@code precedingParts} followed by each part that a string equal to {@code value} can have if this part is
-     * not {@linkplain #isMonotonic monotonic}: one for each number of leading weights.
+     * Returns {@code precedingParts} followed by each part that a string equal to {@code value} can have if this part
+     * is not {@linkplain #isMonotonic monotonic}: one for each number of leading weights.
      */
     public Stream<byte[]> streamPossibleKeys(byte[] precedingParts, Text value) {
         CollationKeys keys = requireNonNull(collationKeys);

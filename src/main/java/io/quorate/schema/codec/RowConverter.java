@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Converts encoded rows from one layout of a table to another. The result depends only on the constructor's arguments
  * and the row. Not thread-safe.
  *
- * <p>Consecutive fields that stay valid are copied as one run of bytes. A changed field takes a {@link FieldConversion} if one applies, and otherwise is decoded for {@link ColumnConversion}.
+ * <p>Consecutive fields that stay valid are copied as one run of bytes. A changed field takes a {@link FieldConversion}
+ * if one applies, and otherwise is decoded for {@link ColumnConversion}.
  */
 public final class RowConverter {
     private sealed interface Step {}

@@ -3,8 +3,8 @@ package io.quorate.schema.collation;
 import io.quorate.schema.ByteWriter;
 
 /**
- * Keys in byte order, without padding. The three lowest byte values are escaped, as is a first byte of 0xFE or 0xFF, and
- * a terminator is appended.
+ * Keys in byte order, without padding. The three lowest byte values are escaped, as is a first byte of 0xFE or 0xFF,
+ * and a terminator is appended.
  */
 final class BytewiseKeys extends CollationKeys {
     private static final int TERMINATOR = 1;

@@ -33,7 +33,10 @@ final class WeightedKeys extends CollationKeys {
     /** The code of each UTF-8 byte that is a whole character with one context-free code, otherwise 0. */
     private final byte[] asciiCodes = new byte[256];
 
-    /** The {@linkplain #findCode code} of each character of up to two UTF-8 bytes that has one context-free code, otherwise 0. */
+    /**
+     * The {@linkplain #findCode code} of each character of up to two UTF-8 bytes that has one context-free code,
+     * otherwise 0.
+     */
     private final int[] characterCodes = new int[TWO_BYTE_LIMIT];
 
     WeightedKeys(WeightTable table, boolean padSpace) {

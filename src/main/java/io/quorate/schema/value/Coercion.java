@@ -28,7 +28,10 @@ public final class Coercion {
     /** The strings without any time field that MySQL stores as 00:00:00 without a warning. */
     private static final Pattern EMPTY_TIME = Pattern.compile("\\s*+-?(\\.|[eE][-+]?\\d.*)?\\s*+");
 
-    /** Invalid times for some of which MySQL also stores 00:00:00: an exponent after a number, or a number above 32 bits. */
+    /**
+     * Invalid times for some of which MySQL also stores 00:00:00: an exponent after a number, or a number above 32
+     * bits.
+     */
     private static final Pattern UNCHECKED_TIME =
             Pattern.compile("(?s)\\s*+-?([\\d.:\\s]++[eE][-+]?\\d.*|\\d{10,11}+(\\D.*)?)");
 

@@ -79,7 +79,9 @@ public final class Temporals {
         return parts.matches() && !Objects.equals(parseDateTime(parts.group(1)), parseDateTimeInZone(text, zone));
     }
 
-    /** Parses a delimited date with an optional time that letters follow, or returns null if {@code text} is not one. */
+    /**
+     * Parses a delimited date with an optional time that letters follow, or returns null if {@code text} is not one.
+     */
     public static @Nullable LocalDateTime parseDateTimeBeforeLetters(String text) {
         Matcher fields = DATE_TIME_BEFORE_LETTERS.matcher(text.strip());
         return fields.matches() ? buildDateTime(fields) : null;
@@ -108,7 +110,9 @@ public final class Temporals {
         }
     }
 
-    /** Returns a temporal value as the number YYYYMMDD, hhmmss or YYYYMMDDhhmmss with {@code scale} fractional digits. */
+    /**
+     * Returns a temporal value as the number YYYYMMDD, hhmmss or YYYYMMDDhhmmss with {@code scale} fractional digits.
+     */
     public static BigDecimal toNumber(Object value, int scale, ZoneId zone) {
         String text = ValueFormat.format(value, scale, zone);
         return new BigDecimal(text.charAt(0)

@@ -56,7 +56,9 @@ public final class Utf8 {
         return codePoint < 0x10000 ? 3 : 4;
     }
 
-    /** Returns the size of the first {@code characterCount} characters of a string, or {@code length} if it has fewer. */
+    /**
+     * Returns the size of the first {@code characterCount} characters of a string, or {@code length} if it has fewer.
+     */
     public static int getPrefixSize(byte[] bytes, int offset, int length, int characterCount) {
         if (length <= characterCount || isAscii(bytes, offset, offset + characterCount)) {
             return Math.min(length, characterCount);

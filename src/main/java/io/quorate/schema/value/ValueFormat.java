@@ -39,7 +39,10 @@ public final class ValueFormat {
         };
     }
 
-    /** Converts {@code value} to a string operand. MySQL formats a floating-point number more briefly here than in a result. */
+    /**
+     * Converts {@code value} to a string operand. MySQL formats a floating-point number more briefly here than in a
+     * result.
+     */
     public static Text toText(Object value, int scale, ZoneId zone, boolean isColumnValue) {
         return switch (value) {
             case Float number -> Text.of(formatFloatingPoint(number, MAX_FLOAT_LENGTH));
@@ -96,7 +99,10 @@ public final class ValueFormat {
         return formatFloatingPoint(value, Integer.MAX_VALUE);
     }
 
-    /** Formats a {@code Float} with six digits, or a {@code Double} with as many as identify it and fit {@code maxLength}. */
+    /**
+     * Formats a {@code Float} with six digits, or a {@code Double} with as many as identify it and fit
+     * {@code maxLength}.
+     */
     static String formatFloatingPoint(Number number, int maxLength) {
         double value = number.doubleValue();
         if (value == 0) {

@@ -28,7 +28,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses an index by the shape of the predicate, and leaves the choices that depend on the data to {@link IndexProbe}. */
+/**
+ * Chooses an index by the shape of the predicate, and leaves the choices that depend on the data to {@link IndexProbe}.
+ */
 public final class AccessPlanner {
     private static final double ASSUMED_ROW_COUNT = 1_000_000;
     private static final double ASSUMED_LIMIT = 50;

@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses between indexes for the values of one execution. It reads their key ranges round-robin, without fetching rows,
- * and the index whose ranges end first wins. The cost is proportional to the size of the smallest.
+ * Chooses between indexes for the values of one execution. It reads their key ranges round-robin, without fetching
+ * rows, and the index whose ranges end first wins. The cost is proportional to the size of the smallest.
  */
 final class IndexProbe implements AutoCloseable {
     private final AccessPath path;

@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondition> bounds, boolean unique) {
     private static final int MAX_COMBINATION_COUNT = 100_000;
 
-    /** Limits the keys that are enumerated for a part that is not monotonic; their size is quadratic in their number. */
+    /**
+     * Limits the keys that are enumerated for a part that is not monotonic; their size is quadratic in their number.
+     */
     private static final int MAX_ENUMERATED_KEY_COUNT = 4096;
 
     private static final List<byte[]> EMPTY_PREFIX = List.<byte[]>of(new byte[0]);
@@ -164,7 +166,9 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
                 : new KeyRange(prefix, inclusive ? KeyCodec.getPrefixEnd(key) : key, false);
     }
 
-    /** The key of a string that starts with the pattern's fixed characters starts with their key, less its terminator. */
+    /**
+     * The key of a string that starts with the pattern's fixed characters starts with their key, less its terminator.
+     */
     private static KeyRange findPatternRange(byte[] prefix, KeyPart part, Object pattern) {
         String characters = new LikePattern(
                         Conversions.decodeString(pattern), '\\', part.getType().collation())

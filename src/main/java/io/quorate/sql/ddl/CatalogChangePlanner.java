@@ -18,7 +18,10 @@ import java.util.Set;
 
 /** Resolves one DDL statement against a catalog. Apply checks each change again, against the catalog of that moment. */
 final class CatalogChangePlanner {
-    /** The errors in a definition that MySQL can reduce to warnings outside strict mode, as for a default of '0000-00-00'. */
+    /**
+     * The errors in a definition that MySQL can reduce to warnings outside strict mode, as for a default of
+     * '0000-00-00'.
+     */
     private static final Set<ErrorCode> STRICT_MODE_ERRORS = Set.of(
             ErrorCode.INVALID_DEFAULT,
             ErrorCode.BLOB_CANNOT_HAVE_DEFAULT,

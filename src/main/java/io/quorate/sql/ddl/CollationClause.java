@@ -15,7 +15,9 @@ public record CollationClause(
     static final CollationClause NONE = new CollationClause(null, null, false);
     static final CollationClause BINARY_ATTRIBUTE = new CollationClause(null, null, true);
 
-    /** MySQL's character sets and the form of their collations' names, to tell an unsupported name from an unknown one. */
+    /**
+     * MySQL's character sets and the form of their collations' names, to tell an unsupported name from an unknown one.
+     */
     private static final String MYSQL_CHARACTER_SETS =
             "(?i)(armscii8|ascii|big5|cp\\d{3,4}|dec8|eucjpms|euckr|gb18030|gb2312|gbk|geostd8|greek|hebrew"
                     + "|hp8|keybcs2|koi8[ru]|latin[1257]|macce|macroman|sjis|swe7|tis620|ucs2|ujis|utf16(le)?|utf32|utf8(mb[34])?)";

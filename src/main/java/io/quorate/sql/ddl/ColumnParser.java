@@ -71,7 +71,9 @@ final class ColumnParser {
         name = DdlTokens.checkName(cursor.readIdentifier(), "column", ErrorCode.INVALID_COLUMN_NAME);
     }
 
-    /** Reads a column's name, type and attributes, and passes the constraints that they declare to {@code constraints}. */
+    /**
+     * Reads a column's name, type and attributes, and passes the constraints that they declare to {@code constraints}.
+     */
     static ColumnSpecification readColumn(TokenCursor cursor, Consumer<TableClause> constraints) {
         return new ColumnParser(cursor).readDefinition(constraints);
     }

@@ -47,7 +47,9 @@ public record TypeSpecification(TypeKind kind, long length, long scale, boolean 
         };
     }
 
-    /** Returns the type that holds as many characters under {@code collation} as the text or ENUM {@code column} does. */
+    /**
+     * Returns the type that holds as many characters under {@code collation} as the text or ENUM {@code column} does.
+     */
     static ColumnType convertType(Column column, Collation collation) {
         ColumnType type = column.type();
         long characterCount =

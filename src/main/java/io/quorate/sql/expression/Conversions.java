@@ -112,7 +112,10 @@ public final class Conversions {
                 : number.mapValue(type, (value, _) -> Numbers.toDecimal((Number) value));
     }
 
-    /** Converts to a {@code Long}, or a {@code BigInteger} of at most 64 bits: strings are truncated and numbers rounded. */
+    /**
+     * Converts to a {@code Long}, or a {@code BigInteger} of at most 64 bits: strings are truncated and numbers
+     * rounded.
+     */
     public static Expression toInteger(Expression operand) {
         if (isNumericString(operand)) {
             return operand.mapValue(ColumnType.BIGINT, Conversions::parseInteger)
@@ -194,7 +197,10 @@ public final class Conversions {
                 "implicit conversion of a string that is not valid in character set " + target.getSqlName());
     }
 
-    /** Like {@link #toStringOf}, but without checking that the characters exist in the character set of {@code collation}. */
+    /**
+     * Like {@link #toStringOf}, but without checking that the characters exist in the character set of
+     * {@code collation}.
+     */
     static Expression toUncheckedString(Expression operand, Collation collation) {
         ColumnType type = Types.createStringType(Types.getTextLength(operand.type()), collation);
         if (operand.getKind() == TypeKind.YEAR) {
@@ -331,7 +337,10 @@ public final class Conversions {
         return toStringOf(operand, operand.getKind().isBinary() ? Collation.BINARY : Collation.DEFAULT);
     }
 
-    /** Throws error 1235 if {@code operand} is a BIT or a YEAR, which MySQL does not treat as an integer in {@code role}. */
+    /**
+     * Throws error 1235 if {@code operand} is a BIT or a YEAR, which MySQL does not treat as an integer in
+     * {@code role}.
+     */
     public static void refuseBitOrYear(Expression operand, String role) {
         if (operand.getKind().isBitOrYear()) {
             throw SqlException.unsupported(

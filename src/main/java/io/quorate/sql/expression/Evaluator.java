@@ -38,7 +38,9 @@ public interface Evaluator {
         }
     }
 
-    /** Returns values that were converted from other types, whose original values MySQL would use in a numeric context. */
+    /**
+     * Returns values that were converted from other types, whose original values MySQL would use in a numeric context.
+     */
     record Converted(@Override Evaluator delegate) implements Delegating {}
 
     /** Selects among decimals; {@code output} shows the selected one with its own scale instead of the common one. */

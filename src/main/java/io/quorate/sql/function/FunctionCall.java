@@ -28,7 +28,10 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
     private static final Map<String, Integer> SUBJECT_INDEXES =
             Map.of("REPLACE", 0, "LPAD", 0, "RPAD", 0, "TRIM", 0, "SUBSTRING_INDEX", 0, "INSTR", 0, "LOCATE", 1);
 
-    /** Computes a SQL value, or a {@code Boolean}, {@code Integer}, {@code String} or {@code byte[]} that stands for one. */
+    /**
+     * Computes a SQL value, or a {@code Boolean}, {@code Integer}, {@code String} or {@code byte[]} that stands for
+     * one.
+     */
     @FunctionalInterface
     interface Body {
         @Nullable

@@ -112,7 +112,10 @@ final class Predicates {
         });
     }
 
-    /** Compares the operand with each candidate in the domain of that pair: by binary search if all are constant, and otherwise in order. */
+    /**
+     * Compares the operand with each candidate in the domain of that pair: by binary search if all are constant, and
+     * otherwise in order.
+     */
     private static Expression bindIn(FunctionCall call) {
         List<Expression> list = call.arguments().subList(1, call.arguments().size());
         boolean isConstantList = list.stream().allMatch(Expression::constant);

@@ -273,7 +273,9 @@ final class ExpressionTranslator {
         return RowComparisons.createMembership(operand, translateAll(candidates));
     }
 
-    /** Druid reads {@code a = b IN (c)} as {@code (a = b) IN (c)}; in MySQL, predicates bind tighter than comparisons. */
+    /**
+     * Druid reads {@code a = b IN (c)} as {@code (a = b) IN (c)}; in MySQL, predicates bind tighter than comparisons.
+     */
     private Node translatePredicate(SQLExpr operand, boolean negated, UnaryOperator<Node> predicateFactory) {
         if (operand instanceof SQLBinaryOpExpr comparison
                 && isComparison(comparison.getOperator())

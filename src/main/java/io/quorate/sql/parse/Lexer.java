@@ -68,7 +68,10 @@ final class Lexer {
         return position;
     }
 
-    /** Returns the SQL value of a NUMBER or STRING, the name of a QUOTED_IDENTIFIER, or the {@code Node} of a TYPED_LITERAL or VARIABLE. */
+    /**
+     * Returns the SQL value of a NUMBER or STRING, the name of a QUOTED_IDENTIFIER, or the {@code Node} of a
+     * TYPED_LITERAL or VARIABLE.
+     */
     Object getValue() {
         return requireNonNull(value);
     }

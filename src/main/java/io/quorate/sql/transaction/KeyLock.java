@@ -131,7 +131,10 @@ final class KeyLock {
         }
     }
 
-    /** Makes the holder's value the pending image of {@code commit}, unless that is null. Returns whether this object is retired. */
+    /**
+     * Makes the holder's value the pending image of {@code commit}, unless that is null. Returns whether this object is
+     * retired.
+     */
     synchronized boolean release(Transaction transaction, @Nullable CompletableFuture<@Nullable Void> commit) {
         if (commit != null) {
             pendingCommit = commit;

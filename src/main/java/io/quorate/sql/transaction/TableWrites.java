@@ -103,7 +103,9 @@ public final class TableWrites {
         control.awaitResult(transaction.drainDependencies());
     }
 
-    /** Inserts a row, or replaces {@code previous} with it. Returns the first conflict, in which case nothing changes. */
+    /**
+     * Inserts a row, or replaces {@code previous} with it. Returns the first conflict, in which case nothing changes.
+     */
     public @Nullable Conflict writeRow(@Nullable LockedRow previous, @Nullable Object[] values) {
         boolean samePrimaryKey =
                 previous != null && table.haveSameValues(TableLayout.PRIMARY, previous.getValues(), values);

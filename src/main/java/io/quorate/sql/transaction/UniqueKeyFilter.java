@@ -28,7 +28,10 @@ final class UniqueKeyFilter {
     /** Bounds the time for which the scan holds a snapshot. */
     private static final int KEYS_PER_VIEW = 10_000;
 
-    /** Without memory for more, a filter may have this many keys for each that it is sized for: about 17% false positives. */
+    /**
+     * Without memory for more, a filter may have this many keys for each that it is sized for: about 17% false
+     * positives.
+     */
     private static final double MAX_LOAD_FACTOR = 3;
 
     /** An overloaded filter is replaced only by one whose load factor is lower by this factor. */
@@ -119,7 +122,9 @@ final class UniqueKeyFilter {
         }
     }
 
-    /** Returns null, and keeps the present filter, unless there is memory for a useful filter of {@code keyCount} keys. */
+    /**
+     * Returns null, and keeps the present filter, unless there is memory for a useful filter of {@code keyCount} keys.
+     */
     private @Nullable BloomFilter publishEmptyFilter(long keyCount) {
         synchronized (owner) {
             long capacity = Math.min(2 * keyCount + MIN_CAPACITY, owner.computeFreeCapacity() + getCapacity());

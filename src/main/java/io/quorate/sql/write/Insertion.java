@@ -98,7 +98,10 @@ final class Insertion {
         return row;
     }
 
-    /** MySQL reports an omitted column without a default only after it has converted the row's values. A call such as UUID() is evaluated for each row. */
+    /**
+     * MySQL reports an omitted column without a default only after it has converted the row's values. A call such as
+     * UUID() is evaluated for each row.
+     */
     private void fillPerRowDefaults(@Nullable Object[] row) {
         for (int position : plan.omittedPositions()) {
             if (!table.getColumn(position).hasDefault()

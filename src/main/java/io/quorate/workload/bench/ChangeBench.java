@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** Applies kinds of change to one table in turn, under load, and compares the time of each with its dry run's estimate. */
+/**
+ * Applies kinds of change to one table in turn, under load, and compares the time of each with its dry run's estimate.
+ */
 public final class ChangeBench {
     private static final Duration DRY_RUN_TIMEOUT = Duration.ofHours(1);
 

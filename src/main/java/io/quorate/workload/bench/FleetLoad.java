@@ -20,8 +20,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
- * A skewed load on many groups at once, with the checks of each. It injects no fault and starts no migration; it expects
- * the change of its settings to be rolled out meanwhile, or not at all.
+ * A skewed load on many groups at once, with the checks of each. It injects no fault and starts no migration; it
+ * expects the change of its settings to be rolled out meanwhile, or not at all.
  */
 public final class FleetLoad {
 
@@ -85,7 +85,9 @@ public final class FleetLoad {
 
     private FleetLoad() {}
 
-    /** Loads every table, offers the load until {@code isFinished}, and verifies each group once its nodes are all up. */
+    /**
+     * Loads every table, offers the load until {@code isFinished}, and verifies each group once its nodes are all up.
+     */
     public static Result runLoad(List<GroupLoad> groups, BenchSettings settings, BooleanSupplier isFinished) {
         int concurrency = Runtime.getRuntime().availableProcessors();
         Queue<LoadedGroup> loadedGroups = new ConcurrentLinkedQueue<>();

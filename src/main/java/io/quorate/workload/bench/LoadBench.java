@@ -109,7 +109,9 @@ public final class LoadBench {
         this.stepLength = stepLength;
     }
 
-    /** Offers the load of {@code settings}; if {@code raised} is given, searches for the highest such rate from there. */
+    /**
+     * Offers the load of {@code settings}; if {@code raised} is given, searches for the highest such rate from there.
+     */
     public static Result measureLoad(
             TargetGroup group, BenchSettings settings, Duration stepLength, @Nullable RequestKind raised) {
         try (TableWorkload workload = settings.loadTable(group.getEndpoints())) {

@@ -20,8 +20,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Injects one fault into a healthy group and ends it. Wherever the fault leaves a sufficient set of nodes, the group must
- * acknowledge a write before the fault ends.
+ * Injects one fault into a healthy group and ends it. Wherever the fault leaves a sufficient set of nodes, the group
+ * must acknowledge a write before the fault ends.
  */
 final class FaultRound {
     private static final Duration MINORITY_DURATION = Duration.ofMillis(1500);

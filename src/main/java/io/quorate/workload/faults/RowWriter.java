@@ -65,7 +65,9 @@ record RowWriter(GroupEndpoints endpoints, ListKeys keys, HistoryRecorder record
         }
     }
 
-    /** Opens {@code rowCount} connections to the node, runs {@code fault}, and then sends one insert on each at once. */
+    /**
+     * Opens {@code rowCount} connections to the node, runs {@code fault}, and then sends one insert on each at once.
+     */
     void insertRowsAfterFault(String nodeId, int rowCount, Runnable fault) {
         SqlEndpoint node = endpoints.getNode(nodeId);
         List<SqlSession> sessions =

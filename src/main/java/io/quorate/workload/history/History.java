@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What clients sent and received. Each row of the table is a list, and each write appends a unique token to one or two
- * lists or deletes one, so the final lists give the order of all writes to a row and every read names the writes it saw.
+ * lists or deletes one, so the final lists give the order of all writes to a row and every read names the writes it
+ * saw.
  *
  * @param initialRowCount the rows 1 to {@code initialRowCount} existed, with empty lists, before the first write
  * @param migrations in the order in which they ended
@@ -53,7 +54,9 @@ public record History(
      */
     public record Read(String node, TimeRange time, boolean onPrimary, int generation, Map<Long, List<Long>> lists) {}
 
-    /** A read with an error; {@code unavailable} is true if the node was unreachable or said that it serves no reads. */
+    /**
+     * A read with an error; {@code unavailable} is true if the node was unreachable or said that it serves no reads.
+     */
     public record FailedRead(String node, TimeRange time, boolean unavailable, String error) {}
 
     /** The count and sums of the table's rows and of its index entries, read in one snapshot. */

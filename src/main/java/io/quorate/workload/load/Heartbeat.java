@@ -15,8 +15,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.HdrHistogram.Histogram;
 
 /**
- * Measures apply lag over SQL. One client keeps raising a value on the primary; a replica's lag is the age of the oldest
- * acknowledged value that it does not show. Thread-safe.
+ * Measures apply lag over SQL. One client keeps raising a value on the primary; a replica's lag is the age of the
+ * oldest acknowledged value that it does not show. Thread-safe.
  */
 final class Heartbeat {
     private static final String TABLE = TableLayout.DATABASE + ".heartbeat";

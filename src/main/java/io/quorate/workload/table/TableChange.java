@@ -1,7 +1,8 @@
 package io.quorate.workload.table;
 
 /**
- * A kind of layout change: its ALTER TABLE clauses and the layout that must result. Those after {@link #MAIN_JOB} can be applied to one table in this order.
+ * A kind of layout change: its ALTER TABLE clauses and the layout that must result. Those after {@link #MAIN_JOB} can
+ * be applied to one table in this order.
  */
 public enum TableChange {
     MAIN_JOB(

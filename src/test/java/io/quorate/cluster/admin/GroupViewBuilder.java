@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Builds the view of a group whose nodes 1 to 5 are in zones a, a, b, b and c. Node 1 is the primary unless changed. */
+/**
+ * Builds the view of a group whose nodes 1 to 5 are in zones a, a, b, b and c. Node 1 is the primary unless changed.
+ */
 public final class GroupViewBuilder {
     private final String name;
     private final Map<Integer, State> states = new HashMap<>(Map.of(1, State.RUNNING));

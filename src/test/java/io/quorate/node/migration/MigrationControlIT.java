@@ -85,7 +85,10 @@ class MigrationControlIT {
         table.assertEqualsExpected();
     }
 
-    /** The duplicate is sent at increasing delays after {@code complete}, so that it lands on both sides of the cut-over. */
+    /**
+     * The duplicate is sent at increasing delays after {@code complete}, so that it lands on both sides of the
+     * cut-over.
+     */
     @Test
     void acceptsEitherARacingDuplicateOrTheUniqueIndex() throws Exception {
         MigratingTable table = new MigratingTable(CLUSTER);

@@ -23,7 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each test builds a small history, in which an operation lasts 10 ns, and names exactly the checkers that must fail. */
+/**
+ * Each test builds a small history, in which an operation lasts 10 ns, and names exactly the checkers that must fail.
+ */
 class PromiseTest {
     private static final long ROW = 1;
     private static final long OTHER_ROW = 2;

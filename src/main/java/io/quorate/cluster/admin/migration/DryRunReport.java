@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param requiredDiskBytes the additional space on each node
  * @param conflicts descriptions of the first rows that would not fit
  * @param refusal why the migration would be refused at its start
- * @param currentDefinition the table's CREATE TABLE statement without its AUTO_INCREMENT value, for finding schema drift
+ * @param currentDefinition the table's CREATE TABLE statement without its AUTO_INCREMENT value, for finding schema
+ *     drift
  */
 public record DryRunReport(
         String group,

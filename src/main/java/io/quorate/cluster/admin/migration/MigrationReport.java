@@ -107,8 +107,9 @@ public record MigrationReport(
     }
 
     /**
-     * Returns this report with an ETA that assumes every group takes the median duration, {@code concurrency} at a time. The
-     * median ignores the estimate of a single group, which can be far too high just after a restart or failover.
+     * Returns this report with an ETA that assumes every group takes the median duration, {@code concurrency} at a
+     * time. The median ignores the estimate of a single group, which can be far too high just after a restart or
+     * failover.
      */
     public MigrationReport withEstimate(int concurrency) {
         double[] durations = groups.stream()

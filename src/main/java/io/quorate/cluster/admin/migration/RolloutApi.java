@@ -6,7 +6,10 @@ import java.util.List;
 
 /** The admin API of a coordinator. Every coordinator of a cluster answers for every rollout. */
 public final class RolloutApi {
-    /** Returns once the rollout is durable. Repeating an id with the same statement and groups returns the existing rollout. */
+    /**
+     * Returns once the rollout is durable. Repeating an id with the same statement and groups returns the existing
+     * rollout.
+     */
     public static final Endpoint<StartRequest, MigrationReport> START =
             Endpoint.ofCommand("rollout/start", StartRequest.class, MigrationReport.class);
 
