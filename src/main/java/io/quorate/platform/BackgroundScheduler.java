@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,81 +15,62 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the background threads of this process out of the way of requests (journal/background-scheduling.md).
  *
- * <p>Linux treats a processor that runs only threads of the idle class as free, so they delay no wake-up. They would
- * starve on a saturated machine, possibly while other threads wait for them, so they are in that class only while
- * there is spare processor time. A process has at most one instance, which one thread uses.
+ * <p>Requests eventually wait for flushes, compactions and the compiler, so those threads have a low priority only
+ * while there is spare processor time. No Java thread is in the idle class, because it would delay safepoints. A
+ * process has at most one instance, which one thread uses.
  */
 public final class BackgroundScheduler {
     public static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(100);
 
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundScheduler.class);
     private static final String WORKER_NAME = "backfill";
-
-    /** The classes of the background threads on a saturated machine, by the first 15 characters of their names. */
-    private static final Map<String, SchedulingClass> SATURATED_CLASSES = Map.of(
-            WORKER_NAME,
-            SchedulingClass.BATCH,
-            "rocksdb:low",
-            SchedulingClass.BULK,
-            "warm-up",
-            SchedulingClass.BATCH,
-            "rocksdb:high",
-            SchedulingClass.BULK);
-
-    private static final Set<String> BULK_THREAD_NAMES =
-            Set.of("apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre");
-
-    /** In the idle class the compiler would leave a restarted node or a new primary in slow code for seconds. */
-    private static final String OPTIMIZING_COMPILER_NAME = "C2 CompilerThre";
-
     private static final double MIN_SPARE_SHARE = 0.12;
-    private static final int SPARE_INTERVALS_BEFORE_IDLE_CLASS = 3;
+    private static final int MIN_SPARE_INTERVAL_COUNT = 3;
 
     /** A new thread has the name of its creator at first, so it is classified more than once. */
     private static final int CLASSIFICATION_COUNT = 2;
 
-    private static volatile boolean usesIdleClass;
+    private static volatile boolean hasSpareTime;
 
     private final boolean hasOperatorPriority = SchedulingClass.readNiceValue() != 0;
-    private final boolean canLeaveIdleClass = probePermission();
+    private final boolean canRaisePriority = probePermission();
     private Map<Path, Integer> classificationCounts = Map.of();
     private SpareTime lastSpareTime = new SpareTime(0, 0);
     private int spareIntervalCount;
 
-    /** Returns an unstarted daemon thread for bulk work, which should call {@link #yieldIfIdleClass} often. */
+    /** Returns an unstarted daemon thread for bulk work, which should call {@link #yieldProcessor} often. */
     public static Thread createWorker(Runnable body) {
         return Thread.ofPlatform().name(WORKER_NAME).daemon().unstarted(() -> {
-            (usesIdleClass ? SchedulingClass.IDLE : SchedulingClass.BATCH).applyTo(CURRENT_THREAD);
+            SchedulingClass.BATCH.applyTo(CURRENT_THREAD);
             body.run();
         });
     }
 
-    /** Returns whether the background threads currently get spare processor time only. */
-    public static boolean usesIdleClass() {
-        return usesIdleClass;
+    /** Returns whether the threads of normal priority have recently left some of the processor time unused. */
+    public static boolean hasSpareTime() {
+        return hasSpareTime;
     }
 
-    /** Linux sometimes runs a thread of the idle class ahead of a waiting one, and then until the next tick. */
+    /**
+     * Lets a woken thread run that Linux would keep waiting until the next tick. Does nothing on a saturated machine,
+     * where it would starve the caller.
+     */
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
-    public static void yieldIfIdleClass() {
-        if (usesIdleClass) {
+    public static void yieldProcessor() {
+        if (hasSpareTime) {
             Thread.yield();
         }
     }
 
-    /**
-     * Must be called every {@link #ADJUSTMENT_INTERVAL}. Does nothing in a process that was started with a nice value.
-     */
+    /** Must be called every {@link #ADJUSTMENT_INTERVAL}. Does nothing if the process was started with a nice value. */
     public void adjustThreads() {
         if (hasOperatorPriority) {
             return;
         }
-
         try {
-            boolean hasSpareTime = canLeaveIdleClass && measureSpareTime();
-            if (usesIdleClass != hasSpareTime) {
-                usesIdleClass = hasSpareTime;
-
+            boolean isSpare = measureSpareTime();
+            if (hasSpareTime != isSpare) {
+                hasSpareTime = isSpare;
                 classificationCounts = Map.of();
             }
             classifyNewThreads();
@@ -99,7 +79,7 @@ public final class BackgroundScheduler {
         }
     }
 
-    /** Leaving the idle class needs {@code CAP_SYS_NICE} or an {@code RLIMIT_NICE} of 20. */
+    /** Raising a priority needs {@code CAP_SYS_NICE} or an {@code RLIMIT_NICE} of 20. */
     private static boolean probePermission() {
         return CompletableFuture.supplyAsync(
                         () -> SchedulingClass.IDLE.applyTo(CURRENT_THREAD)
@@ -112,9 +92,9 @@ public final class BackgroundScheduler {
         SpareTime spareTime = SpareTime.readCurrent();
         spareIntervalCount = spareTime.computeShareSince(lastSpareTime) < MIN_SPARE_SHARE
                 ? 0
-                : Math.min(spareIntervalCount + 1, SPARE_INTERVALS_BEFORE_IDLE_CLASS);
+                : Math.min(spareIntervalCount + 1, MIN_SPARE_INTERVAL_COUNT);
         lastSpareTime = spareTime;
-        return spareIntervalCount == SPARE_INTERVALS_BEFORE_IDLE_CLASS;
+        return spareIntervalCount == MIN_SPARE_INTERVAL_COUNT;
     }
 
     private void classifyNewThreads() throws IOException {
@@ -131,19 +111,20 @@ public final class BackgroundScheduler {
     }
 
     /** Also resets the other threads, because a thread inherits the class of its creator. */
-    private static void classifyThread(Path thread) throws IOException {
+    private void classifyThread(Path thread) throws IOException {
         selectClass(Files.readString(thread.resolve("comm")).strip())
                 .applyTo(Long.parseLong(thread.toFile().getName()));
     }
 
-    private static SchedulingClass selectClass(String threadName) {
-        if (threadName.equals(OPTIMIZING_COMPILER_NAME)) {
-            return usesIdleClass ? SchedulingClass.BATCH : SchedulingClass.BULK;
-        }
-        SchedulingClass saturatedClass = SATURATED_CLASSES.get(threadName);
-        if (saturatedClass == null) {
-            return BULK_THREAD_NAMES.contains(threadName) ? SchedulingClass.BULK : SchedulingClass.NORMAL;
-        }
-        return usesIdleClass ? SchedulingClass.IDLE : saturatedClass;
+    /** Linux truncates {@code threadName} to 15 characters. */
+    private SchedulingClass selectClass(String threadName) {
+        boolean canLowerPriority = hasSpareTime && canRaisePriority;
+        return switch (threadName) {
+            case WORKER_NAME, "warm-up" -> SchedulingClass.BATCH;
+            case "rocksdb:low" -> canLowerPriority ? SchedulingClass.IDLE : SchedulingClass.BULK;
+            case "rocksdb:high", "C2 CompilerThre" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
+            case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre" -> SchedulingClass.BULK;
+            default -> SchedulingClass.NORMAL;
+        };
     }
 }

@@ -37,8 +37,8 @@ final class BatchWriter {
     private static final Duration SPACE_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration SPACE_TIMEOUT = Duration.ofMinutes(1);
 
-    /** About a millisecond of work, so that only a backlog pays for waking other threads. */
-    private static final int MIN_PARALLEL_RECORD_COUNT = 384;
+    /** Several milliseconds of work, so that only a backlog pays for waking other threads. */
+    private static final int MIN_PARALLEL_RECORD_COUNT = 1024;
 
     private static final int MAX_PARALLEL_BYTES = 8 << 20;
     private static final int MAX_PARALLEL_BYTES_PER_RECORD = 1 << 10;

@@ -1,6 +1,6 @@
 package io.quorate.migration.bulk;
 
-import io.quorate.migration.pacing.PacedFile;
+import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.sort.EntrySink;
 import io.quorate.migration.sst.SstWriter;
 import io.quorate.schema.ByteWriter;
@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class TableFileWriter implements EntrySink, ChangeSink, AutoCloseable {
     private final Path pathPrefix;
     private final long maxFileBytes;
+    private final WorkMeter meter;
     private final List<String> fileNames = new ArrayList<>();
     private @Nullable SstWriter file;
 
-    public TableFileWriter(Path pathPrefix, long maxFileBytes) {
+    public TableFileWriter(Path pathPrefix, long maxFileBytes, WorkMeter meter) {
+        this.meter = meter;
         this.pathPrefix = pathPrefix;
         this.maxFileBytes = maxFileBytes;
     }
@@ -55,7 +57,7 @@ public final class TableFileWriter implements EntrySink, ChangeSink, AutoCloseab
         if (file == null || (file.getSize() >= maxFileBytes && !file.isLastKey(array, keyOffset, keyLength))) {
             finishFile();
             fileNames.add(pathPrefix.getFileName() + "-" + fileNames.size() + ".sst");
-            file = new SstWriter(new PacedFile(pathPrefix.resolveSibling(fileNames.getLast())));
+            file = new SstWriter(meter.createFile(pathPrefix.resolveSibling(fileNames.getLast())));
         }
         return file;
     }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntSupplier;
 
 /** A new file that reaches the disk in small steps, so that its writeback never delays a log fsync for long. */
 public final class PacedFile implements Closeable {
@@ -25,18 +26,20 @@ public final class PacedFile implements Closeable {
     private final FileChannel channel;
     private final Writeback writeback;
     private final ByteBuffer buffer;
+    private final IntSupplier rangeBytes;
     private CompletableFuture<?> lastWriteback = CompletableFuture.completedFuture(true);
     private long writtenBytes;
+    private long submittedBytes;
     private boolean closed;
 
-    /** Creates the file, replacing the output of an interrupted attempt. */
-    public PacedFile(Path path) throws IOException {
+    PacedFile(Path path, IntSupplier rangeBytes) throws IOException {
+        this.rangeBytes = rangeBytes;
         this.path = path;
         Files.deleteIfExists(path);
         channel = FileChannel.open(path, CREATE_NEW, WRITE);
         writeback = new Writeback(path);
         buffer = Objects.requireNonNullElseGet(
-                IDLE_BUFFERS.poll(), () -> ByteBuffer.allocateDirect(WritebackQueue.RANGE_BYTES));
+                IDLE_BUFFERS.poll(), () -> ByteBuffer.allocateDirect(WritebackQueue.MIN_RANGE_BYTES));
     }
 
     public Path getPath() {
@@ -54,8 +57,7 @@ public final class PacedFile implements Closeable {
             source.position(source.position() + count);
             if (!buffer.hasRemaining()) {
                 writeBuffer();
-                lastWriteback =
-                        WritebackQueue.submitRange(writeback, writtenBytes - buffer.capacity(), buffer.capacity());
+                submitFullRange();
             }
         }
     }
@@ -74,6 +76,14 @@ public final class PacedFile implements Closeable {
             IDLE_BUFFERS.add(buffer.clear());
             var _ = lastWriteback.whenComplete((_, _) -> writeback.close());
             channel.close();
+        }
+    }
+
+    private void submitFullRange() {
+        int length = (int) (writtenBytes - submittedBytes);
+        if (length >= rangeBytes.getAsInt()) {
+            lastWriteback = WritebackQueue.submitRange(writeback, submittedBytes, length);
+            submittedBytes = writtenBytes;
         }
     }
 

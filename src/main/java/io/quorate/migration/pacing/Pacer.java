@@ -41,7 +41,7 @@ public final class Pacer {
     private final Map<String, LatencyReading> unusedReadings = new HashMap<>();
     private final RateLimiter workerTime = new RateLimiter();
     private final int workerCount;
-    private final BooleanSupplier usesIdleClass;
+    private final BooleanSupplier hasSpareTime;
     private double budget;
     private double overloadFraction;
     private long adjustmentNanos = System.nanoTime();
@@ -53,20 +53,18 @@ public final class Pacer {
     }
 
     public Pacer(int workerCount) {
-        this(workerCount, BackgroundScheduler::usesIdleClass);
+        this(workerCount, BackgroundScheduler::hasSpareTime);
     }
 
-    Pacer(int workerCount, BooleanSupplier usesIdleClass) {
-        this.usesIdleClass = usesIdleClass;
+    Pacer(int workerCount, BooleanSupplier hasSpareTime) {
+        this.hasSpareTime = hasSpareTime;
         this.workerCount = workerCount;
         budget = Math.max(getMinBudget(), workerCount / 4.0);
     }
 
-    /** A worker of the idle class gets about a third of a processor under load, and delays requests little. */
     private double getMinBudget() {
-        return Math.max(
-                0.5,
-                workerCount * (usesIdleClass.getAsBoolean() && overloadFraction < MAX_OVERLOAD_FRACTION ? 3 : 1) / 8.0);
+        boolean isSaturated = !hasSpareTime.getAsBoolean() || overloadFraction >= MAX_OVERLOAD_FRACTION;
+        return Math.max(0.5, workerCount * (isSaturated ? 0.125 : 0.25));
     }
 
     /** Records the time from the arrival of a write statement to its reply. A sample of the writes is enough. */

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.quorate.platform.BackgroundScheduler;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +143,15 @@ public final class Throttle {
         private int uncheckedBytes;
         private long unchargedRowCount;
 
+        /** Creates an output file of the task, replacing that of an interrupted attempt. */
+        public PacedFile createFile(Path path) throws IOException {
+            return new PacedFile(
+                    path,
+                    () -> isUrgent()
+                            ? WritebackQueue.MAX_RANGE_BYTES
+                            : WritebackQueue.computeRangeBytes(pacer.getBudget()));
+        }
+
         /** Records that the task processed one entry of {@code byteCount} bytes. */
         public void recordEntry(int byteCount) {
             uncheckedBytes += byteCount + ENTRY_COST_BYTES;
@@ -175,7 +186,7 @@ public final class Throttle {
                 finishSlice();
             }
             if (nowNanos - yieldNanos >= YIELD_INTERVAL_NANOS) {
-                BackgroundScheduler.yieldIfIdleClass();
+                BackgroundScheduler.yieldProcessor();
                 yieldNanos = System.nanoTime();
             }
         }

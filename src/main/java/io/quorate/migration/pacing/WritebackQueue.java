@@ -11,21 +11,27 @@ import java.util.concurrent.Semaphore;
  * waits for at most one range, however many workers run (journal/background-scheduling.md). Thread-safe.
  */
 final class WritebackQueue {
-    static final int RANGE_BYTES = 128 << 10;
+    static final int MIN_RANGE_BYTES = 128 << 10;
+    static final int MAX_RANGE_BYTES = 1 << 20;
 
     /** Also bounds the dirty pages that a journal commit of the file system can wait for. */
     private static final int MAX_QUEUED_BYTES = 4 << 20;
 
-    private static final Semaphore FREE_SLOTS = new Semaphore(MAX_QUEUED_BYTES / RANGE_BYTES);
+    private static final Semaphore FREE_BYTES = new Semaphore(MAX_QUEUED_BYTES);
     private static final ExecutorService EXECUTOR = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("writeback").daemon().factory());
 
     private WritebackQueue() {}
 
+    /** Larger ranges raise both the throughput and the delay of an fsync, so they grow with the pacer's budget. */
+    static int computeRangeBytes(double budget) {
+        return Math.clamp((long) (MIN_RANGE_BYTES * Math.floor(budget - 1)), MIN_RANGE_BYTES, MAX_RANGE_BYTES);
+    }
+
     /** Blocks while the queue is full. Ranges complete in the order of submission. */
-    static CompletableFuture<?> submitRange(Writeback file, long offset, long length) {
-        FREE_SLOTS.acquireUninterruptibly();
+    static CompletableFuture<?> submitRange(Writeback file, long offset, int length) {
+        FREE_BYTES.acquireUninterruptibly(length);
         return CompletableFuture.runAsync(() -> file.writeRange(offset, length), EXECUTOR)
-                .whenComplete((_, _) -> FREE_SLOTS.release());
+                .whenComplete((_, _) -> FREE_BYTES.release(length));
     }
 }

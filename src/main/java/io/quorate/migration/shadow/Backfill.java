@@ -103,7 +103,7 @@ final class Backfill {
         if (buffers == null) {
             buffers = parts.stream().map(_ -> new SortBuffer()).toArray(SortBuffer[]::new);
         }
-        try (TableFileWriter rowWriter = context.createFileWriter(name)) {
+        try (TableFileWriter rowWriter = context.createFileWriter(name, meter)) {
             boolean isExhausted = copyRows(source, rowWriter, buffers, meter, result);
             KeyRange.writeRanges(
                     isExhausted

@@ -70,8 +70,8 @@ record BuildContext(
         }
     }
 
-    TableFileWriter createFileWriter(String taskName) {
-        return new TableFileWriter(tasks.getDirectory().resolve(taskName), limits().maxFileBytes());
+    TableFileWriter createFileWriter(String taskName, WorkMeter meter) {
+        return new TableFileWriter(tasks.getDirectory().resolve(taskName), limits().maxFileBytes(), meter);
     }
 
     /** Returns the table files of task {@code name}, which {@code source} fills unless the task is complete. */
@@ -94,7 +94,7 @@ record BuildContext(
     }
 
     private void writeFiles(String name, WorkMeter meter, ByteWriter result, FileSource source) throws IOException {
-        try (TableFileWriter writer = createFileWriter(name)) {
+        try (TableFileWriter writer = createFileWriter(name, meter)) {
             source.writeEntries(writer, meter);
             writer.finish(result);
         }

@@ -1,6 +1,5 @@
 package io.quorate.migration.sort;
 
-import io.quorate.migration.pacing.PacedFile;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
@@ -116,7 +115,7 @@ public final class RunMerger {
             if (!entries.advance()) {
                 return List.of();
             }
-            try (RunWriter writer = new RunWriter(new PacedFile(outputPath))) {
+            try (RunWriter writer = new RunWriter(meter.createFile(outputPath))) {
                 entries.copyTo(writer);
                 entries.copyRemainingTo(writer, meter);
                 return List.of(writer.finish());

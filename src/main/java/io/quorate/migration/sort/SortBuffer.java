@@ -1,6 +1,5 @@
 package io.quorate.migration.sort;
 
-import io.quorate.migration.pacing.PacedFile;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.schema.ByteWriter;
 import java.io.IOException;
@@ -56,7 +55,7 @@ public final class SortBuffer implements EntrySink {
 
     /** Writes the entries, of which there must be at least one, to a new run, and empties this buffer. */
     public SortedRun writeRun(Path path, WorkMeter meter) throws IOException {
-        try (RunWriter writer = new RunWriter(new PacedFile(path))) {
+        try (RunWriter writer = new RunWriter(meter.createFile(path))) {
             drainTo(writer, meter);
             return writer.finish();
         }

@@ -170,7 +170,7 @@ final class UniqueKeyFilter {
                 }
                 keys.addKey(storedKey, table.getIndexColumnsLength(indexNumber, storedKey));
                 if (++lastScannedKeyCount % KEYS_PER_YIELD == 0) {
-                    BackgroundScheduler.yieldIfIdleClass();
+                    BackgroundScheduler.yieldProcessor();
                 }
             }
             return null;

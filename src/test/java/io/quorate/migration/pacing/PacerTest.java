@@ -10,9 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PacerTest {
     private static final long MILLISECOND = 1_000_000;
 
-    private boolean usesIdleClass;
+    private boolean hasSpareTime;
     private final Pacer primary = new Pacer(8);
-    private final Pacer replica = new Pacer(8, () -> usesIdleClass);
+    private final Pacer replica = new Pacer(8, () -> hasSpareTime);
     private long nowNanos = System.nanoTime();
 
     @Test
@@ -44,9 +44,9 @@ class PacerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"35, 3", "60, 1"})
-    void keepsHigherFloorInIdleClassUnlessOverloaded(long latencyMillis, double expectedBudget) {
-        usesIdleClass = true;
+    @CsvSource({"35, 2", "60, 1"})
+    void keepsHigherFloorWithSpareTimeUnlessOverloaded(long latencyMillis, double expectedBudget) {
+        hasSpareTime = true;
         simulateCommits(primary, 20, false);
         simulateCommits(primary, latencyMillis, true);
 

@@ -3,7 +3,8 @@ package io.quorate.migration.sst;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorate.migration.pacing.PacedFile;
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
 import io.quorate.store.Keyspace;
@@ -99,7 +100,8 @@ class TableFilesTest {
 
     @Test
     void refusesKeysOutOfOrder() throws IOException {
-        try (SstWriter writer = new SstWriter(new PacedFile(directory.resolve("unordered.sst")))) {
+        try (SstWriter writer =
+                new SstWriter(new Throttle(new Pacer(1)).startTask().createFile(directory.resolve("unordered.sst")))) {
             writer.addTombstone(new byte[] {-1}, 0, 1);
             assertThatThrownBy(() -> writer.addTombstone(new byte[] {1}, 0, 1))
                     .hasMessageContaining("not in key order");
@@ -136,7 +138,8 @@ class TableFilesTest {
 
     private void ingestChanges() throws IOException, RocksDBException {
         Path path = directory.resolve("changes.sst");
-        try (SstWriter writer = new SstWriter(new PacedFile(path))) {
+        try (SstWriter writer =
+                new SstWriter(new Throttle(new Pacer(1)).startTask().createFile(path))) {
             for (Map.Entry<String, String> change : generateChanges().entrySet()) {
                 int keyLength = change.getKey().length() / 2;
                 if (change.getValue() == null) {
