@@ -14,6 +14,7 @@ import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.RoleState;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,10 +107,15 @@ final class ReportExchange {
             listVoters()
                     .forEach(voter ->
                             findReport(voter).ifPresent(report -> fractions.put(voter.id(), sumFractions(report))));
-            double ownFraction = fractions.getOrDefault(replica.getNodeId(), 0.0);
+            // The second highest fraction, so that one fast machine does not make all others count as behind.
+            double referenceFraction = fractions.values().stream()
+                    .sorted(Comparator.reverseOrder())
+                    .skip(1)
+                    .findFirst()
+                    .orElse(0.0);
             fractions.forEach((node, fraction) -> {
-                // A node that has lost time, as in a restart, may be needed for the majority. The others make way.
-                boolean isBehind = fraction < ownFraction - MAX_FRACTION_DEFICIT;
+                // A node that has lost time, as in a restart, may be needed for the majority. Only overload slows it.
+                boolean isBehind = fraction < referenceFraction - MAX_FRACTION_DEFICIT;
                 LatencyReading assigned = isBehind
                         ? new LatencyReading(
                                 reading.limitNanos(), reading.overloadFraction(), reading.overloadFraction())
