@@ -15,7 +15,6 @@ import io.quorate.migration.DiskSpace;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.node.account.AccountEndpoints;
 import io.quorate.node.account.AccountRegistry;
-import io.quorate.node.account.Authenticator;
 import io.quorate.node.admin.AdminService;
 import io.quorate.node.admin.DrainMarker;
 import io.quorate.node.admin.RecoveryEndpoints;
@@ -29,11 +28,10 @@ import io.quorate.node.replica.ReplicationDriver;
 import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.node.snapshot.SnapshotServer;
 import io.quorate.node.sql.SqlListener;
-import io.quorate.node.warmup.WarmUp;
+import io.quorate.node.warmup.WarmUpTask;
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.OperationResult;
-import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.SqlEngine;
@@ -146,25 +144,10 @@ public final class Node implements AutoCloseable {
         startSqlListener(engine, accounts, routes);
         startAdminServer(routes, migrations);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
-            startWarmUp(!migrations.hasUnfinishedMigration());
+            WarmUpTask warmUp = resources.register(new WarmUpTask(
+                    options.getDataDirectory().getWarmUpDirectory(), migrations.hasUnfinishedMigration()));
+            driver.setWarmUpCheck(warmUp::isRunning);
         }
-    }
-
-    private void startWarmUp(boolean includesMigrations) {
-        Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
-            try {
-                WarmUp.runWarmUp(options.getDataDirectory().getWarmUpDirectory(), includesMigrations);
-                Authenticator.runWarmUp();
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-            } catch (SqlException | StoreException e) {
-                LOG.warn("cannot complete the warm-up: {}", e.getMessage());
-            }
-        });
-        resources.register(() -> {
-            thread.interrupt();
-            thread.join();
-        });
     }
 
     private MigrationService createMigrationService(Supplier<SqlEngine> engine) {

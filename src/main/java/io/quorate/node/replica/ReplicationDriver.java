@@ -64,8 +64,8 @@ public final class ReplicationDriver implements AutoCloseable {
     private final TableRepair tableRepair;
     private final FirstReadGate firstReadGate = new FirstReadGate();
     private long snapshotIndex;
-    private BooleanSupplier isMemoryUsageHigh = () -> false;
-    private BooleanSupplier areWorkersSaturated = () -> false;
+    private BooleanSupplier isLongPauseExpected = () -> false;
+    private volatile BooleanSupplier isWarmingUp = () -> false;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
     private volatile boolean awaitingApply;
 
@@ -110,6 +110,11 @@ public final class ReplicationDriver implements AutoCloseable {
             }
         });
         executor.start();
+    }
+
+    /** While {@code check} holds, a failover prefers other nodes. */
+    public void setWarmUpCheck(BooleanSupplier check) {
+        isWarmingUp = check;
     }
 
     public Replica getReplica() {
@@ -172,7 +177,10 @@ public final class ReplicationDriver implements AutoCloseable {
         if (log.isDiskFull()) {
             return Readiness.UNABLE;
         }
-        return applyLoop.isBlocked() || tableRepair.isApplyPaused() ? Readiness.DELAYED : Readiness.READY;
+        if (applyLoop.isBlocked() || tableRepair.isApplyPaused()) {
+            return Readiness.DELAYED;
+        }
+        return isWarmingUp.getAsBoolean() ? Readiness.WARMING_UP : Readiness.READY;
     }
 
     /** Ends the replication thread, which closes every peer connection, and the log's threads. */

@@ -34,8 +34,8 @@ public final class MessageCodec {
     public static final int MAX_MESSAGE_BYTES = LogEntry.MAX_PAYLOAD_BYTES + (8 << 20);
 
     private static final int FORMAT_VERSION = 1;
-    private static final List<Readiness> READINESS_CODES =
-            List.of(Readiness.READY, Readiness.RECENTLY_FAILED, Readiness.DELAYED, Readiness.UNABLE);
+    private static final List<Readiness> READINESS_CODES = List.of(
+            Readiness.READY, Readiness.RECENTLY_FAILED, Readiness.DELAYED, Readiness.UNABLE, Readiness.WARMING_UP);
 
     private static final byte APPEND = 1;
     private static final byte APPEND_REPLY = 2;

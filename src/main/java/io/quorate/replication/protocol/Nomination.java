@@ -22,6 +22,11 @@ record Nomination(NodeId nominee, long highestEpoch) {
                 && !report.isAwaitingSnapshot();
     }
 
+    /** A deep backlog costs more than code that is not compiled. */
+    private static Readiness getReadinessIgnoringWarmUp(NodeReport report) {
+        return report.readiness() == Readiness.WARMING_UP ? Readiness.READY : report.readiness();
+    }
+
     /** Returns the node with the most received log among those that can serve soonest. */
     static Optional<NodeId> chooseNominee(ReportSet set, ReplicationSettings settings) {
         NodeReport mostReceived = set.findMostReceived().getValue();
@@ -29,9 +34,10 @@ record Nomination(NodeId nominee, long highestEpoch) {
                 report -> Math.max(0, mostReceived.lastPosition().index() - report.appliedIndex());
         // Backlogs are compared coarsely, so that nodes that probe at slightly different times agree.
         long backlogUnit = settings.maxPromotionBacklog() / 4 + 1L;
-        Comparator<NodeReport> preference = Comparator.comparing(NodeReport::readiness)
+        Comparator<NodeReport> preference = Comparator.comparing(Nomination::getReadinessIgnoringWarmUp)
                 .thenComparingLong(
                         report -> Long.highestOneBit(backlog.applyAsLong(report) / settings.maxPromotionBacklog()))
+                .thenComparing(NodeReport::readiness)
                 .thenComparing(NodeReport::lastPosition, Comparator.reverseOrder())
                 .thenComparingLong(report -> backlog.applyAsLong(report) / backlogUnit);
         return set.reports().entrySet().stream()

@@ -1,0 +1,50 @@
+package io.quorate.node.warmup;
+
+import io.quorate.node.account.Authenticator;
+import io.quorate.schema.SqlException;
+import io.quorate.store.StoreException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the warm-up of a node once, on a thread of its own. Thread-safe. */
+public final class WarmUpTask implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUpTask.class);
+
+    /** A node that restarts during a migration needs the compiler for apply and for its build first. */
+    private static final Duration DELAY_DURING_MIGRATION = Duration.ofSeconds(10);
+
+    private final Thread thread;
+
+    /** Starts the thread, which keeps its files in {@code directory}. */
+    public WarmUpTask(Path directory, boolean isMigrationRunning) {
+        thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(directory, isMigrationRunning));
+    }
+
+    public boolean isRunning() {
+        return thread.isAlive();
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+        try {
+            thread.join();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static void runWarmUp(Path directory, boolean isMigrationRunning) {
+        try {
+            Thread.sleep(isMigrationRunning ? DELAY_DURING_MIGRATION : Duration.ZERO);
+            WarmUp.runWarmUp(directory, !isMigrationRunning);
+            Authenticator.runWarmUp();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } catch (SqlException | StoreException e) {
+            LOG.warn("cannot complete the warm-up: {}", e.getMessage());
+        }
+    }
+}
