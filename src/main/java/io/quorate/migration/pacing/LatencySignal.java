@@ -16,7 +16,7 @@ final class LatencySignal {
     private static final long WINDOW_NANOS = SECONDS.toNanos(2);
     private static final int BASELINE_WINDOW_COUNT = 4;
     private static final double TOLERATED_RATIO = 1.5;
-    private static final long OVERLOAD_MARGIN_NANOS = Duration.ofMillis(12).toNanos();
+    private static final long OVERLOAD_MARGIN_NANOS = Duration.ofMillis(8).toNanos();
 
     private final long minLimitNanos;
     private final Deque<Histogram> baselineWindows = new ArrayDeque<>();

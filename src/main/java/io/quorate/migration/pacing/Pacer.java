@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Gives the builds of one node the worker time that its foreground latencies leave free. Thread-safe.
  *
  * <p>The budget, in workers that may run at once, grows while every signal stays near its value from before the
- * builds, and shrinks otherwise. It has a floor, so that a build always finishes. Every node's build affects the write
- * latency but only the primary can measure it, so the primary shares its readings.
+ * builds, and shrinks otherwise. A migration raises latencies a little at any speed, so only overload takes the budget
+ * below a base value, and nothing takes it below a floor (journal/background-scheduling.md). Every node's build affects
+ * the write latency but only the primary can measure it, so the primary shares its readings.
  */
 public final class Pacer {
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
@@ -26,24 +28,28 @@ public final class Pacer {
     /** Bounds the effect of one interval, because a stall can have a cause other than the build. */
     private static final double MAX_COUNTED_EXCESS = 0.06;
 
-    /** Above this share, averaged over about a second, the floor is lowered: the disk or the host is saturated. */
-    private static final double MAX_OVERLOAD_FRACTION = 0.03;
+    /** Below the base value, the budget is steady when this share of the samples shows overload. */
+    private static final double TARGET_OVERLOAD = 0.02;
 
-    private static final double SMOOTHING_WEIGHT = 0.05;
+    /** The floor while fsyncs are slow, because even one worker can use up the bandwidth of a disk. */
+    private static final double MIN_BUDGET_FOR_SLOW_DISK = 0.25;
+
     private static final double GAIN = 4;
+    private static final String SYNC_SIGNAL = "fsync_latency";
 
     private final LatencySignal writeLatency = new LatencySignal(MILLISECONDS.toNanos(2));
     private final LatencySignal syncLatency = new LatencySignal(MILLISECONDS.toNanos(10));
     private final LatencySignal readLatency = new LatencySignal(MILLISECONDS.toNanos(5));
     private final LatencySignal applyLag = new LatencySignal(MILLISECONDS.toNanos(250));
     private final Map<String, LatencySignal> localSignals =
-            Map.of("fsync_latency", syncLatency, "read_latency", readLatency, "apply_lag", applyLag);
+            Map.of(SYNC_SIGNAL, syncLatency, "read_latency", readLatency, "apply_lag", applyLag);
     private final Map<String, LatencyReading> unusedReadings = new HashMap<>();
     private final RateLimiter workerTime = new RateLimiter();
     private final int workerCount;
+    private final double minBudget;
+    private final double baseBudget;
     private final BooleanSupplier hasSpareTime;
     private double budget;
-    private double overloadFraction;
     private long adjustmentNanos = System.nanoTime();
     private long writeReadingNanos = adjustmentNanos;
     private volatile @Nullable String throttleReason;
@@ -59,12 +65,9 @@ public final class Pacer {
     Pacer(int workerCount, BooleanSupplier hasSpareTime) {
         this.hasSpareTime = hasSpareTime;
         this.workerCount = workerCount;
-        budget = Math.max(getMinBudget(), workerCount / 4.0);
-    }
-
-    private double getMinBudget() {
-        boolean isSaturated = !hasSpareTime.getAsBoolean() || overloadFraction >= MAX_OVERLOAD_FRACTION;
-        return Math.max(0.5, workerCount * (isSaturated ? 0.125 : 0.25));
+        minBudget = Math.max(0.5, workerCount / 8.0);
+        baseBudget = Math.max(minBudget, workerCount / 4.0);
+        budget = baseBudget;
     }
 
     /** Records the time from the arrival of a write statement to its reply. A sample of the writes is enough. */
@@ -117,6 +120,11 @@ public final class Pacer {
         return budget;
     }
 
+    /** Returns how far the budget is above its base value, from 0 to 1. */
+    synchronized double getBudgetSurplus() {
+        return Math.max(0, (budget - baseBudget) / (workerCount - baseBudget));
+    }
+
     /** Charges {@code workNanos} of one worker to the budget, and returns the nanoseconds that it must sleep. */
     synchronized long chargeWork(long workNanos, long nowNanos) {
         if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
@@ -131,10 +139,13 @@ public final class Pacer {
         Map.Entry<String, LatencyReading> worst = Collections.max(
                 unusedReadings.entrySet(),
                 Comparator.comparingDouble(entry -> entry.getValue().excessFraction()));
-        overloadFraction += SMOOTHING_WEIGHT * (worst.getValue().overloadFraction() - overloadFraction);
-        double excess = Math.min(MAX_COUNTED_EXCESS, worst.getValue().excessFraction());
-        budget = Math.clamp(budget * Math.exp(GAIN * (TARGET_EXCESS - excess)), getMinBudget(), workerCount);
-        if (excess > TARGET_EXCESS) {
+        boolean isDiskSlow =
+                Objects.requireNonNull(unusedReadings.get(SYNC_SIGNAL)).excessFraction() > MAX_COUNTED_EXCESS;
+        budget = Math.clamp(
+                computeNextBudget(worst.getValue()),
+                isDiskSlow ? MIN_BUDGET_FOR_SLOW_DISK : Math.min(minBudget, scaleBudget(0, TARGET_EXCESS)),
+                workerCount);
+        if (worst.getValue().excessFraction() > TARGET_EXCESS) {
             throttleReason = String.format(
                     Locale.ROOT,
                     "%s(p99>%.1fms)",
@@ -144,5 +155,16 @@ public final class Pacer {
             throttleReason = null;
         }
         unusedReadings.clear();
+    }
+
+    private double computeNextBudget(LatencyReading reading) {
+        double base = hasSpareTime.getAsBoolean() ? baseBudget : minBudget;
+        return Math.max(
+                scaleBudget(reading.excessFraction(), TARGET_EXCESS),
+                Math.min(base, scaleBudget(reading.overloadFraction(), TARGET_OVERLOAD)));
+    }
+
+    private double scaleBudget(double fraction, double targetFraction) {
+        return budget * Math.exp(GAIN * (targetFraction - Math.min(fraction, MAX_COUNTED_EXCESS)));
     }
 }

@@ -146,10 +146,7 @@ public final class Throttle {
         /** Creates an output file of the task, replacing that of an interrupted attempt. */
         public PacedFile createFile(Path path) throws IOException {
             return new PacedFile(
-                    path,
-                    () -> isUrgent()
-                            ? WritebackQueue.MAX_RANGE_BYTES
-                            : WritebackQueue.computeRangeBytes(pacer.getBudget()));
+                    path, () -> WritebackQueue.computeRangeBytes(isUrgent() ? 1 : pacer.getBudgetSurplus()));
         }
 
         /** Records that the task processed one entry of {@code byteCount} bytes. */

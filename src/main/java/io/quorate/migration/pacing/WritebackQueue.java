@@ -12,7 +12,7 @@ import java.util.concurrent.Semaphore;
  */
 final class WritebackQueue {
     static final int MIN_RANGE_BYTES = 128 << 10;
-    static final int MAX_RANGE_BYTES = 1 << 20;
+    private static final int MAX_RANGE_BYTES = 1 << 20;
 
     /** Also bounds the dirty pages that a journal commit of the file system can wait for. */
     private static final int MAX_QUEUED_BYTES = 4 << 20;
@@ -24,8 +24,8 @@ final class WritebackQueue {
     private WritebackQueue() {}
 
     /** Larger ranges raise both the throughput and the delay of an fsync, so they grow with the pacer's budget. */
-    static int computeRangeBytes(double budget) {
-        return Math.clamp((long) (MIN_RANGE_BYTES * Math.floor(budget - 1)), MIN_RANGE_BYTES, MAX_RANGE_BYTES);
+    static int computeRangeBytes(double budgetSurplus) {
+        return MIN_RANGE_BYTES * (1 + (int) (budgetSurplus * (MAX_RANGE_BYTES / MIN_RANGE_BYTES - 1)));
     }
 
     /** Blocks while the queue is full. Ranges complete in the order of submission. */

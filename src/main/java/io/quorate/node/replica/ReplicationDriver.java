@@ -64,7 +64,8 @@ public final class ReplicationDriver implements AutoCloseable {
     private final TableRepair tableRepair;
     private final FirstReadGate firstReadGate = new FirstReadGate();
     private long snapshotIndex;
-    private BooleanSupplier isLongPauseExpected = () -> false;
+    private BooleanSupplier isMemoryUsageHigh = () -> false;
+    private BooleanSupplier areWorkersSaturated = () -> false;
     private volatile BooleanSupplier isWarmingUp = () -> false;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
     private volatile boolean awaitingApply;

@@ -13,6 +13,7 @@ class PacerTest {
     private boolean hasSpareTime;
     private final Pacer primary = new Pacer(8);
     private final Pacer replica = new Pacer(8, () -> hasSpareTime);
+    private long replicaSyncMillis = 1;
     private long nowNanos = System.nanoTime();
 
     @Test
@@ -53,11 +54,25 @@ class PacerTest {
         assertThat(replica.getBudget()).isEqualTo(expectedBudget);
     }
 
+    @Test
+    void lowersTheFloorOnlyWhileFsyncsAreSlow() {
+        simulateCommits(primary, 20, false);
+        replicaSyncMillis = 40;
+        simulateCommits(primary, 60, true);
+        assertThat(replica.getBudget()).isEqualTo(0.25);
+        assertThat(primary.getBudget()).isEqualTo(1);
+
+        replicaSyncMillis = 1;
+        simulateCommits(primary, 35, true);
+        assertThat(replica.getBudget()).isEqualTo(1);
+    }
+
     private void simulateCommits(Pacer committer, long latencyMillis, boolean isBuilding) {
         for (int step = 0; step < 10_000; step++) {
             nowNanos += MILLISECOND;
             committer.recordWriteLatency(latencyMillis * MILLISECOND, nowNanos);
             if (isBuilding) {
+                replica.recordSyncLatency(replicaSyncMillis * MILLISECOND);
                 committer.pollWriteReading(nowNanos).ifPresent(reading -> {
                     primary.acceptWriteReading(reading);
                     replica.acceptWriteReading(reading);

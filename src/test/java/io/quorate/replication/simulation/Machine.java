@@ -26,6 +26,7 @@ final class Machine {
     long syncCount;
     long clockOffsetMillis;
     boolean applyPaused;
+    boolean warmingUp;
 
     /** Null while the node is down. */
     NodeProcess process;

@@ -104,7 +104,8 @@ final class NodeProcess implements ReplicationListener {
             return;
         }
         migrationDriver.poll();
-        Readiness applyReadiness = store.isBlocked() ? Readiness.DELAYED : Readiness.READY;
+        Readiness codeReadiness = machine.warmingUp ? Readiness.WARMING_UP : Readiness.READY;
+        Readiness applyReadiness = store.isBlocked() ? Readiness.DELAYED : codeReadiness;
         protocol.setReadiness(machine.getDiskFault() == Machine.DiskFault.FULL ? Readiness.UNABLE : applyReadiness);
         long delayMicros = 1000L * protocol.poll(scheduler.getNowMillis() + machine.clockOffsetMillis);
         applier.scheduleApply();

@@ -59,6 +59,26 @@ class PromotionScenarioTest extends GroupScenario {
     }
 
     @Test
+    void promotesTheNodeThatHasCompletedItsWarmUp() {
+        n2.warmingUp = true;
+        n3.warmingUp = true;
+        n5.crash();
+        commitWrites(1);
+        n1.crash();
+
+        assertThat(group.waitForPrimary()).isEqualTo(n4);
+    }
+
+    @Test
+    void prefersWarmUpToDeepBacklog() {
+        n4.warmingUp = true;
+        n5.warmingUp = true;
+        leaveTailOnlyOnLaggingN2(SimulatedGroup.SETTINGS.maxPromotionBacklog());
+
+        assertThat(group.waitForPrimary()).isIn(n4, n5);
+    }
+
+    @Test
     void promotesMostReceivedLogDespiteApplyLag() {
         leaveTailOnlyOnLaggingN2(50);
 
