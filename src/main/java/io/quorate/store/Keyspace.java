@@ -60,7 +60,7 @@ public final class Keyspace extends ReferenceCounted {
     }
 
     /** Returns the exception for a failed read, and marks the store as damaged if its files are the cause. */
-    StoreException recordReadFailure(RocksDBException cause) {
+    public StoreException recordReadFailure(RocksDBException cause) {
         StoreException failure = new StoreException("cannot read from " + this, cause);
         if (failure.isDamage()) {
             database.markDamaged();

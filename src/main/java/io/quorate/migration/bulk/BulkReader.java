@@ -2,6 +2,7 @@ package io.quorate.migration.bulk;
 
 import io.quorate.migration.sort.EntryCursor;
 import io.quorate.migration.sort.KeyRange;
+import io.quorate.migration.sst.BlockChecksumException;
 import io.quorate.migration.sst.FlushedFiles;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
@@ -12,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /**
  * Reads ranges of a live keyspace, each as of some time after a flush began. Once that flush has ended it reads the
@@ -43,14 +45,20 @@ public final class BulkReader {
             try (EntryCursor entries = files.openCursor(range)) {
                 consumer.consumeEntries(entries);
                 return;
-            } catch (NoSuchFileException | EOFException e) {
-                // A compaction replaced a file, which is deleted in steps. The next range lists the files again.
+            } catch (NoSuchFileException | EOFException | BlockChecksumException e) {
+                // A compaction replaced a file, which is deleted in steps, or RocksDB must confirm that it is damaged.
+                // The next range lists the files again.
                 flushedFiles = null;
             }
         }
         try (ReadView view = store.openReadView();
                 EntryCursor entries = KeyspaceView.of(view, keyspace).openCursor(range)) {
             consumer.consumeEntries(entries);
+        } catch (IOException e) {
+            if (e.getCause() instanceof RocksDBException cause) {
+                throw keyspace.recordReadFailure(cause);
+            }
+            throw e;
         }
     }
 }

@@ -79,7 +79,7 @@ final class SstFile implements Closeable {
                 : checksumSalt ^ ((int) handle.offset() + (int) (handle.offset() >>> Integer.SIZE));
         if (SstFormat.computeChecksum(array, start, handle.length(), compressionType) + salt
                 != readFixedInt(array, start + handle.length() + 1)) {
-            throw createError("checksum mismatch in " + handle);
+            throw new BlockChecksumException(path, handle.offset());
         }
         return switch (compressionType) {
             case SstFormat.COMPRESSION_NONE -> locateEntries(array, start, handle.length());

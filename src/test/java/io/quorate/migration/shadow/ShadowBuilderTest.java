@@ -203,6 +203,9 @@ class ShadowBuilderTest {
 
         assertThat(node.confirmReady()).isFalse();
         assertThat(node.getBuilder().getProgress().failure()).contains("checksum mismatch");
+        if (damagedDuringBuild) {
+            assertThat(node.getStore().isDamaged()).isTrue();
+        }
     }
 
     /** A simulated crash keeps the page cache, so this test reads the order of the system calls instead. */
