@@ -53,7 +53,7 @@ final class KeyLock {
     /** The number of {@link #uncommittedValue} in the holder's {@link UncommittedRows}. */
     int uncommittedVersion;
 
-    private volatile @Nullable CompletableFuture<@Nullable Void> pendingCommit;
+    private volatile @Nullable PendingCommit pendingCommit;
     private List<Transaction> holders = List.of();
     private boolean exclusive;
     private boolean retired;
@@ -135,7 +135,7 @@ final class KeyLock {
      * Makes the holder's value the pending image of {@code commit}, unless that is null. Returns whether this object is
      * retired.
      */
-    synchronized boolean release(Transaction transaction, @Nullable CompletableFuture<@Nullable Void> commit) {
+    synchronized boolean release(Transaction transaction, @Nullable PendingCommit commit) {
         if (commit != null) {
             pendingCommit = commit;
             if (uncommittedValue != null) {
@@ -149,12 +149,12 @@ final class KeyLock {
     }
 
     @Nullable
-    CompletableFuture<@Nullable Void> getPendingCommit() {
+    PendingCommit getPendingCommit() {
         return pendingCommit;
     }
 
     /** Returns whether this object is retired. */
-    synchronized boolean finishCommit(CompletableFuture<@Nullable Void> commit) {
+    synchronized boolean finishCommit(PendingCommit commit) {
         if (commit == pendingCommit) {
             pendingCommit = null;
         }

@@ -82,11 +82,11 @@ final class LockTable {
         }
     }
 
-    void releaseLock(KeyLock lock, Transaction transaction, @Nullable CompletableFuture<@Nullable Void> commit) {
+    void releaseLock(KeyLock lock, Transaction transaction, @Nullable PendingCommit commit) {
         removeIfRetired(lock.release(transaction, commit), lock);
     }
 
-    void finishCommit(KeyLock lock, CompletableFuture<@Nullable Void> commit) {
+    void finishCommit(KeyLock lock, PendingCommit commit) {
         removeIfRetired(lock.finishCommit(commit), lock);
     }
 

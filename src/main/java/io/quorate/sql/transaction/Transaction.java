@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +41,7 @@ public final class Transaction {
 
     /** Follows the submitted entry. Its images stay pending until it is applied, also after an early reply. */
     private final class Commit implements CommitService.Callback {
-        private final CompletableFuture<@Nullable Void> outcome = new CompletableFuture<>();
-        private final CompletableFuture<@Nullable Void> reply = new CompletableFuture<>();
+        private final PendingCommit pending = new PendingCommit();
         private final CompletableFuture<@Nullable Void> visibility = new CompletableFuture<>();
         private final Executor executor;
 
@@ -57,7 +57,7 @@ public final class Transaction {
                 }
             }
             manager.setVisibilityBarrier(visibility);
-            executor.execute(() -> reply.complete(null));
+            executor.execute(() -> pending.acknowledged.complete(null));
             return true;
         }
 
@@ -65,8 +65,8 @@ public final class Transaction {
         public void complete(@Nullable SqlException error) {
             visibility.complete(null);
             executor.execute(() -> {
-                finishCommit(outcome, error);
-                ExecutionControl.completeFuture(reply, error);
+                finishCommit(pending, error);
+                ExecutionControl.completeFuture(pending.acknowledged, error);
             });
         }
     }
@@ -79,7 +79,7 @@ public final class Transaction {
     private final List<KeyLock> locks = new ArrayList<>();
     private final List<TableWrites> tables = new ArrayList<>();
     private final List<UndoRecord> undoLog = new ArrayList<>();
-    private final List<CompletableFuture<@Nullable Void>> dependencies = new ArrayList<>();
+    private final List<PendingCommit> dependencies = new ArrayList<>();
     private long epoch;
     private boolean hasLargeCommitPermit;
     private @Nullable EpochState epochState;
@@ -215,10 +215,22 @@ public final class Transaction {
 
     /** Returns a future of the pending commits whose locks were acquired since the last call. */
     public CompletableFuture<@Nullable Void> drainDependencies() {
+        return drainDependencies(commit -> commit.applied);
+    }
+
+    /**
+     * Like {@link #drainDependencies()}, but does not wait for their apply, which would lengthen every hold of a hot row's
+     * lock. It suffices at the end of a statement, because the next one waits for the writes acknowledged before it.
+     */
+    public CompletableFuture<@Nullable Void> drainAcknowledgements() {
+        return drainDependencies(commit -> commit.acknowledged);
+    }
+
+    private CompletableFuture<@Nullable Void> drainDependencies(Function<PendingCommit, CompletableFuture<?>> stage) {
         if (dependencies.isEmpty()) {
             return ExecutionControl.COMPLETED;
         }
-        CompletableFuture<?>[] commits = dependencies.toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<?>[] commits = dependencies.stream().map(stage).toArray(CompletableFuture<?>[]::new);
         dependencies.clear();
         return CompletableFuture.allOf(commits).exceptionally(_ -> {
             // The outcome of the other commit may be unknown, but this transaction has submitted nothing.
@@ -249,9 +261,9 @@ public final class Transaction {
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
         synchronized (this) {
             manager.commitService.submit(epoch, payload, commit);
-            release(commit.outcome);
+            release(commit.pending);
         }
-        return commit.reply;
+        return commit.pending.acknowledged;
     }
 
     private byte[] buildPayload(@Nullable SessionResult sessionResult) {
@@ -270,7 +282,7 @@ public final class Transaction {
         return payload;
     }
 
-    private void finishCommit(CompletableFuture<@Nullable Void> commit, @Nullable SqlException error) {
+    private void finishCommit(PendingCommit commit, @Nullable SqlException error) {
         synchronized (this) {
             releaseMemory();
             tables.forEach(TableWrites::leaveGate);
@@ -281,10 +293,10 @@ public final class Transaction {
                 }
             }
         }
-        ExecutionControl.completeFuture(commit, error);
+        ExecutionControl.completeFuture(commit.applied, error);
     }
 
-    private void release(@Nullable CompletableFuture<@Nullable Void> commit) {
+    private void release(@Nullable PendingCommit commit) {
         for (KeyLock lock : locks) {
             requireNonNull(epochState).locks().releaseLock(lock, this, commit);
         }
@@ -317,7 +329,7 @@ public final class Transaction {
     }
 
     void addDependency(KeyLock lock) {
-        CompletableFuture<@Nullable Void> commit = lock.getPendingCommit();
+        PendingCommit commit = lock.getPendingCommit();
         if (commit != null) {
             dependencies.add(commit);
         }
