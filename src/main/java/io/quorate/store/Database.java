@@ -43,6 +43,7 @@ final class Database extends ReferenceCounted {
     private final RocksDB rocksDb;
     private final BatchWriter writer;
     private final RowCache rowCache;
+    private final DiskReadDetector diskReadDetector = new DiskReadDetector();
     // Read without a lock. Changed under the monitor, which is held during manifest writes.
     private final Map<KeyspaceName, Keyspace> keyspaces = new ConcurrentHashMap<>();
     private boolean closed;
@@ -118,6 +119,10 @@ final class Database extends ReferenceCounted {
 
     boolean isDamaged() {
         return damaged;
+    }
+
+    DiskReadDetector getDiskReadDetector() {
+        return diskReadDetector;
     }
 
     RowCache getRowCache() {

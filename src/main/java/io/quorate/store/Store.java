@@ -106,6 +106,11 @@ public final class Store implements AutoCloseable {
         return callDatabase(database -> database.openKeyspaces(names));
     }
 
+    /** Returns whether many of the recent point reads waited for the disk. */
+    public boolean isDiskBound() {
+        return version.database.getDiskReadDetector().isDiskBound();
+    }
+
     /** Returns the size of the files of all tables. */
     public long estimateTableBytes() {
         try (ReadView view = openReadView()) {

@@ -34,6 +34,16 @@ final class StoreVersion extends ReferenceCounted {
     }
 
     byte @Nullable [] readValue(Keyspace keyspace, byte[] key) {
+        if (!DiskReadDetector.shouldSample()) {
+            return readThroughCache(keyspace, key);
+        }
+        long startNanos = System.nanoTime();
+        byte[] value = readThroughCache(keyspace, key);
+        database.getDiskReadDetector().recordSample(System.nanoTime() - startNanos);
+        return value;
+    }
+
+    private byte @Nullable [] readThroughCache(Keyspace keyspace, byte[] key) {
         if (!keyspace.isRowCacheEnabledAt(sequence)) {
             return readStoredValue(keyspace, key);
         }

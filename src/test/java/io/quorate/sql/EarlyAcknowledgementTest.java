@@ -46,6 +46,17 @@ class EarlyAcknowledgementTest extends EngineTestBase {
     }
 
     @Test
+    void answersWriteInTransactionBeforeApplyAndDelaysItsNextRead() {
+        second.executeAll("BEGIN");
+        assertThat(second.execute("UPDATE t SET n = n + 1 WHERE id = 3")).isEqualTo("ok 1");
+
+        var read = second.startStatement("SELECT id, n FROM t FORCE INDEX (n) WHERE n > 0");
+        assertNoReply(read);
+        log.resumeCommits();
+        assertThat(getSummary(read)).isEqualTo("3|8");
+    }
+
+    @Test
     void showsTheWriteAfterStepDown() {
         log.endEpoch();
         var read = first.startStatement("SELECT n FROM t WHERE id = 3");

@@ -66,6 +66,18 @@ class PendingImageTest extends EngineTestBase {
     }
 
     @Test
+    void refusesWriteInTransactionThatChangedDiscardedImage() {
+        second.executeAll("BEGIN");
+        log.pauseCommits();
+        var write = first.startStatement("UPDATE t SET n = 5 WHERE id = 1");
+        var dependent = second.startStatement("UPDATE t SET n = 6 WHERE id = 1 AND n = 5");
+        assertNoReply(write, dependent);
+
+        engine.stepDown();
+        assertThat(getSummary(dependent)).isEqualTo("error 1290");
+    }
+
+    @Test
     void neverShowsImageOfRefusedCommit() {
         third.executeAll("BEGIN");
         log.pauseCommits();

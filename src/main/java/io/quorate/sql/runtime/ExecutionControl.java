@@ -23,6 +23,11 @@ public final class ExecutionControl {
     private volatile boolean cancelled;
     private volatile @Nullable Thread worker;
     private @Nullable WorkerSlots slots;
+    private boolean defersSlot;
+
+    /** The slots of which a statement that moved only for its disk reads takes one if it proves to be long. */
+    private @Nullable WorkerSlots deferredSlots;
+
     private @Nullable CompletableFuture<?> visibilityBarrier;
     private long work;
     private long nextCheckWork = MAX_INLINE_WORK;
@@ -47,10 +52,14 @@ public final class ExecutionControl {
         }
     }
 
-    /** Declares that the calling thread is a worker that now runs the statement, and waits for a slot. */
+    /** Declares that the calling thread is a worker that now runs the statement, and waits for any slot that it needs. */
     public void attachWorker(WorkerSlots workerSlots) {
-        workerSlots.acquireSlot();
-        slots = workerSlots;
+        if (defersSlot) {
+            deferredSlots = workerSlots;
+        } else {
+            workerSlots.acquireSlot();
+            slots = workerSlots;
+        }
         worker = Thread.currentThread();
         workerStartNanos = System.nanoTime();
     }
@@ -89,6 +98,33 @@ public final class ExecutionControl {
         if (worker == null) {
             throw Suspension.moveToWorker();
         }
+        if (deferredSlots != null) {
+            acquireDeferredSlot(deferredSlots);
+        }
+    }
+
+    /** Moves to a worker without taking a slot, so that many short statements can wait for the disk at once. */
+    public void leaveEventLoop() {
+        if (worker == null) {
+            defersSlot = true;
+            throw Suspension.moveToWorker();
+        }
+    }
+
+    /** Returns whether the statement is about to wait for its first slot, before which an overloaded node refuses it. */
+    public boolean needsAdmission() {
+        return worker == null && !defersSlot;
+    }
+
+    private void acquireDeferredSlot(WorkerSlots workerSlots) {
+        SqlException overload = workerSlots.findOverloadError();
+        if (overload != null) {
+            throw overload;
+        }
+        defersSlot = false;
+        deferredSlots = null;
+        workerSlots.acquireSlot();
+        slots = workerSlots;
     }
 
     public void recordWork(int units) {

@@ -26,6 +26,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 if (!session.transactions.hasSnapshot()) {
                     runner.confirmRead();
                 }
+                leaveEventLoopIfDiskBound();
             }
             runQuery(select, (QueryPlan) execution.getPlan(select));
             return Outcome.RESULT_SET;
@@ -39,7 +40,15 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 && !session.transactions.hasSnapshot()) {
             runner.confirmRead();
         }
+        leaveEventLoopIfDiskBound();
         return executeWithLocks(statement, epoch);
+    }
+
+    /** An event loop would wait for one disk read at a time, and delay all its connections (journal/large-tables.md). */
+    private void leaveEventLoopIfDiskBound() {
+        if (execution.session.services.store.isDiskBound()) {
+            execution.control.leaveEventLoop();
+        }
     }
 
     private void checkTableLocks(Statement.DataStatement statement) {
@@ -120,7 +129,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 result,
                 null,
                 transactions.isMultiStatement()
-                        ? transaction.drainDependencies()
+                        ? transaction.drainAcknowledgements()
                         : transactions.commit(execution.createSessionResult(result)));
     }
 

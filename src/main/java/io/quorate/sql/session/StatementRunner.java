@@ -137,7 +137,7 @@ final class StatementRunner {
     }
 
     private void moveToWorker() {
-        SqlException overload = control.isOnWorker() ? null : session.services.workerSlots.findOverloadError();
+        SqlException overload = control.needsAdmission() ? session.services.workerSlots.findOverloadError() : null;
         if (overload != null) {
             sendReply(Outcome.ofError(overload));
             return;

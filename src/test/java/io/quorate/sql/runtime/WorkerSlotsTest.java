@@ -1,6 +1,7 @@
 package io.quorate.sql.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.testing.ClusterFixture;
@@ -35,6 +36,18 @@ class WorkerSlotsTest {
         running.releaseSlot();
         waitingResult.join();
         assertThat(slots.findOverloadError()).isNull();
+    }
+
+    @Test
+    void runsDiskBoundStatementWithoutSlotUntilItProvesLong() {
+        ExecutionControl diskBound = new ExecutionControl();
+        assertThatThrownBy(diskBound::leaveEventLoop).isInstanceOf(Suspension.class);
+        assertThat(diskBound.needsAdmission()).isFalse();
+
+        diskBound.attachWorker(slots);
+        diskBound.recordWork(10);
+
+        assertThatThrownBy(() -> diskBound.recordWork(10_000)).hasMessageContaining("overloaded");
     }
 
     @Test

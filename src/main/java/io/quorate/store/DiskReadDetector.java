@@ -1,0 +1,37 @@
+package io.quorate.store;
+
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Tells from the durations of a sample of point reads whether many of them wait for the disk. Thread-safe; concurrent
+ * samples may overwrite each other.
+ */
+final class DiskReadDetector {
+    private static final int READS_PER_SAMPLE = 16;
+
+    /** A read from the page cache takes a fraction of this, unless its thread is preempted. */
+    private static final long SLOW_READ_NANOS = 150_000;
+
+    private static final double SMOOTHING_WEIGHT = 1.0 / 128;
+    private static final double ENTRY_FRACTION = 0.3;
+    private static final double EXIT_FRACTION = 0.15;
+
+    private record State(double slowFraction, boolean diskBound) {}
+
+    private volatile State state = new State(0, false);
+
+    static boolean shouldSample() {
+        return ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) == 0;
+    }
+
+    void recordSample(long readNanos) {
+        State previous = state;
+        double slowFraction = previous.slowFraction()
+                + SMOOTHING_WEIGHT * ((readNanos > SLOW_READ_NANOS ? 1 : 0) - previous.slowFraction());
+        state = new State(slowFraction, slowFraction > (previous.diskBound() ? EXIT_FRACTION : ENTRY_FRACTION));
+    }
+
+    boolean isDiskBound() {
+        return state.diskBound();
+    }
+}
