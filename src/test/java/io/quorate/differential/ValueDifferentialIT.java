@@ -35,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -141,6 +142,23 @@ class ValueDifferentialIT {
                     () -> ColumnConversion.convertValue(value, source.type(), target, ZoneOffset.UTC));
         }
         assertNoDifferences(seed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 8", "255, 8", "255, 64"})
+    void shortensVarcharAsMysql(int sourceLength, int targetLength) {
+        Column source = createTable(ColumnType.ofVarchar(sourceLength, Collation.DEFAULT));
+        Column target = source.withType(ColumnType.ofVarchar(targetLength, Collation.DEFAULT));
+        Text value = Text.of("x".repeat(sourceLength));
+        executeAll("INSERT INTO t VALUES (" + SqlLiterals.formatLiteral(value) + ")");
+
+        compareStoredValue(
+                target,
+                "ALTER TABLE t MODIFY " + formatColumn(target),
+                formatColumn(source),
+                () -> ColumnConversion.convertValue(value, source.type(), target, ZoneOffset.UTC));
+
+        assertThat(differences).isEmpty();
     }
 
     private void compareStoredValue(Column column, String sql, String context, Supplier<Object> computation) {

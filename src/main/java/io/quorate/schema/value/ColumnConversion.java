@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ColumnConversion {
 
+    private static final int MAX_ONE_BYTE_LENGTH = 255;
+
     private ColumnConversion() {}
 
     /**
@@ -104,7 +106,7 @@ public final class ColumnConversion {
                                 ? text.countCharacters()
                                 : ValueFormat.toBytes(value, 0, ZoneOffset.UTC).length)
                         > target.length()) {
-            throw new SqlException(ErrorCode.DATA_TRUNCATED, "Data truncated for column '" + column.name() + "'");
+            throw createLengthError(value, source, column);
         }
         if (value instanceof Float number && target.kind() == TypeKind.BIGINT && Math.abs(number) >= 0x1p63f) {
             throw SqlException.unsupported("limiting a FLOAT to the range of BIGINT in column " + column.name());
@@ -122,6 +124,21 @@ public final class ColumnConversion {
                     ErrorCode.TRUNCATED_INCORRECT_VALUE,
                     "Truncated incorrect numeric value for column '" + column.name() + "'");
         }
+    }
+
+    /** If the length prefix of a VARCHAR or VARBINARY changes its size, MySQL converts the value as INSERT does. */
+    private static SqlException createLengthError(Object value, ColumnType source, Column column) {
+        boolean hasLengthPrefix = source.kind() == TypeKind.VARCHAR || source.kind() == TypeKind.VARBINARY;
+        if (!hasLengthPrefix
+                || source.getMaxByteLength() <= MAX_ONE_BYTE_LENGTH
+                || column.type().getMaxByteLength() > MAX_ONE_BYTE_LENGTH) {
+            return new SqlException(ErrorCode.DATA_TRUNCATED, "Data truncated for column '" + column.name() + "'");
+        }
+        return value instanceof Text text
+                        && Text.of(text.toString().stripTrailing()).countCharacters()
+                                <= column.type().length()
+                ? SqlException.unsupported("discarding trailing spaces in column " + column.name())
+                : new SqlException(ErrorCode.DATA_TOO_LONG, "Data too long for column '" + column.name() + "'");
     }
 
     private static boolean exceedsLong(Object value, boolean unsigned) {

@@ -22,7 +22,9 @@ public final class CollationRules {
     /** Returns the collation in which {@code operation} combines {@code operands}. */
     public static Collation mergeCollations(
             List<Expression> operands, Collation connectionCollation, String operation) {
-        if (!NON_COMPARING_OPERATIONS.contains(operation)
+        boolean hasBinary =
+                operands.stream().anyMatch(operand -> operand.getKind().isBinary() && !operand.isNullLiteral());
+        if ((hasBinary || !NON_COMPARING_OPERATIONS.contains(operation))
                 && operands.stream().anyMatch(operand -> operand.coercibility() == Coercibility.NONE)) {
             throw SqlException.unsupported(operation + " of a concatenation of different collations without COLLATE");
         }

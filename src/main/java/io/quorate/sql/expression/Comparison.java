@@ -130,6 +130,13 @@ public record Comparison(Domain domain, Collation collation, String operation) {
                 throw SqlException.unsupported("comparing a BIT or YEAR value with " + operand.getKind());
             }
         }
+        if (hasYear
+                && operands.size() > 2
+                && operands.stream()
+                        .anyMatch(operand ->
+                                !operand.constant() && !operand.getKind().isInteger())) {
+            throw SqlException.unsupported("BETWEEN of a YEAR and a fractional number");
+        }
         if (hasYear) {
             return Domain.YEAR;
         }

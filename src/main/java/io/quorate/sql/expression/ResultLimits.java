@@ -23,8 +23,14 @@ public final class ResultLimits {
     /** Returns {@code result} in the representation of an integer or decimal type, or throws error 1690. */
     public static Object fitExactResult(BigDecimal result, ColumnType type, String operation) {
         if (type.kind() == TypeKind.DECIMAL) {
-            if (result.precision() - result.scale() > ColumnType.MAX_DECIMAL_PRECISION
-                    || (type.unsigned() && result.signum() < 0)) {
+            int integerDigits = result.precision() - result.scale();
+            // MySQL returns some of these products, depending on the digits of the factors.
+            if (operation.equals("*")
+                    && integerDigits > ColumnType.MAX_DECIMAL_PRECISION
+                    && integerDigits <= MAX_INTERMEDIATE_DIGITS) {
+                throw SqlException.unsupported("a product of " + integerDigits + " digits");
+            }
+            if (integerDigits > ColumnType.MAX_DECIMAL_PRECISION || (type.unsigned() && result.signum() < 0)) {
                 throw createRangeError("DECIMAL", operation);
             }
             return result.setScale(Math.clamp(result.scale(), 0, MAX_INTERMEDIATE_DIGITS), RoundingMode.DOWN);

@@ -212,6 +212,13 @@ final class ConditionalFunctions {
                         .anyMatch(argument -> argument.getKind().isTemporal())) {
             throw SqlException.unsupported(call.getName() + " of temporal and other values without CAST");
         }
+        // In MySQL, the number that a string function returns can have the collation of its arguments.
+        if (type.kind().isString()
+                && call.arguments().stream()
+                        .anyMatch(argument ->
+                                argument.getKind().isNumeric() && !argument.constant() && !argument.isColumn())) {
+            throw SqlException.unsupported(call.getName() + " of a string and a computed number without CAST");
+        }
         List<Expression> alternatives = convertAll(call.arguments(), type);
         Expression sortKey = SortKeys.createKey(Expression.ofColumn(type, true, 0));
         return call.createResult(type, (row, context) -> {
