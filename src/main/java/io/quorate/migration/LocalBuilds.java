@@ -49,7 +49,7 @@ public final class LocalBuilds implements AutoCloseable {
         this.applyExecutor = applyExecutor;
         this.pacer = pacer;
         this.directory = directory;
-        this.speed = new BuildSpeed(pacer.getWorkerCount());
+        this.speed = new BuildSpeed(pacer);
         this.changeListener = changeListener;
     }
 
@@ -61,8 +61,9 @@ public final class LocalBuilds implements AutoCloseable {
         return speed;
     }
 
-    /** Records the duration of each build that has just become ready. One thread at a time may call it. */
+    /** Records the write rate, and the duration of each build that has just become ready. One thread at a time may call it. */
     public void measureSpeed() {
+        speed.recordAppliedIndex(store.getAppliedIndex(), System.nanoTime());
         for (LocalBuild build : builds.values()) {
             build.pollBuildTime().ifPresent(time -> speed.recordBuild(build.estimateBuild(store), time));
         }

@@ -12,12 +12,15 @@ final class RemainingTimeEstimator {
     /** A resumed build first skips its completed tasks, which says nothing about its rate. */
     private static final long RESUME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The first progress includes the start-up of the build, so within the first window it predicts nothing. */
+    private static final double MIN_EARLY_FRACTION = 0.01;
+
     private record Sample(long timeNanos, double fraction) {}
 
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private @Nullable Sample firstSample;
 
-    /** Records that {@code fraction} is complete; returns null if it has not increased within the window. */
+    /** Records that {@code fraction} is complete; returns null if the build has only begun, or has stalled. */
     @Nullable
     Duration estimateRemainingTime(double fraction, long nowNanos) {
         if (firstSample == null) {
@@ -37,6 +40,9 @@ final class RemainingTimeEstimator {
         }
         Sample oldest = samples.getFirst();
         double gain = fraction - oldest.fraction();
-        return gain <= 0 ? null : Duration.ofNanos((long) ((1 - fraction) / gain * (nowNanos - oldest.timeNanos())));
+        boolean isStarting = fraction < MIN_EARLY_FRACTION && nowNanos - firstSample.timeNanos() < WINDOW_NANOS;
+        return gain <= 0 || isStarting
+                ? null
+                : Duration.ofNanos((long) ((1 - fraction) / gain * (nowNanos - oldest.timeNanos())));
     }
 }

@@ -160,7 +160,12 @@ public final class Node implements AutoCloseable {
                         driver.getMessenger(),
                         events::record),
                 new MigrationService.LocalResources(
-                        store, applyLoop, pacer, directory.getMigrationDirectory(), diskSpace),
+                        store,
+                        applyLoop,
+                        pacer,
+                        directory.getMigrationDirectory(),
+                        diskSpace,
+                        options.getProcessorCount()),
                 engine));
     }
 

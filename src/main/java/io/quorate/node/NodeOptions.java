@@ -7,6 +7,7 @@ import io.quorate.cluster.security.Credentials;
 /** What a node is started with. */
 public record NodeOptions(
         NodeConfig config, Credentials credentials, MemoryProfile memoryProfile, boolean faultInjectionEnabled) {
+    private static final int LOCAL_GROUP_SIZE = 5;
 
     /**
      * Event loops bound the read rate (journal/client-performance.md); on loopback, the whole group shares the host.
@@ -16,6 +17,12 @@ public record NodeOptions(
                 Runtime.getRuntime().availableProcessors() / 2,
                 1,
                 config.peerAddress().isLoopback() ? 6 : 8);
+    }
+
+    /** Returns this node's share of the host's processors. */
+    double getProcessorCount() {
+        return (double) Runtime.getRuntime().availableProcessors()
+                / (config.peerAddress().isLoopback() ? LOCAL_GROUP_SIZE : 1);
     }
 
     DataDirectory getDataDirectory() {

@@ -24,6 +24,14 @@ class RemainingTimeEstimatorTest {
         assertThat(estimateAt(2, 0.5)).isEqualTo(Duration.ofSeconds(1));
     }
 
+    @Test
+    void givesNoEstimateFromTheFirstProgressOfASlowBuild() {
+        estimateAt(0, 0);
+
+        assertThat(estimateAt(2, 0.0001)).isNull();
+        assertThat(estimateAt(10, 0.005)).isCloseTo(Duration.ofSeconds(1990), Duration.ofSeconds(1));
+    }
+
     private Duration estimateAt(int seconds, double fraction) {
         return estimator.estimateRemainingTime(fraction, TimeUnit.SECONDS.toNanos(seconds));
     }

@@ -110,6 +110,11 @@ public final class Pacer {
         return workerCount;
     }
 
+    /** Returns the number of workers that a build keeps while it raises the foreground latencies. */
+    public double getBudgetUnderLoad() {
+        return hasSpareTime.getAsBoolean() ? baseBudget : minBudget;
+    }
+
     /** Returns the signal that last reduced the budget, or null if the budget is at its maximum. */
     @Nullable
     String getThrottleReason() {

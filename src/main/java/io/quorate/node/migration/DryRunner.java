@@ -25,14 +25,25 @@ final class DryRunner {
     private final MigrationService.LocalResources local;
     private final MigrationPlanner planner;
     private final BuildSpeed speed;
+    private final Runnable scanListener;
     // A scan outlives a client that times out, so repeated requests must not accumulate.
     private final Semaphore scanPermit = new Semaphore(1);
 
-    DryRunner(String group, MigrationService.LocalResources local, MigrationPlanner planner, BuildSpeed speed) {
+    DryRunner(
+            String group,
+            MigrationService.LocalResources local,
+            MigrationPlanner planner,
+            BuildSpeed speed,
+            Runnable scanListener) {
+        this.scanListener = scanListener;
         this.group = group;
         this.local = local;
         this.planner = planner;
         this.speed = speed;
+    }
+
+    boolean isScanning() {
+        return scanPermit.availablePermits() == 0;
     }
 
     /** Blocks for a scan of the table, unless the change is metadata-only or would be refused. */
@@ -56,7 +67,7 @@ final class DryRunner {
     }
 
     private double estimateSeconds(BuildEstimate estimate, long maxRowsPerSecond) {
-        double seconds = speed.estimateTime(estimate).toMillis() / 1000.0;
+        double seconds = speed.estimateTime(estimate, local.processorCount()).toMillis() / 1000.0;
         return maxRowsPerSecond == 0 ? seconds : Math.max(seconds, (double) estimate.rowCount() / maxRowsPerSecond);
     }
 
@@ -66,6 +77,7 @@ final class DryRunner {
                     "cannot start a dry run in group " + group + ": another one is still scanning");
         }
         try {
+            scanListener.run();
             ShadowPlan shadowPlan = new ShadowPlan(
                     0,
                     plan.usesRowNumbers() ? RowNumberColumn.addWithPlaceholder(plan.source()) : plan.source(),

@@ -45,7 +45,12 @@ public final class MigrationService implements AutoCloseable {
 
     /** The node's resources for builds; {@code directory} is on the file system of the store. */
     public record LocalResources(
-            Store store, ApplyExecutor applyExecutor, Pacer pacer, Path directory, DiskSpace diskSpace) {}
+            Store store,
+            ApplyExecutor applyExecutor,
+            Pacer pacer,
+            Path directory,
+            DiskSpace diskSpace,
+            double processorCount) {}
 
     private final GroupAccess group;
     private final LocalResources local;
@@ -81,7 +86,7 @@ public final class MigrationService implements AutoCloseable {
         MigrationDescriber describer = new MigrationDescriber(group.name(), migrations, reports, drivers);
         endpoints = new MigrationEndpoints(group.commitService(), migrations, planner, committer, submitter, describer);
         alerts = new MigrationAlerts(group.name(), migrations, builds, drivers);
-        dryRunner = new DryRunner(group.name(), local, planner, builds.getSpeed());
+        dryRunner = new DryRunner(group.name(), local, planner, builds.getSpeed(), scheduler::requestStep);
         ddlService = new ReplicatedDdlService(local.store(), migrations, committer, submitter, waiters, describer);
     }
 
@@ -113,7 +118,7 @@ public final class MigrationService implements AutoCloseable {
     private Duration runStep() {
         long availableDiskBytes = local.diskSpace().getAvailableBytes();
         builds.measureSpeed();
-        reports.sendReport(availableDiskBytes);
+        reports.sendReport(availableDiskBytes, dryRunner.isScanning());
         long epoch = group.commitService().getWritableEpoch();
         Migrations migrations = storedMigrations.getMigrations();
         drivers.advanceMigrations(epoch, migrations);
@@ -124,7 +129,9 @@ public final class MigrationService implements AutoCloseable {
         phaseLog.logEndedPhases(builds.listReports());
         builds.adaptToDiskSpace(availableDiskBytes);
         builds.findBlockedCutOver().ifPresent(this::requestSnapshotIfFaster);
-        return migrations.listUnfinished().isEmpty() ? ReportExchange.IDLE_INTERVAL : ReportExchange.ACTIVE_INTERVAL;
+        return migrations.listUnfinished().isEmpty() && !dryRunner.isScanning()
+                ? ReportExchange.IDLE_INTERVAL
+                : ReportExchange.ACTIVE_INTERVAL;
     }
 
     private void requestSnapshotIfFaster(LocalBuilds.BlockedCutOver blocked) {

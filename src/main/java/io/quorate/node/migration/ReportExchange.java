@@ -68,7 +68,8 @@ final class ReportExchange {
         }
     }
 
-    void sendReport(long availableDiskBytes) {
+    /** On the primary, also passes the write latency to the pacers if a build or a dry run uses them. */
+    void sendReport(long availableDiskBytes, boolean hasDryRun) {
         RoleState role = replica.getRoleState();
         Member self = replica.getMembership().findMember(replica.getNodeId());
         NodeId primary = role.primary();
@@ -89,7 +90,7 @@ final class ReportExchange {
                 buildReports);
         reports.put(self.id(), new ReceivedReport(report, System.nanoTime()));
         if (primary.equals(self.id())) {
-            if (!buildReports.isEmpty()) {
+            if (hasDryRun || !buildReports.isEmpty()) {
                 shareWriteLatency(role.epoch());
             }
         } else {

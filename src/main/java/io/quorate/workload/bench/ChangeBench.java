@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Applies kinds of change to one table in turn, under load, and compares the time of each with its dry run's estimate.
@@ -30,7 +31,7 @@ public final class ChangeBench {
      * One change.
      *
      * @param indexCount the secondary indexes afterwards
-     * @param dryRunSeconds the duration of the dry run, during which there is no load
+     * @param dryRunSeconds the duration of the dry run, which runs under the load
      */
     public record Step(
             String change,
@@ -109,18 +110,26 @@ public final class ChangeBench {
         return new Result(Check.areAllPassed(checks), settings.rowCount(), bench.steps, checks);
     }
 
-    private Correctness runStep(BenchSettings settings, TableWorkload workload) {
+    private record TimedDryRun(DryRunReport report, double seconds) {}
+
+    private TimedDryRun runDryRun(BenchSettings settings) {
         long startNanos = Timing.getNanos();
-        DryRunReport dryRun = group.getAdmin().runDryRun(settings.change().getStatement(), DRY_RUN_TIMEOUT);
-        double dryRunSeconds = Timing.toSeconds(Timing.getNanos() - startNanos);
-        MigrationResult result = MigrationRun.runOnTable(group, settings, workload);
+        DryRunReport report = group.getAdmin().runDryRun(settings.change().getStatement(), DRY_RUN_TIMEOUT);
+        return new TimedDryRun(report, Timing.toSeconds(Timing.getNanos() - startNanos));
+    }
+
+    private Correctness runStep(BenchSettings settings, TableWorkload workload) {
+        CompletableFuture<TimedDryRun> timedDryRun = new CompletableFuture<>();
+        MigrationResult result =
+                MigrationRun.runOnTable(group, settings, workload, () -> timedDryRun.complete(runDryRun(settings)));
+        DryRunReport dryRun = timedDryRun.join().report();
         steps.add(new Step(
                 Names.formatConstant(settings.change()),
                 dryRun.method(),
                 workload.getModel().getTargetLayout().indexes().size(),
                 result.seconds(),
                 result.rowsPerSecond(),
-                dryRunSeconds,
+                timedDryRun.join().seconds(),
                 dryRun.estimatedSeconds(),
                 dryRun.requiredDiskBytes(),
                 result.writesBefore(),

@@ -68,16 +68,17 @@ public final class MigrationRun {
     static MigrationResult runWithFaults(Supplier<TargetGroup> groups, BenchSettings settings, FaultPlan plan) {
         try (TargetGroup group = groups.get();
                 TableWorkload workload = settings.loadTable(group.getEndpoints())) {
-            return new MigrationRun(group, settings, plan, workload).runMigration();
+            return new MigrationRun(group, settings, plan, workload).runMigration(() -> {});
         }
     }
 
-    /** Migrates the loaded table of {@code workload} without faults. */
-    static MigrationResult runOnTable(TargetGroup group, BenchSettings settings, TableWorkload workload) {
-        return new MigrationRun(group, settings, new FaultPlan.None(), workload).runMigration();
+    /** Migrates the loaded table of {@code workload} without faults. {@code afterWarmUp} runs under the load. */
+    static MigrationResult runOnTable(
+            TargetGroup group, BenchSettings settings, TableWorkload workload, Runnable afterWarmUp) {
+        return new MigrationRun(group, settings, new FaultPlan.None(), workload).runMigration(afterWarmUp);
     }
 
-    private MigrationResult runMigration() {
+    private MigrationResult runMigration(Runnable afterWarmUp) {
         Optional<Long> initialEpoch = group.findAdmin().map(GroupAdmin::readEpoch);
         List<NodeObservation> replicas = new ArrayList<>(monitor.getNodes());
         replicas.remove(monitor.waitForPrimary());
@@ -88,6 +89,7 @@ public final class MigrationRun {
                 Tasks tasks = new Tasks()) {
             injectInitialFaults(replicas);
             settings.waitForWarmUp(traffic);
+            afterWarmUp.run();
             Timing.sleep(getBaselineLength());
             long submitNanos = Timing.getNanos();
             tasks.start("alter-table", this::executeAlterTable);
