@@ -50,6 +50,13 @@ also differed in other changes. **The target of 45,000 is not met**; two thirds 
 The time to free the memory adds to a failover, so the cache takes 1/32 of the machine's memory and at most 2 GiB. It is empty
 after a restart, and for a table's new layout after a cut-over. A table far larger than the cache gains only for its hot rows.
 
+## The final profile
+
+On a machine with 4 vCPUs, at 6,000 reads/s for each replica, system calls took 43% of the SQL threads' time, and the range reads,
+which are a tenth of the requests, 23%. Rows by primary key took 4% and encoding 5%. No Java method had 2% by itself, so nothing
+was changed. A replica that `taskset` confined to one vCPU, with 1 million rows and 64 connections, held 20,100, 20,100 and 19,300
+reads/s in `bench load --find-highest reads`: with a p99 under 25 ms, a busier event loop does not reach the target either.
+
 ## Unique check
 
 A stored index key ends with the primary key, so the check was an iterator seek in every memtable and level: 66% of the SQL
