@@ -69,13 +69,18 @@ public final class RunWriter implements EntrySink, Closeable {
             return;
         }
         if (indexEntries.size() == MAX_INDEX_ENTRIES) {
-            for (int i = 0; i < MAX_INDEX_ENTRIES / 2; i++) {
-                indexEntries.set(i, indexEntries.get(2 * i));
-            }
-            indexEntries.subList(MAX_INDEX_ENTRIES / 2, MAX_INDEX_ENTRIES).clear();
-            framesPerIndexEntry *= 2;
+            halveIndex();
         }
         indexEntries.add(new SortedRun.IndexEntry(firstKey, file.getSize()));
+    }
+
+    /** Keeps every second index entry, which bounds the index of a long run. */
+    private void halveIndex() {
+        for (int i = 0; i < MAX_INDEX_ENTRIES / 2; i++) {
+            indexEntries.set(i, indexEntries.get(2 * i));
+        }
+        indexEntries.subList(MAX_INDEX_ENTRIES / 2, MAX_INDEX_ENTRIES).clear();
+        framesPerIndexEntry *= 2;
     }
 
     private void writeFrame() throws IOException {

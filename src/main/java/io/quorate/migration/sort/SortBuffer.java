@@ -24,13 +24,14 @@ public final class SortBuffer implements EntrySink {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private static final int INSERTION_SORT_THRESHOLD = 6;
+    private static final int INTS_PER_GROUP = 3;
     private static final int DRAIN_BATCH_SIZE = 64;
 
     private final ByteWriter data = new ByteWriter();
     private long[] order = new long[256];
     private int entryCount;
     /** A stack of unsorted groups, each as start, end and the length of the prefix that its keys share. */
-    private int[] groups = new int[96];
+    private int[] groups = new int[32 * INTS_PER_GROUP];
 
     private int groupStackSize;
 
@@ -65,7 +66,7 @@ public final class SortBuffer implements EntrySink {
         data.reserve(Long.BYTES);
         pushGroup(0, entryCount, 0);
         while (groupStackSize > 0) {
-            groupStackSize -= 3;
+            groupStackSize -= INTS_PER_GROUP;
             sortGroup(groups[groupStackSize], groups[groupStackSize + 1], groups[groupStackSize + 2]);
         }
         long[] headers = new long[DRAIN_BATCH_SIZE];
@@ -83,9 +84,10 @@ public final class SortBuffer implements EntrySink {
             headers[i] = readHeader(getKeyOffset(order[start + i]));
         }
         for (int i = 0; i < count; i++) {
-            sink.addEntry(data.array(), getKeyOffset(order[start + i]), (int) (headers[i] >>> Integer.SIZE), (int)
-                    headers[i]);
-            meter.recordEntry((int) headers[i]);
+            int keyLength = (int) (headers[i] >>> Integer.SIZE);
+            int valueLength = (int) headers[i];
+            sink.addEntry(data.array(), getKeyOffset(order[start + i]), keyLength, valueLength);
+            meter.recordEntry(valueLength);
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class TableLoader {
     private static final int MAX_ROWS_PER_STATEMENT = 500;
     private static final int TARGET_STATEMENT_LENGTH = 256 * 1024;
+    private static final int SAMPLE_ROW_COUNT = 500;
     private static final int MAX_ATTEMPT_COUNT = 60;
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(1);
@@ -53,12 +54,12 @@ public final class TableLoader {
 
     private static long estimateRowLength(TableModel model) {
         long length = 0;
-        for (int row = 0; row < MAX_ROWS_PER_STATEMENT; row++) {
+        for (int row = 0; row < SAMPLE_ROW_COUNT; row++) {
             for (ColumnModel column : model.getSourceLayout().columns()) {
                 length += String.valueOf(model.generateValue(column, row, 0)).length();
             }
         }
-        return length / MAX_ROWS_PER_STATEMENT;
+        return length / SAMPLE_ROW_COUNT;
     }
 
     /** Inserts batches until none is left, and returns the number of rows inserted. */
@@ -76,6 +77,7 @@ public final class TableLoader {
         }
     }
 
+    /** A duplicate key after an attempt with an unknown outcome shows that this attempt was committed. */
     private int insertWithRetries(SqlSession session, int firstRow, int rowCount) throws SQLException {
         boolean mayBeCommitted = false;
         for (int attempt = 1; ; attempt++) {
