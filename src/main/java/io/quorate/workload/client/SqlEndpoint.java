@@ -16,9 +16,11 @@ import org.mariadb.jdbc.Driver;
 public final class SqlEndpoint {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-    private static final int MAX_CONCURRENT_HANDSHAKE_COUNT = 4;
+    private static final int MAX_LOOPBACK_HANDSHAKE_COUNT = 4;
+    /** Over a network, a handshake mostly waits for round trips. */
+    private static final int MAX_REMOTE_HANDSHAKE_COUNT = 32;
 
-    private final Semaphore handshakePermits = new Semaphore(MAX_CONCURRENT_HANDSHAKE_COUNT);
+    private final Semaphore handshakePermits;
     private final String name;
     private final Address address;
     private final SqlAccount account;
@@ -33,6 +35,8 @@ public final class SqlEndpoint {
         this.name = name;
         this.address = address;
         this.account = account;
+        this.handshakePermits =
+                new Semaphore(address.isLoopback() ? MAX_LOOPBACK_HANDSHAKE_COUNT : MAX_REMOTE_HANDSHAKE_COUNT);
         this.configuration = createConfiguration(address, account, preparesOnServer);
     }
 

@@ -174,7 +174,7 @@ public final class GroupMonitor implements AutoCloseable {
             while (tasks.isRunning()) {
                 try {
                     long queryNanos = Timing.getNanos();
-                    long value = session.execute(node.getEndpoint(), () -> session.queryLong(Heartbeat.QUERY));
+                    long value = heartbeat.readValue(session, node.getEndpoint());
                     // The layout is probed first, so that it is up to date for whoever waits for the heartbeat.
                     probeLayout(session, node);
                     node.recordHeartbeat(value);

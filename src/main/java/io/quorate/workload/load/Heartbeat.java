@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -20,11 +21,14 @@ import org.HdrHistogram.Histogram;
  */
 final class Heartbeat {
     private static final String TABLE = TableLayout.DATABASE + ".heartbeat";
-    static final String QUERY = "SELECT counter FROM " + TABLE + " WHERE id = 1";
-    private static final String UPDATE = "UPDATE " + TABLE + " SET counter = ? WHERE id = 1 AND counter < ?";
+    private static final String UPDATE = "UPDATE " + TABLE + " SET counter = ? WHERE id = ? AND counter < ?";
 
     private record LagSample(long nanos, long lagNanos) {}
 
+    /** New in each run, so that the row of an earlier run cannot make a lagging replica appear current. */
+    private final int rowId = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+    private final String query = "SELECT counter FROM " + TABLE + " WHERE id = " + rowId;
     private final NavigableMap<Long, Long> acknowledgementNanos = new ConcurrentSkipListMap<>();
     private final Queue<LagSample> samples = new ConcurrentLinkedQueue<>();
 
@@ -32,7 +36,7 @@ final class Heartbeat {
         primary.executeStatements(
                 "DROP TABLE IF EXISTS " + TABLE,
                 "CREATE TABLE " + TABLE + " (id INT NOT NULL PRIMARY KEY, counter BIGINT NOT NULL)",
-                "INSERT INTO " + TABLE + " (id, counter) VALUES (1, 0)");
+                "INSERT INTO " + TABLE + " (id, counter) VALUES (" + rowId + ", 0)");
     }
 
     /** Writes the current timestamp as the value. */
@@ -41,10 +45,15 @@ final class Heartbeat {
         session.execute(primary, () -> {
             PreparedStatement statement = session.prepareStatement(UPDATE);
             statement.setLong(1, value);
-            statement.setLong(2, value);
+            statement.setInt(2, rowId);
+            statement.setLong(3, value);
             return statement.executeUpdate();
         });
         acknowledgementNanos.put(value, Timing.getNanos());
+    }
+
+    long readValue(SqlSession session, SqlEndpoint node) throws SQLException {
+        return session.execute(node, () -> session.queryLong(query));
     }
 
     /** Records that a replica showed {@code value} to a query sent at {@code queryNanos}. */
