@@ -24,6 +24,7 @@ public final class BackgroundScheduler {
 
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundScheduler.class);
     private static final String WORKER_NAME = "backfill";
+    private static final String KEY_SCANNER_NAME = "key-scanner";
     private static final double MIN_SPARE_SHARE = 0.12;
     private static final int MIN_SPARE_INTERVAL_COUNT = 3;
 
@@ -44,6 +45,14 @@ public final class BackgroundScheduler {
             SchedulingClass.BATCH.applyTo(CURRENT_THREAD);
             body.run();
         });
+    }
+
+    /**
+     * Like {@link #createWorker}, but the thread keeps the normal priority in a process without an instance. Such
+     * processes share crowded hosts, where a thread at nice 10 delays safepoints (journal/small-profile.md).
+     */
+    public static Thread createKeyScanner(Runnable body) {
+        return Thread.ofPlatform().name(KEY_SCANNER_NAME).daemon().unstarted(body);
     }
 
     /** Returns whether the threads of normal priority have recently left some of the processor time unused. */
@@ -120,7 +129,7 @@ public final class BackgroundScheduler {
     private SchedulingClass selectClass(String threadName) {
         boolean canLowerPriority = hasSpareTime && canRaisePriority;
         return switch (threadName) {
-            case WORKER_NAME, "warm-up" -> SchedulingClass.BATCH;
+            case WORKER_NAME, KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;
             case "rocksdb:low" -> canLowerPriority ? SchedulingClass.IDLE : SchedulingClass.BULK;
             case "rocksdb:high", "C2 CompilerThre" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
             case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre" -> SchedulingClass.BULK;

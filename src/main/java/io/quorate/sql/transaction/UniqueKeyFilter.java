@@ -93,7 +93,7 @@ final class UniqueKeyFilter {
 
     private void requestBuild() {
         if (seekCount.incrementAndGet() % SEEKS_PER_BUILD_ATTEMPT == 0 && building.compareAndSet(false, true)) {
-            BackgroundScheduler.createWorker(this::buildIfWorthwhile).start();
+            BackgroundScheduler.createKeyScanner(this::buildIfWorthwhile).start();
         }
     }
 
