@@ -29,20 +29,44 @@ replica during a load, and a node logs each stall of its replication thread.
 
 ## What the next 120-group run showed
 
-Twelve groups at 12 nodes a host then loaded 3 million rows each with no promotion. 120 groups at the same density did not:
+Twelve groups at 12 nodes a host then loaded 3 million rows each with no promotion. 120 groups at the same density did not: 115
+primaries stepped down because they had applied nothing for 4 s, and 13 were replaced after 450 ms of silence.
 
-- 13 primaries were replaced after 450 ms of silence, instead of 43. Twelve were on the ten hosts of the zone that has four
-  primaries a host, and twelve in the first 70 s of the load. Ten of them logged a stall of 434 to 666 ms. On one such host the
-  longest safepoints were a young collection of 551 ms and two that took 366 ms to reach. We suspect threads of low priority,
-  which the JVM must wait for, and CPU steal; neither was confirmed.
-- 115 primaries stepped down. On the ten hosts that we checked, each had applied nothing for 4 s, and on the one whose RocksDB
-  logs we read, level-0 files had stopped writes 106 times. Compactions ran at nice 19 and starved once the evenly spread
-  primaries saturated every host. The small profile now compacts at normal priority. **That change has not been measured.**
+### The step-downs
 
-No primary was replaced without a fault during the rollout or the final check of that run.
+RocksDB had stopped writes at 60 level-0 files. We blamed compactions at nice 19 and raised their priority, but four groups of
+1.5 million rows reproduced nothing. Three groups of 3 million rows did, with their 15 nodes and the client on one 8-core host.
+One run each:
 
-A smaller load did not reproduce the step-downs, so the change of priority remains unconfirmed. Four groups on one 8-core host
-loaded 1.5 million rows each with no promotion, twice before that change (120 and 129 s) and twice after it (153 s both times).
+| Version | Write stops | Write slowdowns | Step-downs | Load, s |
+|---|---|---|---|---|
+| Compactions at nice 19 (93ba33b) | 17 | 722 | 6 | 155 |
+| At normal priority (af1e4da) | 11 | 832 | 2 | 194 |
+| The same, with writes stopped at 500 files instead of 60 | 0 | 703 | 0 | 174 |
+| **At normal priority, with a base level of 16 MiB and files of 4 MiB** | 0 | 0 | 0 | 170 |
+| A base level of 32 MiB, files of 8 MiB, and writes stopped at 500 | 0 | 0 | 0 | 163 |
+
+So the priority was only part of the cause. The small profile had shrunk the memtables 16 times but kept RocksDB's base level
+of 256 MiB. The one compaction thread rewrote all of that for an index in random order, while flushes kept adding files. The
+level sizes now follow the memtables, which leaves the standard profile as it was.
+
+### The silences
+
+The same host limited to three cores reproduced these, with 700,000 rows in each group. The long pauses were spent on reaching
+a safepoint, not on collecting. A sampler of thread states pointed at the thread that builds the filter of a unique index: it
+ran at nice 10, only on primaries, and waited longest for a processor.
+
+| Version | Longest time to reach a safepoint, ms | Longest stall of a replication thread, ms | Promotions |
+|---|---|---|---|
+| Before | 931; 1,566 | 1,213; 1,874 | 5; 6 |
+| The filter is built at normal priority | 177; 156 | 592; 379 | 1; 0 |
+| Only a pause warning | 875; 670 | 1,125; 754 | 0; 0 |
+| **Both** | 224; 159 | 473; 487 | 0; 0 |
+
+The warning is the one of [large-transactions.md](large-transactions.md), which triples the replicas' timeout. A primary now
+also sends it while long statements wait for a worker slot, if its replication thread has stalled for over 100 ms in the last
+minute. Stalls alone do not send it, because that would add 0.9 s to the failovers of every busy host after a zone loss. Build
+workers still run at nice 10, so a migration on a host this overloaded can cause such pauses too.
 
 ## Idle memory
 
