@@ -208,5 +208,11 @@ UPDATE t, small SET n = 1
 --> error 1235
 DELETE t FROM t JOIN small USING (id)
 --> error 1235
+DELETE x.* FROM t x JOIN small s ON x.id = s.id
+--> error 1235
+DELETE x.*, s.* FROM t x JOIN small s ON x.id = s.id
+--> error 1235
+DELETE x.* FROM t x WHERE x.id IS NULL
+--> ok 0
 DELETE FROM t RETURNING id, n
 --> error 1064

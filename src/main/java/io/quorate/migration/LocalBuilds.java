@@ -61,7 +61,10 @@ public final class LocalBuilds implements AutoCloseable {
         return speed;
     }
 
-    /** Records the write rate, and the duration of each build that has just become ready. One thread at a time may call it. */
+    /**
+     * Records the write rate, and the duration of each build that has just become ready. One thread at a time may call
+     * it.
+     */
     public void measureSpeed() {
         speed.recordAppliedIndex(store.getAppliedIndex(), System.nanoTime());
         for (LocalBuild build : builds.values()) {

@@ -48,8 +48,20 @@ final class DataStatementParser {
             throw SqlException.unsupported("column aliases for the inserted row");
         }
         tokens.addAll(cursor.readUntil());
+        if (first.hasText("DELETE")) {
+            removeTargetWildcards(tokens);
+        }
         DataStatementParser parser = new DataStatementParser(cursor, tokens);
         return parser.input.parseTokens(druid -> parser.translateStatement(druid.parseStatement(), locking, rowAlias));
+    }
+
+    /** Removes the {@code .*} that may follow each target of {@code DELETE targets FROM}, which has no effect. */
+    private static void removeTargetWildcards(List<Token> tokens) {
+        for (int index = 1; index + 1 < tokens.size() && !tokens.get(index - 1).hasText("FROM"); index++) {
+            if (tokens.get(index).hasText(".") && tokens.get(index + 1).hasText("*")) {
+                tokens.subList(index, index + 2).clear();
+            }
+        }
     }
 
     private static Statement.@Nullable Locking removeLockingClause(TokenCursor cursor) {

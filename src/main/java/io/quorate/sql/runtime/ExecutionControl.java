@@ -52,7 +52,9 @@ public final class ExecutionControl {
         }
     }
 
-    /** Declares that the calling thread is a worker that now runs the statement, and waits for any slot that it needs. */
+    /**
+     * Declares that the calling thread is a worker that now runs the statement, and waits for any slot that it needs.
+     */
     public void attachWorker(WorkerSlots workerSlots) {
         if (defersSlot) {
             deferredSlots = workerSlots;
@@ -111,7 +113,9 @@ public final class ExecutionControl {
         }
     }
 
-    /** Returns whether the statement is about to wait for its first slot, before which an overloaded node refuses it. */
+    /**
+     * Returns whether the statement is about to wait for its first slot, before which an overloaded node refuses it.
+     */
     public boolean needsAdmission() {
         return worker == null && !defersSlot;
     }

@@ -44,7 +44,9 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         return executeWithLocks(statement, epoch);
     }
 
-    /** An event loop would wait for one disk read at a time, and delay all its connections (journal/large-tables.md). */
+    /**
+     * An event loop would wait for one disk read at a time, and delay all its connections (journal/large-tables.md).
+     */
     private void leaveEventLoopIfDiskBound() {
         if (execution.session.services.store.isDiskBound()) {
             execution.control.leaveEventLoop();

@@ -219,8 +219,9 @@ public final class Transaction {
     }
 
     /**
-     * Like {@link #drainDependencies()}, but does not wait for their apply, which would lengthen every hold of a hot row's
-     * lock. It suffices at the end of a statement, because the next one waits for the writes acknowledged before it.
+     * Like {@link #drainDependencies()}, but does not wait for their apply, which would lengthen every hold of a hot
+     * row's lock. It suffices at the end of a statement, because the next one waits for the writes acknowledged before
+     * it.
      */
     public CompletableFuture<@Nullable Void> drainAcknowledgements() {
         return drainDependencies(commit -> commit.acknowledged);
