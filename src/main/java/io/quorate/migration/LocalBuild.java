@@ -23,7 +23,7 @@ final class LocalBuild {
     private final Function<ShadowPlan, ShadowBuilder> builderFactory;
     private final RemainingTimeEstimator estimator = new RemainingTimeEstimator();
     private final long startNanos = System.nanoTime();
-    private Controls controls;
+    private volatile Controls controls;
 
     /** Whether the build has run at its own speed since the migration started, and its time is yet to be taken. */
     private volatile boolean isTimed;
@@ -120,6 +120,10 @@ final class LocalBuild {
         Duration remainingTime = progress.phase() == ShadowProgress.Phase.READY
                 ? Duration.ZERO
                 : estimator.estimateRemainingTime(progress.fraction(), System.nanoTime());
+        if (remainingTime != null) {
+            remainingTime =
+                    RemainingTimeEstimator.correctForRateLimit(remainingTime, progress, controls.maxRowsPerSecond());
+        }
         return new BuildReport(stage.buildId(), progress, remainingTime);
     }
 }

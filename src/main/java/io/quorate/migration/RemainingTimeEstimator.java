@@ -1,5 +1,6 @@
 package io.quorate.migration;
 
+import io.quorate.migration.shadow.ShadowProgress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -15,10 +16,34 @@ final class RemainingTimeEstimator {
     /** The first progress includes the start-up of the build, so within the first window it predicts nothing. */
     private static final double MIN_EARLY_FRACTION = 0.01;
 
+    /** A backfill below this share of its rate limit is slowed by something else. */
+    private static final double MIN_LIMITED_RATE_RATIO = 0.7;
+
+    /** A low figure for the phases after the backfill together, as on a node under load. */
+    private static final double ROWS_PER_SECOND_AFTER_BACKFILL = 150_000;
+
     private record Sample(long timeNanos, double fraction) {}
 
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private @Nullable Sample firstSample;
+
+    /** Corrects {@code extrapolatedTime} while the rate limit determines the speed of the backfill, because it does not slow the later phases. */
+    static Duration correctForRateLimit(Duration extrapolatedTime, ShadowProgress progress, long maxRowsPerSecond) {
+        if (maxRowsPerSecond == 0
+                || progress.phase() != ShadowProgress.Phase.BACKFILL
+                || progress.copiedRowCount() == 0) {
+            return extrapolatedTime;
+        }
+        double extrapolatedSeconds = extrapolatedTime.toMillis() / 1e3;
+        double rowsPerSecond =
+                progress.copiedRowCount() / progress.fraction() * (1 - progress.fraction()) / extrapolatedSeconds;
+        if (rowsPerSecond < MIN_LIMITED_RATE_RATIO * maxRowsPerSecond) {
+            return extrapolatedTime;
+        }
+        double seconds = (double) (progress.estimatedRowCount() - progress.copiedRowCount()) / maxRowsPerSecond
+                + progress.estimatedRowCount() / ROWS_PER_SECOND_AFTER_BACKFILL;
+        return Duration.ofMillis((long) (1e3 * Math.min(seconds, extrapolatedSeconds)));
+    }
 
     /** Records that {@code fraction} is complete; returns null if the build has only begun, or has stalled. */
     @Nullable

@@ -2,6 +2,7 @@ package io.quorate.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.migration.shadow.ShadowProgress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,19 @@ class RemainingTimeEstimatorTest {
 
         assertThat(estimateAt(2, 0.0001)).isNull();
         assertThat(estimateAt(10, 0.005)).isCloseTo(Duration.ofSeconds(1990), Duration.ofSeconds(1));
+    }
+
+    @Test
+    void appliesTheRateLimitOnlyToTheRestOfTheBackfill() {
+        // Half of the rows took 150 s at 1,000 rows/s, and are a fifth of the build.
+        ShadowProgress progress =
+                new ShadowProgress(ShadowProgress.Phase.BACKFILL, 150_000, 300_000, 0.2, null, 0, null);
+        Duration extrapolatedTime = Duration.ofSeconds(600);
+
+        assertThat(RemainingTimeEstimator.correctForRateLimit(extrapolatedTime, progress, 1000))
+                .isBetween(Duration.ofSeconds(150), Duration.ofSeconds(160));
+        assertThat(RemainingTimeEstimator.correctForRateLimit(extrapolatedTime, progress, 100_000))
+                .isEqualTo(extrapolatedTime);
     }
 
     private Duration estimateAt(int seconds, double fraction) {

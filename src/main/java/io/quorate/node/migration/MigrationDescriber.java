@@ -160,7 +160,7 @@ final class MigrationDescriber {
         return reports.findReport(voter)
                         .filter(report -> report.appliedIndex() >= completed.logIndex())
                         .isPresent()
-                ? new NodeProgress(node, "completed", null, null, 1.0, null, null, false)
+                ? new NodeProgress(node, "completed", null, null, 1.0, 0.0, null, false)
                 : describeBuild(voter, completed.build(), leftOut);
     }
 
