@@ -54,3 +54,4 @@ SHOW CREATE TABLE events;
 INSERT INTO events (position) VALUES (1), (2), (3);
 SELECT position, SUBSTRING(BIN_TO_UUID(id, 1), 15, 1) version, UNIX_TIMESTAMP(created) - seconds skew FROM events ORDER BY id;
 TRUNCATE events;
+ALTER TABLE `app_country` ADD COLUMN `flag` longblob DEFAULT (X'61ff') NOT NULL;

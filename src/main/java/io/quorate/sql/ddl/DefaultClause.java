@@ -11,6 +11,7 @@ import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.Numbers;
 import java.math.BigInteger;
 import java.time.ZoneId;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** The operand of DEFAULT or ON UPDATE, before it is checked against its column. */
@@ -79,10 +80,22 @@ public sealed interface DefaultClause {
     record HexLiteral(Binary value) implements DefaultClause {
         @Override
         public ColumnDefault resolveDefault(Column column, ZoneId zone) {
-            Object literal =
-                    column.type().kind().isNumeric() ? Numbers.narrowInteger(new BigInteger(1, value.bytes())) : value;
-            return new Literal(literal).resolveDefault(column, zone);
+            return new Literal(interpretBytes(value, column)).resolveDefault(column, zone);
         }
+    }
+
+    /** A {@link HexLiteral} in parentheses. */
+    record HexExpression(Binary value) implements DefaultClause {
+        @Override
+        public ColumnDefault resolveDefault(Column column, ZoneId zone) {
+            String text =
+                    value.bytes().length == 0 ? "X''" : "0x" + HexFormat.of().formatHex(value.bytes());
+            return new ConstantExpression(text, interpretBytes(value, column)).resolveDefault(column, zone);
+        }
+    }
+
+    private static Object interpretBytes(Binary value, Column column) {
+        return column.type().kind().isNumeric() ? Numbers.narrowInteger(new BigInteger(1, value.bytes())) : value;
     }
 
     record Literal(@Nullable Object value) implements DefaultClause {

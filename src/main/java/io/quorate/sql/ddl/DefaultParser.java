@@ -4,6 +4,7 @@ import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.SqlQuoting;
+import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.parse.Token;
@@ -77,6 +78,10 @@ final class DefaultParser {
         boolean negative = cursor.acceptKeywords("-");
         boolean parenthesized = negative && cursor.acceptKeywords("(");
         Token token = cursor.peekToken(0);
+        if (!negative && token.value() instanceof Node.HexLiteral(Binary bytes)) {
+            cursor.readToken();
+            return Optional.of(new DefaultClause.HexExpression(bytes));
+        }
         boolean isKeyword = Stream.of("NULL", "TRUE", "FALSE").anyMatch(token::hasText);
         if (!(negative ? token.type() == TokenType.NUMBER : isKeyword || token.value() instanceof Node.Literal)
                 || !(readLiteral(cursor) instanceof DefaultClause.Literal(Object value))

@@ -28,12 +28,12 @@ public final class CollationRules {
                 && operands.stream().anyMatch(operand -> operand.coercibility() == Coercibility.NONE)) {
             throw SqlException.unsupported(operation + " of a concatenation of different collations without COLLATE");
         }
-        // In MySQL, the number that FIELD returns has the collation of its arguments.
+        // In MySQL, the number that FIELD or LOCATE returns has the collation of its arguments.
         if (operands.size() > 1
                 && operands.stream()
                         .anyMatch(operand ->
                                 operand.getKind().isNumeric() && operand.coercibility() == Coercibility.IMPLICIT)) {
-            throw SqlException.unsupported(operation + " of a string and the result of FIELD without CAST");
+            throw SqlException.unsupported(operation + " of a string and the result of FIELD or LOCATE without CAST");
         }
         return operands.stream()
                 .filter(operand -> Types.isStringLike(operand.type()) && !operand.isNullLiteral())

@@ -10,6 +10,7 @@ import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.SqlMode;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.List;
@@ -24,7 +25,7 @@ public record Comparison(Domain domain, Collation collation, String operation) {
     /** Stands for the zero date, which is lower than every stored date. */
     private static final LocalDateTime ZERO_DATE = LocalDateTime.of(-1, 1, 1, 0, 0);
 
-    private static final Pattern ZERO_DATE_TEXT = Pattern.compile("0[-0 :.]*");
+    private static final Pattern ZERO_DATE_TEXT = Pattern.compile("0+-0+-0+( 0+:0+:0+(\\.0*)?)?");
 
     /** A set of mutually comparable values. */
     public enum Domain {
@@ -222,10 +223,13 @@ public record Comparison(Domain domain, Collation collation, String operation) {
             return dateTime;
         }
         String text = ValueFormat.describeValue(value, 0);
-        if (ZERO_DATE_TEXT.matcher(text).matches()) {
+        boolean allowsZeroDate = LIST_OPERATIONS.contains(operation) || !context.hasSqlMode(SqlMode.NO_ZERO_DATE);
+        if (value.equals(0L) || (allowsZeroDate && ZERO_DATE_TEXT.matcher(text).matches())) {
             return ZERO_DATE;
         }
-        throw value instanceof Number || LIST_OPERATIONS.contains(operation)
+        throw value instanceof Number
+                        || LIST_OPERATIONS.contains(operation)
+                        || !context.hasSqlMode(SqlMode.NO_ZERO_IN_DATE)
                 ? SqlException.unsupported("comparing a date with " + text + ", which is not a date")
                 : new SqlException(ErrorCode.INCORRECT_VALUE, "Incorrect DATETIME value: '" + text + "'");
     }

@@ -89,6 +89,13 @@ public final class Conversions {
 
     public static Expression toDouble(Expression operand) {
         Expression number = toNumber(operand);
+        if (number.evaluator() instanceof Evaluator.Product) {
+            return number.mapValue(
+                    ColumnType.DOUBLE,
+                    (value, _) -> ((BigDecimal) value)
+                            .setScale(Evaluator.Product.MAX_SCALE, RoundingMode.DOWN)
+                            .doubleValue());
+        }
         return number.getKind() == TypeKind.DOUBLE
                 ? number
                 : number.mapValue(ColumnType.DOUBLE, (value, _) -> ((Number) value).doubleValue());

@@ -1,6 +1,7 @@
 package io.quorate.sql.expression;
 
 import io.quorate.schema.SqlException;
+import io.quorate.sql.SqlMode;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Map;
@@ -14,6 +15,8 @@ public interface EvaluationContext {
     ZoneId getTimeZone();
 
     Instant getStartTime();
+
+    boolean hasSqlMode(SqlMode mode);
 
     void addWarning(SqlException condition);
 

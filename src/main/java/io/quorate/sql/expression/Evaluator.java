@@ -53,6 +53,11 @@ public interface Evaluator {
     /** Computes a string from literals alone, which MySQL converts to another character set before it reads a row. */
     record ConstantString(@Override Evaluator delegate, Object value) implements Delegating {}
 
+    /** Returns a product of decimals, of which only {@link #MAX_SCALE} fractional digits are converted to a double. */
+    record Product(@Override Evaluator delegate) implements Delegating {
+        public static final int MAX_SCALE = 31;
+    }
+
     /** Returns decimal seconds, which are truncated instead of rounded to an integer. */
     record UnixTime(@Override Evaluator delegate) implements Delegating {}
 }

@@ -7,6 +7,7 @@ import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Numbers;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.Types;
@@ -38,10 +39,7 @@ public final class Arithmetic {
                 "-",
                 2,
                 call -> bindOperator(call, Math::subtractExact, BigDecimal::subtract, (left, right) -> left - right));
-        registry.define(
-                "*",
-                2,
-                call -> bindOperator(call, Math::multiplyExact, BigDecimal::multiply, (left, right) -> left * right));
+        registry.define("*", 2, Arithmetic::bindProduct);
         registry.define(
                 "MOD",
                 2,
@@ -77,9 +75,12 @@ public final class Arithmetic {
             BinaryOperator<BigDecimal> onDecimals,
             DoubleBinaryOperator onDoubles) {
         String name = call.getName();
-        Expression left = Conversions.toNumber(call.getArgument(0));
-        Expression right = Conversions.toNumber(call.getArgument(1));
-        ColumnType type = findResultType(name, left.type(), right.type());
+        FunctionCall numbers = call.mapArguments(Conversions::toNumber);
+        ColumnType type = findResultType(
+                name, numbers.getArgument(0).type(), numbers.getArgument(1).type());
+        FunctionCall operands = type.kind() == TypeKind.DOUBLE ? numbers.mapArguments(Conversions::toDouble) : numbers;
+        Expression left = operands.getArgument(0);
+        Expression right = operands.getArgument(1);
         Operation general = type.kind() == TypeKind.DOUBLE
                 ? (first, second, _) -> ResultLimits.checkFinite(
                         onDoubles.applyAsDouble(first.doubleValue(), second.doubleValue()), name)
@@ -101,6 +102,14 @@ public final class Arithmetic {
                     return operation.apply(first, second, context);
                 })
                 .withNullable(divides || left.nullable() || right.nullable());
+    }
+
+    private static Expression bindProduct(FunctionCall call) {
+        Expression product =
+                bindOperator(call, Math::multiplyExact, BigDecimal::multiply, (left, right) -> left * right);
+        return product.type().scale() == ColumnType.MAX_DECIMAL_SCALE
+                ? product.mapEvaluator(Evaluator.Product::new)
+                : product;
     }
 
     private static Operation createIntegerOperation(LongBinaryOperator operator, boolean unsigned, Operation general) {

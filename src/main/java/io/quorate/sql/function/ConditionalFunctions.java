@@ -155,6 +155,12 @@ final class ConditionalFunctions {
                         .max()
                         .orElseThrow(),
                 call.mergeCollations(alternatives));
+        // MySQL computes such text as bytes from the second row on.
+        if (type.kind().isBinary()
+                && alternatives.stream()
+                        .anyMatch(alternative -> alternative.getKind().isText() && !alternative.isColumn())) {
+            throw SqlException.unsupported("ELT of a binary string and computed text without CAST");
+        }
         List<Expression> strings = convertAll(alternatives, type);
 
         Evaluator selection = (row, context) ->

@@ -57,11 +57,15 @@ final class StringSearchFunctions {
     private static Expression bindLocate(FunctionCall call, int textIndex) {
         Collation collation = call.mergeCollations(call.arguments());
         return call.bindFunction(
-                ColumnType.BIGINT,
-                arguments -> locateSubstring(arguments, textIndex, collation),
-                STRING,
-                STRING,
-                INTEGER);
+                        ColumnType.BIGINT,
+                        arguments -> locateSubstring(arguments, textIndex, collation),
+                        STRING,
+                        STRING,
+                        INTEGER)
+                .withCoercibility(
+                        collation.getCharacterSet() == CharacterSet.UTF8MB4
+                                ? Coercibility.NUMERIC
+                                : Coercibility.IMPLICIT);
     }
 
     /** As in MySQL, a match has as many bytes as the target, whatever else the collation finds equal to it. */

@@ -1,6 +1,5 @@
 package io.quorate.sql.plan;
 
-import io.quorate.sql.SqlMode;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.transaction.TableLayout;
@@ -26,8 +25,6 @@ public interface ExecutionContext extends EvaluationContext {
 
     /** Returns the literal rows that follow those in the syntax tree of an INSERT. */
     List<@Nullable Object[]> getAdditionalRows();
-
-    boolean hasSqlMode(SqlMode mode);
 
     int getWarningCount();
 

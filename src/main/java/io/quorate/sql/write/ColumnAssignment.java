@@ -1,8 +1,12 @@
 package io.quorate.sql.write;
 
+import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
+import io.quorate.schema.value.Utf8;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Conversions;
@@ -61,7 +65,7 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
                     case Node.Default _ -> null;
                     case Node.Parameter(int index)
                     when targets.bindColumn(position).getKind().isString() ->
-                        (_, context) -> dropFractionalSeconds(context.getParameter(index));
+                        bindStringParameter(index, targets.bindColumn(position).type());
                     // Coercion accepts any value, so the plan does not depend on the type of this parameter.
                     case Node.Parameter(int index) -> (_, context) -> context.getParameter(index);
                     default ->
@@ -88,5 +92,17 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
                         || (source.getKind().isBitOrYear() && !target.kind().isNumeric())
                 ? Conversions.toStringOf(source, target.collation())
                 : source;
+    }
+
+    private static Evaluator bindStringParameter(int index, ColumnType columnType) {
+        boolean isLatin1 = columnType.collation().getCharacterSet() == CharacterSet.LATIN1;
+        return (_, context) -> {
+            Object value = context.getParameter(index);
+            // MySQL reads such a parameter in the connection's character set, but a literal in the column's.
+            if (isLatin1 && value instanceof Binary(byte[] bytes) && !Utf8.isAscii(bytes, 0, bytes.length)) {
+                throw SqlException.unsupported("a binary string with non-ASCII bytes in a latin1 column");
+            }
+            return dropFractionalSeconds(value);
+        };
     }
 }
