@@ -74,7 +74,7 @@ A model that wrote none of these read the changes from 1f74f4e to a91a609, and t
 | `ListTable` gained key, index and character set changes | As strict, but `ALGORITHM=COPY` made every one a rewrite, and the index audit ignored every SQL error. | All three methods run. An audit may fail only with error 1213 or on an unavailable node. |
 
 The bound on version changes is 0.5% of the statements, about the share of one function, so it alone would not reveal a function
-that is always wrong. `sql/expressions.sql` has fixed results for those functions.
+that is always wrong. `sql/conversions.sql` has fixed results for those functions.
 
 ## A change that was wrongly declared revertible
 

@@ -38,7 +38,7 @@ class RemainingTimeEstimatorTest {
         // Half of the rows took 150 s at 1,000 rows/s, and are a fifth of the build.
         ShadowProgress progress =
                 new ShadowProgress(ShadowProgress.Phase.BACKFILL, 150_000, 300_000, 0.2, null, 0, null);
-        Duration extrapolatedTime = Duration.ofSeconds(600);
+        Duration extrapolatedTime = Duration.ofMinutes(10);
 
         assertThat(RemainingTimeEstimator.correctForRateLimit(extrapolatedTime, progress, 1000))
                 .isBetween(Duration.ofSeconds(150), Duration.ofSeconds(160));
