@@ -1,5 +1,7 @@
 package io.quorate.cli.operation;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Set;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupView;
@@ -55,10 +57,12 @@ public final class DrainCommand extends NodeSelectionCommand {
 
     private void movePrimaries() {
         Deadline deadline = Deadline.after(getTimeout(Duration.ofMinutes(2)));
-        for (List<GroupView> groups = readAllGroups();
+        // A coordinator moves the same primaries, so a failed move matters only if the group never gets another one.
+Set<String> warnings = new ConcurrentSkipListSet<>();
+for (List<GroupView> groups = readAllGroups();
                 groups.stream().anyMatch(this::needsPrimaryElsewhere);
                 groups = readAllGroups()) {
-            if (deadline.isExpired()) {
+            if (deadline.isExpired()) { warnings.forEach(this::printDiagnostic);
                 throw new OperationException(
                         OperationException.Kind.OUTCOME_UNKNOWN,
                         "the nodes are marked as drained, but groups %s have no primary elsewhere yet; repeat the command"
@@ -71,7 +75,7 @@ public final class DrainCommand extends NodeSelectionCommand {
                     PrimaryPlacement.planMoves(groups, _ -> false),
                     getClient().getAdminClient(),
                     deadline,
-                    failure -> printDiagnostic("warning: " + failure.getMessage()));
+                    failure -> warnings.add("warning: " + failure.getMessage()));
             deadline.sleepAtMost(RETRY_INTERVAL);
         }
     }

@@ -1,5 +1,6 @@
 package io.quorate.cluster.admin;
 
+import io.quorate.cluster.Deadline;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -19,8 +20,12 @@ import tools.jackson.core.JacksonException;
 
 /** Calls the admin API of single processes. Thread-safe; calls block, so use virtual threads for many at once. */
 public final class AdminClient implements AutoCloseable {
-    private final String authorization;
+    private static final Duration MAX_INITIALIZATION_TIME = Duration.ofSeconds(5);
+
+private final String authorization;
     private final HttpTransport transport;
+private final Deadline initializationDeadline = Deadline.after(MAX_INITIALIZATION_TIME);
+private volatile boolean responseReceived;
 
     public AdminClient(Credentials credentials) {
         authorization = "Bearer " + credentials.adminToken();
@@ -50,7 +55,9 @@ public final class AdminClient implements AutoCloseable {
             if (!endpoint.readOnly()) {
                 failureKind = Kind.OUTCOME_UNKNOWN;
             }
-            return decodeResponse(address, endpoint, transport.sendRequest(address, channel, httpRequest, deadline));
+            HttpTransport.Response response = transport.sendRequest(address, channel, httpRequest, deadline);
+responseReceived = true;
+return decodeResponse(address, endpoint, response);
         } catch (IOException e) {
             String outcome = failureKind == Kind.UNREACHABLE ? "failed" : "has an unknown outcome";
             throw new OperationException(
@@ -59,6 +66,12 @@ public final class AdminClient implements AutoCloseable {
                     e);
         }
     }
+
+    /**
+     * Returns whether this client is new and has had no response. On a busy host, loading the HTTP and TLS code for the
+     * first request takes seconds, so a missing response does not yet show that a server is unreachable.
+     */
+    boolean isInitializing() { return !responseReceived && !initializationDeadline.isExpired(); }
 
     /** Returns the status of the node at {@code address}, or nothing if it does not answer within {@code timeout}. */
     public Optional<NodeStatus> findStatus(Address address, Duration timeout) {

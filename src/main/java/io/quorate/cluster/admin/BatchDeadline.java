@@ -1,5 +1,6 @@
 package io.quorate.cluster.admin;
 
+import java.util.function.BooleanSupplier;
 import io.netty.util.concurrent.Future;
 import io.quorate.cluster.Deadline;
 import java.time.Duration;
@@ -14,10 +15,15 @@ final class BatchDeadline {
     private static final Duration EXTENSION = Duration.ofMillis(200);
 
     private final Duration timeout;
+    private final BooleanSupplier suspended;
     private Deadline deadline;
 
-    BatchDeadline(Duration timeout) {
+    BatchDeadline(Duration timeout) { this(timeout, () -> false); }
+
+    /** Creates a deadline that does not expire while {@code suspended} is true. */
+    BatchDeadline(Duration timeout, BooleanSupplier suspended) {
         this.timeout = timeout;
+        this.suspended = suspended;
         deadline = Deadline.after(timeout);
     }
 
@@ -29,7 +35,7 @@ final class BatchDeadline {
     boolean waitForStep(Future<?> step) {
         extendDeadline();
         while (!step.awaitUninterruptibly(getDeadline().getRemaining().toMillis())) {
-            if (getDeadline().isExpired()) {
+            if (suspended.getAsBoolean()) { extendDeadline(); } else if (getDeadline().isExpired()) {
                 return false;
             }
         }

@@ -47,7 +47,7 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Reads {@code groups}, and checks the routers and coordinators of {@code cluster} meanwhile. */
     public ClusterView readCluster(ClusterConfig cluster, List<GroupConfig> groups) {
-        BatchDeadline deadline = new BatchDeadline(STATUS_TIMEOUT);
+        BatchDeadline deadline = startStatusDeadline();
         List<ProcessConfig> processes = Stream.<ProcessConfig>concat(
                         cluster.routers().stream(), cluster.coordinators().stream())
                 .toList();
@@ -60,13 +60,13 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public List<GroupView> readGroups(List<GroupConfig> groups) {
-        BatchDeadline deadline = new BatchDeadline(STATUS_TIMEOUT);
+        BatchDeadline deadline = startStatusDeadline();
         return Parallel.mapAll(groups, group -> readGroup(group, deadline));
     }
 
     /** Asks every member of {@code group} for its status, in parallel. */
     public GroupView readGroup(GroupConfig group) {
-        return readGroup(group, new BatchDeadline(STATUS_TIMEOUT));
+        return readGroup(group, startStatusDeadline());
     }
 
     private GroupView readGroup(GroupConfig group, BatchDeadline deadline) {
@@ -85,7 +85,7 @@ public final class ClusterClient implements AutoCloseable {
                 .map(NodeStatus::members)
                 .orElse(previous);
         knownMembers.put(group.name(), members);
-        readMissingNodes(members, replies, new BatchDeadline(STATUS_TIMEOUT));
+        readMissingNodes(members, replies, startStatusDeadline());
         return new GroupView(
                 group.name(),
                 members.stream()
@@ -170,7 +170,9 @@ public final class ClusterClient implements AutoCloseable {
         return address;
     }
 
-    private void readMissingNodes(List<GroupMember> members, Map<String, NodeView> replies, BatchDeadline deadline) {
+    private BatchDeadline startStatusDeadline() { return new BatchDeadline(STATUS_TIMEOUT, adminClient::isInitializing); }
+
+private void readMissingNodes(List<GroupMember> members, Map<String, NodeView> replies, BatchDeadline deadline) {
         Map<String, GroupMember> missing = new HashMap<>();
         members.forEach(member -> missing.put(toReplyKey(member), member));
         missing.keySet().removeAll(replies.keySet());

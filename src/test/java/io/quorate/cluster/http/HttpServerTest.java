@@ -1,5 +1,9 @@
 package io.quorate.cluster.http;
 
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.admin.NodeApi;
+import io.quorate.cluster.admin.ClusterClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -77,7 +81,21 @@ class HttpServerTest {
     }
 
     @Test
-    void servesOnlyHealthAndMetricsWithoutCredentials() throws Exception {
+ void exceedsStatusTimeoutOnlyForFirstResponseOfClient() {
+   routes.addEndpoint(NodeApi.STATUS, _ -> {
+      Deadline.after(TIMEOUT).sleepAtMost(ClusterClient.STATUS_TIMEOUT.multipliedBy(2));
+      throw OperationException.ofRefusal("late response");
+   });
+   GroupConfig group = config.getGroup("g1");
+
+   try (ClusterClient clusterClient = new ClusterClient(credentials)) {
+     assertThat(clusterClient.readGroup(group).nodes().getFirst().error()).isEqualTo("late response");
+     assertThat(clusterClient.readGroup(group).nodes().getFirst().error()).startsWith("no reply within");
+   }
+ }
+
+ @Test
+ void servesOnlyHealthAndMetricsWithoutCredentials() throws Exception {
         for (String path : List.of("/health", "/metrics")) {
             assertThat(sendRequest("GET", path, "none", "").statusCode()).isEqualTo(200);
         }
