@@ -40,3 +40,17 @@ Mock listeners and the client on one 8-core machine, each version alternating wi
 The parts of the second row were not timed separately. An AOT cache was about 20% faster in a noisy trial, but would add a
 70 MB file to each build. Reading a coordinator's view would save the handshakes, but that view is up to 2 s old, and status
 must work without a coordinator. docs/performance.md has the result on real nodes.
+
+## A busy client host
+
+In two rolling restarts on 2-core hosts under load, `quorate drain` refused 2 of 10 steps because it saw no usable node. The
+first TLS request of a new JVM loads classes for over 1 s there, without any step that would extend the deadline. The status
+deadline now does not expire before a client's first response, for at most 5 s after the client was created. That costs
+time only when every process is silent.
+
+Five nodes and eight busy loops on 2 cores, over TLS, ten alternating runs:
+
+| | Before | After |
+|---|---|---|
+| `drain` refused | 10 | 0 |
+| `status` reported running nodes as unreachable | 5 | 0 |

@@ -1,7 +1,5 @@
 package io.quorate.cli.operation;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Set;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupView;
@@ -10,6 +8,8 @@ import io.quorate.cluster.placement.PrimaryMove;
 import io.quorate.cluster.placement.PrimaryPlacement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import picocli.CommandLine.Command;
 
 /** {@code quorate drain}. */
@@ -58,11 +58,12 @@ public final class DrainCommand extends NodeSelectionCommand {
     private void movePrimaries() {
         Deadline deadline = Deadline.after(getTimeout(Duration.ofMinutes(2)));
         // A coordinator moves the same primaries, so a failed move matters only if the group never gets another one.
-Set<String> warnings = new ConcurrentSkipListSet<>();
-for (List<GroupView> groups = readAllGroups();
+        Set<String> warnings = new ConcurrentSkipListSet<>();
+        for (List<GroupView> groups = readAllGroups();
                 groups.stream().anyMatch(this::needsPrimaryElsewhere);
                 groups = readAllGroups()) {
-            if (deadline.isExpired()) { warnings.forEach(this::printDiagnostic);
+            if (deadline.isExpired()) {
+                warnings.forEach(this::printDiagnostic);
                 throw new OperationException(
                         OperationException.Kind.OUTCOME_UNKNOWN,
                         "the nodes are marked as drained, but groups %s have no primary elsewhere yet; repeat the command"

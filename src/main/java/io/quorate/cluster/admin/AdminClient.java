@@ -1,6 +1,5 @@
 package io.quorate.cluster.admin;
 
-import io.quorate.cluster.Deadline;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -9,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.quorate.cluster.Address;
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.LibraryPreloader;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
@@ -22,10 +22,10 @@ import tools.jackson.core.JacksonException;
 public final class AdminClient implements AutoCloseable {
     private static final Duration MAX_INITIALIZATION_TIME = Duration.ofSeconds(5);
 
-private final String authorization;
+    private final String authorization;
     private final HttpTransport transport;
-private final Deadline initializationDeadline = Deadline.after(MAX_INITIALIZATION_TIME);
-private volatile boolean responseReceived;
+    private final Deadline initializationDeadline = Deadline.after(MAX_INITIALIZATION_TIME);
+    private volatile boolean responseReceived;
 
     public AdminClient(Credentials credentials) {
         authorization = "Bearer " + credentials.adminToken();
@@ -56,8 +56,8 @@ private volatile boolean responseReceived;
                 failureKind = Kind.OUTCOME_UNKNOWN;
             }
             HttpTransport.Response response = transport.sendRequest(address, channel, httpRequest, deadline);
-responseReceived = true;
-return decodeResponse(address, endpoint, response);
+            responseReceived = true;
+            return decodeResponse(address, endpoint, response);
         } catch (IOException e) {
             String outcome = failureKind == Kind.UNREACHABLE ? "failed" : "has an unknown outcome";
             throw new OperationException(
@@ -71,7 +71,9 @@ return decodeResponse(address, endpoint, response);
      * Returns whether this client is new and has had no response. On a busy host, loading the HTTP and TLS code for the
      * first request takes seconds, so a missing response does not yet show that a server is unreachable.
      */
-    boolean isInitializing() { return !responseReceived && !initializationDeadline.isExpired(); }
+    boolean isInitializing() {
+        return !responseReceived && !initializationDeadline.isExpired();
+    }
 
     /** Returns the status of the node at {@code address}, or nothing if it does not answer within {@code timeout}. */
     public Optional<NodeStatus> findStatus(Address address, Duration timeout) {

@@ -1,9 +1,9 @@
 package io.quorate.cluster.admin;
 
-import java.util.function.BooleanSupplier;
 import io.netty.util.concurrent.Future;
 import io.quorate.cluster.Deadline;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * The deadline of requests that are sent at the same time. Thread-safe.
@@ -18,7 +18,9 @@ final class BatchDeadline {
     private final BooleanSupplier suspended;
     private Deadline deadline;
 
-    BatchDeadline(Duration timeout) { this(timeout, () -> false); }
+    BatchDeadline(Duration timeout) {
+        this(timeout, () -> false);
+    }
 
     /** Creates a deadline that does not expire while {@code suspended} is true. */
     BatchDeadline(Duration timeout, BooleanSupplier suspended) {
@@ -35,7 +37,9 @@ final class BatchDeadline {
     boolean waitForStep(Future<?> step) {
         extendDeadline();
         while (!step.awaitUninterruptibly(getDeadline().getRemaining().toMillis())) {
-            if (suspended.getAsBoolean()) { extendDeadline(); } else if (getDeadline().isExpired()) {
+            if (suspended.getAsBoolean()) {
+                extendDeadline();
+            } else if (getDeadline().isExpired()) {
                 return false;
             }
         }

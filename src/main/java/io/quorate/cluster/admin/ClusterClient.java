@@ -170,9 +170,11 @@ public final class ClusterClient implements AutoCloseable {
         return address;
     }
 
-    private BatchDeadline startStatusDeadline() { return new BatchDeadline(STATUS_TIMEOUT, adminClient::isInitializing); }
+    private BatchDeadline startStatusDeadline() {
+        return new BatchDeadline(STATUS_TIMEOUT, adminClient::isInitializing);
+    }
 
-private void readMissingNodes(List<GroupMember> members, Map<String, NodeView> replies, BatchDeadline deadline) {
+    private void readMissingNodes(List<GroupMember> members, Map<String, NodeView> replies, BatchDeadline deadline) {
         Map<String, GroupMember> missing = new HashMap<>();
         members.forEach(member -> missing.put(toReplyKey(member), member));
         missing.keySet().removeAll(replies.keySet());

@@ -1,9 +1,5 @@
 package io.quorate.cluster.http;
 
-import io.quorate.cluster.GroupConfig;
-import io.quorate.cluster.Deadline;
-import io.quorate.cluster.admin.NodeApi;
-import io.quorate.cluster.admin.ClusterClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,11 +10,15 @@ import io.netty.handler.ssl.SslProvider;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.cluster.Address;
 import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.admin.AdminClient;
+import io.quorate.cluster.admin.ClusterClient;
 import io.quorate.cluster.admin.Endpoint;
+import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.local.LocalTopology;
 import io.quorate.cluster.local.PortReservation;
 import io.quorate.cluster.security.CertificateAuthority;
@@ -81,21 +81,23 @@ class HttpServerTest {
     }
 
     @Test
- void exceedsStatusTimeoutOnlyForFirstResponseOfClient() {
-   routes.addEndpoint(NodeApi.STATUS, _ -> {
-      Deadline.after(TIMEOUT).sleepAtMost(ClusterClient.STATUS_TIMEOUT.multipliedBy(2));
-      throw OperationException.ofRefusal("late response");
-   });
-   GroupConfig group = config.getGroup("g1");
+    void exceedsStatusTimeoutOnlyForFirstResponseOfClient() {
+        routes.addEndpoint(NodeApi.STATUS, _ -> {
+            Deadline.after(TIMEOUT).sleepAtMost(ClusterClient.STATUS_TIMEOUT.multipliedBy(2));
+            throw OperationException.ofRefusal("late response");
+        });
+        GroupConfig group = config.getGroup("g1");
 
-   try (ClusterClient clusterClient = new ClusterClient(credentials)) {
-     assertThat(clusterClient.readGroup(group).nodes().getFirst().error()).isEqualTo("late response");
-     assertThat(clusterClient.readGroup(group).nodes().getFirst().error()).startsWith("no reply within");
-   }
- }
+        try (ClusterClient clusterClient = new ClusterClient(credentials)) {
+            assertThat(clusterClient.readGroup(group).nodes().getFirst().error())
+                    .isEqualTo("late response");
+            assertThat(clusterClient.readGroup(group).nodes().getFirst().error())
+                    .startsWith("no reply within");
+        }
+    }
 
- @Test
- void servesOnlyHealthAndMetricsWithoutCredentials() throws Exception {
+    @Test
+    void servesOnlyHealthAndMetricsWithoutCredentials() throws Exception {
         for (String path : List.of("/health", "/metrics")) {
             assertThat(sendRequest("GET", path, "none", "").statusCode()).isEqualTo(200);
         }
