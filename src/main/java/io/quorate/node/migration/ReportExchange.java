@@ -115,12 +115,9 @@ final class ReportExchange {
                     .findFirst()
                     .orElse(0.0);
             fractions.forEach((node, fraction) -> {
-                // A node that has lost time, as in a restart, may be needed for the majority. Only overload slows it.
+                // A node that has lost time, as in a restart, may be needed for the majority.
                 boolean isBehind = fraction < referenceFraction - MAX_FRACTION_DEFICIT;
-                LatencyReading assigned = isBehind
-                        ? new LatencyReading(
-                                reading.limitNanos(), reading.overloadFraction(), reading.overloadFraction())
-                        : reading;
+                LatencyReading assigned = isBehind ? reading.relaxForPriority() : reading;
                 if (node.equals(replica.getNodeId())) {
                     pacer.acceptWriteReading(assigned);
                 } else {
