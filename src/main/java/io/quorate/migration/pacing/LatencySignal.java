@@ -15,15 +15,8 @@ import org.HdrHistogram.Histogram;
 final class LatencySignal {
     private static final long WINDOW_NANOS = SECONDS.toNanos(2);
     private static final int BASELINE_WINDOW_COUNT = 4;
-
-    /** Clients should see at most 1.5 times their p99, and they also wait in places that the node cannot measure. */
-    private static final double TOLERATED_RATIO = 1.4;
-
-    /** Capture, flushes and collections exceed a lower limit at any speed of the build. */
-    private static final long MIN_ATTAINABLE_LIMIT_NANOS = Duration.ofMillis(9).toNanos();
-
-    /** Defines overload where the limit is not attainable. */
-    private static final long FALLBACK_LIMIT_NANOS = Duration.ofMillis(16).toNanos();
+    private static final double TOLERATED_RATIO = 1.5;
+    private static final long OVERLOAD_MARGIN_NANOS = Duration.ofMillis(8).toNanos();
 
     private final long minLimitNanos;
     private final Deque<Histogram> baselineWindows = new ArrayDeque<>();
@@ -44,7 +37,7 @@ final class LatencySignal {
         }
         samples.recordValue(Math.max(0, nanos));
         excessCount += nanos > limitNanos ? 1 : 0;
-        overloadCount += nanos > getOverloadNanos() ? 1 : 0;
+        overloadCount += nanos > limitNanos + OVERLOAD_MARGIN_NANOS ? 1 : 0;
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             addBaselineWindow();
         }
@@ -60,10 +53,6 @@ final class LatencySignal {
 
     synchronized void setLimit(long nanos) {
         limitNanos = nanos;
-    }
-
-    private long getOverloadNanos() {
-        return limitNanos < MIN_ATTAINABLE_LIMIT_NANOS ? FALLBACK_LIMIT_NANOS : limitNanos;
     }
 
     private void addBaselineWindow() {

@@ -24,14 +24,17 @@ import org.jspecify.annotations.Nullable;
 public final class Pacer {
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
     /** The budget is steady when this share of the samples exceeds the limit, which keeps the p99 below it. */
-    private static final double TARGET_EXCESS = 0.005;
+    private static final double TARGET_EXCESS = 0.004;
     /** Bounds the effect of one interval, because a stall can have a cause other than the build. */
     private static final double MAX_COUNTED_EXCESS = 0.06;
+
+    /** Below the base value, the budget is steady when this share of the samples shows overload. */
+    private static final double TARGET_OVERLOAD = 0.02;
 
     /** The floor while fsyncs are slow, because even one worker can use up the bandwidth of a disk. */
     private static final double MIN_BUDGET_FOR_SLOW_DISK = 0.25;
 
-    private static final double GAIN = 6;
+    private static final double GAIN = 4;
     private static final String SYNC_SIGNAL = "fsync_latency";
 
     private final LatencySignal writeLatency = new LatencySignal(MILLISECONDS.toNanos(2));
@@ -145,7 +148,7 @@ public final class Pacer {
                 Objects.requireNonNull(unusedReadings.get(SYNC_SIGNAL)).excessFraction() > MAX_COUNTED_EXCESS;
         budget = Math.clamp(
                 computeNextBudget(worst.getValue()),
-                isDiskSlow ? MIN_BUDGET_FOR_SLOW_DISK : Math.min(minBudget, scaleBudget(0)),
+                isDiskSlow ? MIN_BUDGET_FOR_SLOW_DISK : Math.min(minBudget, scaleBudget(0, TARGET_EXCESS)),
                 workerCount);
         if (worst.getValue().excessFraction() > TARGET_EXCESS) {
             throttleReason = String.format(
@@ -161,10 +164,12 @@ public final class Pacer {
 
     private double computeNextBudget(LatencyReading reading) {
         double base = hasSpareTime.getAsBoolean() ? baseBudget : minBudget;
-        return Math.max(scaleBudget(reading.excessFraction()), Math.min(base, scaleBudget(reading.overloadFraction())));
+        return Math.max(
+                scaleBudget(reading.excessFraction(), TARGET_EXCESS),
+                Math.min(base, scaleBudget(reading.overloadFraction(), TARGET_OVERLOAD)));
     }
 
-    private double scaleBudget(double fraction) {
-        return budget * Math.exp(GAIN * (TARGET_EXCESS - Math.min(fraction, MAX_COUNTED_EXCESS)));
+    private double scaleBudget(double fraction, double targetFraction) {
+        return budget * Math.exp(GAIN * (targetFraction - Math.min(fraction, MAX_COUNTED_EXCESS)));
     }
 }

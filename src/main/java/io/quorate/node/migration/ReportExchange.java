@@ -115,9 +115,12 @@ final class ReportExchange {
                     .findFirst()
                     .orElse(0.0);
             fractions.forEach((node, fraction) -> {
-                // A node that has lost time, as in a restart, may be needed for the majority.
+                // A node that has lost time, as in a restart, may be needed for the majority. Only overload slows it.
                 boolean isBehind = fraction < referenceFraction - MAX_FRACTION_DEFICIT;
-                LatencyReading assigned = isBehind ? reading.relaxForPriority() : reading;
+                LatencyReading assigned = isBehind
+                        ? new LatencyReading(
+                                reading.limitNanos(), reading.overloadFraction(), reading.overloadFraction())
+                        : reading;
                 if (node.equals(replica.getNodeId())) {
                     pacer.acceptWriteReading(assigned);
                 } else {

@@ -32,7 +32,7 @@ class PacerTest {
 
         assertThat(primary.getBudget()).isEqualTo(1);
         assertThat(replica.getBudget()).isEqualTo(1);
-        assertThat(replica.getThrottleReason()).startsWith("write_latency(p99>28.");
+        assertThat(replica.getThrottleReason()).startsWith("write_latency(p99>30.");
     }
 
     @Test
@@ -45,10 +45,10 @@ class PacerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 10, 2", "3, 20, 1", "8, 14, 1"})
-    void keepsTheBaseBudgetOnlyBelowAnAttainableLimit(long baselineMillis, long latencyMillis, double expectedBudget) {
+    @CsvSource({"35, 2", "60, 1"})
+    void keepsHigherFloorWithSpareTimeUnlessOverloaded(long latencyMillis, double expectedBudget) {
         hasSpareTime = true;
-        simulateCommits(primary, baselineMillis, false);
+        simulateCommits(primary, 20, false);
         simulateCommits(primary, latencyMillis, true);
 
         assertThat(replica.getBudget()).isEqualTo(expectedBudget);
