@@ -255,8 +255,8 @@
               <goal>unpack-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>rocksdbjni,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
-              <includes>*-linux64.so,**/*_x86_64.so</includes>
+              <includeArtifactIds>rocksdbjni,lz4-java,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
+              <includes>*-linux64.so,**/*_x86_64.so,**/linux/amd64/*.so</includes>
               <fileMappers>
                 <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
               </fileMappers>

@@ -31,7 +31,7 @@ final class SstFormat {
     static final String INDEX_TYPE_PROPERTY = "rocksdb.block.based.table.index.type";
     static final String INDEX_HAS_USER_KEYS_PROPERTY = "rocksdb.index.key.is.user.key";
 
-    static final LZ4Factory LZ4 = LZ4Factory.safeInstance();
+    static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
     private static final Hasher64 XXH3 = Hashing.xxh3_64();
     private static final int COMPRESSION_TYPE_MULTIPLIER = 0x6B9083D9;
