@@ -31,6 +31,10 @@ record SpareTime(long spareTicks, long totalTicks) {
                         line.substring(AFFINITY_PREFIX.length()).strip().replace(",", ""), 16))
                 .findFirst()
                 .orElse(BigInteger.ZERO);
+        // Under a CPU quota, the idle time of the processors is not available to this process.
+        if (Runtime.getRuntime().availableProcessors() < affinity.bitCount()) {
+            return new SpareTime(0, 0);
+        }
         return parseStatistics(Files.readAllLines(Path.of("/proc/stat")), affinity);
     }
 
