@@ -1,8 +1,13 @@
 package io.quorate.store;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +21,9 @@ final class KeyspaceMaintenance implements AutoCloseable {
     // Keeps the file operations away from the writes that were held during the DDL entry.
     private static final Duration DELAY = Duration.ofMillis(250);
 
+    private record PendingDrop(Database database, List<Keyspace> keyspaces, long dueNanos) {}
+
+    private final Queue<PendingDrop> pendingDrops = new ConcurrentLinkedQueue<>();
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1,
             Thread.ofPlatform().name("store-maintenance").daemon().factory(),
@@ -31,10 +39,25 @@ final class KeyspaceMaintenance implements AutoCloseable {
 
     /** A drop is durable at once, so it follows a flush of the batch that made {@code keyspaces} unused. */
     void scheduleDrop(Database database, List<Keyspace> keyspaces) {
-        scheduleTask(database, DELAY, () -> {
+        pendingDrops.add(new PendingDrop(database, keyspaces, System.nanoTime() + DELAY.toNanos()));
+        var _ = executor.schedule(this::dropDueKeyspaces, DELAY.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** The cost of a drop grows with the number of keyspaces, so a backlog would never shrink one drop at a time. */
+    private void dropDueKeyspaces() {
+        Map<Database, List<Keyspace>> dueKeyspaces = new HashMap<>();
+        for (PendingDrop drop = pendingDrops.peek();
+                drop != null && System.nanoTime() - drop.dueNanos() >= 0;
+                drop = pendingDrops.peek()) {
+            pendingDrops.remove();
+            dueKeyspaces
+                    .computeIfAbsent(drop.database(), _ -> new ArrayList<>())
+                    .addAll(drop.keyspaces());
+        }
+        dueKeyspaces.forEach((database, keyspaces) -> runTask(database, () -> {
             database.flush();
             database.dropKeyspaces(keyspaces);
-        });
+        }));
     }
 
     /** Runs {@code deletion} before {@link #close} returns or, after that, on the calling thread. */
