@@ -23,6 +23,9 @@ final class RocksOptions implements AutoCloseable {
     private static final long MIB = 1L << 20;
     private static final long DELETE_BYTES_PER_SECOND = 256 * MIB;
     private static final long DELETE_STEP_BYTES = 4 * MIB;
+    /** Writes slow down long before level 0 has this size. A stop can last long enough to depose a primary. */
+    private static final long MIN_LEVEL0_BYTES_FOR_STOP = 3840 * MIB;
+
     private static final double MAX_TRASH_TO_DATA_RATIO = 5;
 
     /** A memtable filter is allocated in full even for an idle keyspace, so their number is bounded. */
@@ -110,7 +113,7 @@ final class RocksOptions implements AutoCloseable {
                 .setTargetFileSizeBase(memtableBytes)
                 .setOptimizeFiltersForHits(true)
                 .setLevel0SlowdownWritesTrigger(40)
-                .setLevel0StopWritesTrigger(60);
+                .setLevel0StopWritesTrigger(Math.max(60, Math.toIntExact(MIN_LEVEL0_BYTES_FOR_STOP / memtableBytes)));
     }
 
     /** Indexes and filters stay in memory outside the cache; they take about 0.5% of the size of the files. */
