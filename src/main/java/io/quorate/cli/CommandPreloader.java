@@ -5,6 +5,8 @@ import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.LibraryPreloader;
 import io.quorate.cluster.admin.Json;
 import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.status.ClusterReport;
+import io.quorate.cluster.status.CoordinatorStatus;
 import io.quorate.node.NodeStorage;
 import io.quorate.node.replica.EventHistory;
 import java.nio.file.Path;
@@ -25,7 +27,11 @@ final class CommandPreloader {
     static void startPreloading(List<String> arguments) {
         if (arguments.indexOf("status") == 0) {
             startReadingCluster(arguments);
-            LibraryPreloader.startPreloading(() -> Json.MAPPER.readerFor(NodeStatus.class));
+            LibraryPreloader.startPreloading(() -> {
+                var _ = Json.MAPPER.writerFor(CoordinatorStatus.Request.class);
+                var _ = Json.MAPPER.readerFor(NodeStatus.class);
+                var _ = Json.MAPPER.readerFor(ClusterReport.class);
+            });
         } else if (arguments.indexOf("node") == 0
                 && arguments.indexOf("run") == 1
                 && !arguments.contains("--print-jvm-options")) {

@@ -11,6 +11,7 @@ import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.HttpServer;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.cluster.security.TlsContexts;
+import io.quorate.cluster.status.CoordinatorStatus;
 import io.quorate.coordinator.dashboard.Dashboard;
 import io.quorate.coordinator.rollout.RolloutService;
 import io.quorate.coordinator.rollout.SqlRolloutStore;
@@ -45,6 +46,7 @@ public final class Coordinator implements AutoCloseable {
         PrometheusRegistry registry = new PrometheusRegistry();
         FleetMetrics.registerGauges(registry, monitor, rollouts);
         HttpRoutes routes = new HttpRoutes(credentials, registry);
+        routes.addEndpoint(CoordinatorStatus.READ, request -> monitor.readCurrentReport(request.groups()));
         routes.addEndpoint(RolloutApi.START, request -> {
             request.groups().forEach(clusterFile.readConfig()::getGroup);
             return rollouts.startRollout(request);

@@ -7,6 +7,8 @@ import io.quorate.cluster.admin.ClusterClient;
 import io.quorate.cluster.admin.ClusterView;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.status.ClusterReport;
+import io.quorate.cluster.status.CoordinatorStatus;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -65,9 +67,16 @@ public final class FleetMonitor {
                 .allMatch(unreachable::contains);
     }
 
+    /** Asks the nodes of {@code groupNames} now, on the calling thread. */
+    ClusterReport readCurrentReport(List<String> groupNames) {
+        ClusterConfig cluster = clusterFile.readConfig();
+        return ClusterReport.fromView(client.readCluster(
+                cluster, groupNames.stream().map(cluster::getGroup).toList(), CoordinatorStatus.NODE_TIMEOUT));
+    }
+
     void refreshGroups() {
         ClusterConfig cluster = clusterFile.readConfig();
-        view = client.readCluster(cluster, cluster.groups());
+        view = client.readCluster(cluster, cluster.groups(), ClusterClient.STATUS_TIMEOUT);
         recordTraffic(view.groups());
     }
 

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.Parallel;
+import io.quorate.cluster.status.ClusterReport;
+import io.quorate.cluster.status.CoordinatorStatus;
+import io.quorate.cluster.status.Problem;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
 import io.quorate.testing.SampleTable;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +97,25 @@ class RolloutIT {
     }
 
     @Test
+    void readsCurrentStatusThroughAnyRunningCoordinator() {
+        CLUSTER.getProcess("c1").kill();
+        String killed = CLUSTER.listReplicas("g2").getFirst();
+        CLUSTER.getProcess(killed).kill();
+
+        ClusterFixture.waitUntil(
+                "c2 reports both stopped processes",
+                () -> findCoordinatorReport()
+                        .filter(report -> report.problems().stream()
+                                .map(Problem::subject)
+                                .toList()
+                                .equals(List.of("coordinator c1", killed)))
+                        .isPresent());
+
+        CLUSTER.getProcess("c2").kill();
+        assertThat(findCoordinatorReport()).isEmpty();
+    }
+
+    @Test
     void reportsSchemaDriftInDryRun() throws SQLException {
         assertThat(startRollout("dry", "--dry-run")
                         .assertExitCode(0)
@@ -126,6 +149,13 @@ class RolloutIT {
         assertThat(SampleTable.readQuantityType(CLUSTER, added.name())).isEqualTo("SMALLINT");
         added.nodes().forEach(node -> CLUSTER.getProcess(node.id()).kill());
         CLUSTER.replaceGroups(original);
+    }
+
+    private static Optional<ClusterReport> findCoordinatorReport() {
+        return CoordinatorStatus.findReport(
+                CLUSTER.getCluster().getClient().getAdminClient(),
+                CLUSTER.getConfig().coordinators(),
+                CLUSTER.getConfig().groups());
     }
 
     private static String readProblems() {

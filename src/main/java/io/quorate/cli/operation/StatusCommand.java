@@ -3,12 +3,16 @@ package io.quorate.cli.operation;
 import io.quorate.cli.ClusterCommand;
 import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.RouterConfig;
+import io.quorate.cluster.admin.ClusterClient;
 import io.quorate.cluster.status.ClusterReport;
+import io.quorate.cluster.status.CoordinatorStatus;
 import io.quorate.cluster.status.GroupReport;
 import io.quorate.cluster.status.Problem;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,6 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "status", description = "Show the nodes of every group, or of one.")
 public final class StatusCommand extends ClusterCommand {
     private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+    private static final int MAX_DIRECT_GROUP_COUNT = 50;
     private static final String CLEAR_SCREEN = "\u001b[H\u001b[2J";
 
     record Result(
@@ -39,6 +44,12 @@ public final class StatusCommand extends ClusterCommand {
     @Option(names = "--problems", description = "Show only the problems, with the commands that resolve them.")
     private boolean problemsOnly;
 
+    @Option(
+            names = "--direct",
+            description = "Ask the nodes from this host. By default a coordinator asks them if there are more than "
+                    + MAX_DIRECT_GROUP_COUNT + " groups.")
+    private boolean direct;
+
     @Override
     protected void runCommand() {
         Deadline deadline = startOptionalDeadline();
@@ -50,13 +61,22 @@ public final class StatusCommand extends ClusterCommand {
     }
 
     private void printStatus() {
-        ClusterReport report = ClusterReport.fromView(getClient().readCluster(getCluster(), selectGroups(groupNames)));
+        ClusterReport report = readReport(selectGroups(groupNames));
         if (watch && isTerminal() && !isJsonFormat()) {
             getOut().print(CLEAR_SCREEN);
         }
         printResult(
                 new Result(report.groups(), getCluster().routers(), getCluster().coordinators(), report.problems()),
                 problemsOnly ? formatProblemSummary(report) : formatGroups(report));
+    }
+
+    private ClusterReport readReport(List<GroupConfig> groups) {
+        Optional<ClusterReport> report = direct || groups.size() <= MAX_DIRECT_GROUP_COUNT
+                ? Optional.empty()
+                : CoordinatorStatus.findReport(
+                        getClient().getAdminClient(), getCluster().coordinators(), groups);
+        return report.orElseGet(() ->
+                ClusterReport.fromView(getClient().readCluster(getCluster(), groups, ClusterClient.STATUS_TIMEOUT)));
     }
 
     private static String formatGroups(ClusterReport report) {
@@ -81,11 +101,7 @@ public final class StatusCommand extends ClusterCommand {
                                         .filter(group -> group.primary() != null)
                                         .count(),
                                 groups.size(),
-                                groups.stream()
-                                        .mapToInt(GroupReport::reachableCount)
-                                        .sum(),
-                                groups.stream()
-                                        .mapToInt(group -> group.nodes().size())
-                                        .sum());
+                                report.countReachableNodes(),
+                                report.countNodes());
     }
 }

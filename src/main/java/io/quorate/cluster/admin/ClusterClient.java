@@ -46,8 +46,8 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /** Reads {@code groups}, and checks the routers and coordinators of {@code cluster} meanwhile. */
-    public ClusterView readCluster(ClusterConfig cluster, List<GroupConfig> groups) {
-        BatchDeadline deadline = startStatusDeadline();
+    public ClusterView readCluster(ClusterConfig cluster, List<GroupConfig> groups, Duration timeout) {
+        BatchDeadline deadline = startStatusDeadline(timeout);
         List<ProcessConfig> processes = Stream.<ProcessConfig>concat(
                         cluster.routers().stream(), cluster.coordinators().stream())
                 .toList();
@@ -60,13 +60,13 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public List<GroupView> readGroups(List<GroupConfig> groups) {
-        BatchDeadline deadline = startStatusDeadline();
+        BatchDeadline deadline = startStatusDeadline(STATUS_TIMEOUT);
         return Parallel.mapAll(groups, group -> readGroup(group, deadline));
     }
 
     /** Asks every member of {@code group} for its status, in parallel. */
     public GroupView readGroup(GroupConfig group) {
-        return readGroup(group, startStatusDeadline());
+        return readGroup(group, startStatusDeadline(STATUS_TIMEOUT));
     }
 
     private GroupView readGroup(GroupConfig group, BatchDeadline deadline) {
@@ -85,7 +85,7 @@ public final class ClusterClient implements AutoCloseable {
                 .map(NodeStatus::members)
                 .orElse(previous);
         knownMembers.put(group.name(), members);
-        readMissingNodes(members, replies, startStatusDeadline());
+        readMissingNodes(members, replies, startStatusDeadline(STATUS_TIMEOUT));
         return new GroupView(
                 group.name(),
                 members.stream()
@@ -170,8 +170,8 @@ public final class ClusterClient implements AutoCloseable {
         return address;
     }
 
-    private BatchDeadline startStatusDeadline() {
-        return new BatchDeadline(STATUS_TIMEOUT, adminClient::isInitializing);
+    private BatchDeadline startStatusDeadline(Duration timeout) {
+        return new BatchDeadline(timeout, adminClient::isInitializing);
     }
 
     private void readMissingNodes(List<GroupMember> members, Map<String, NodeView> replies, BatchDeadline deadline) {

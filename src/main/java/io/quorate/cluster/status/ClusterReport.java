@@ -30,6 +30,14 @@ public record ClusterReport(List<GroupReport> groups, List<Problem> problems) {
         return new ClusterReport(groups, problems);
     }
 
+    public int countNodes() {
+        return groups.stream().mapToInt(group -> group.nodes().size()).sum();
+    }
+
+    public int countReachableNodes() {
+        return groups.stream().mapToInt(GroupReport::reachableCount).sum();
+    }
+
     private static Problem describeProcess(ClusterView.UnreachableProcess unreachable) {
         ProcessConfig process = unreachable.config();
         return new Problem(
