@@ -33,6 +33,9 @@ public final class BackgroundScheduler {
 
     private static volatile boolean hasSpareTime;
 
+    /** False in a process without an instance, such as a node of the small profile. */
+    private static volatile boolean isAdjusting;
+
     private final boolean hasOperatorPriority = SchedulingClass.readNiceValue() != 0;
     private final boolean canRaisePriority = probePermission();
     private Map<Path, Integer> classificationCounts = Map.of();
@@ -42,7 +45,7 @@ public final class BackgroundScheduler {
     /** Returns an unstarted daemon thread for bulk work, which should call {@link #yieldProcessor} often. */
     public static Thread createWorker(Runnable body) {
         return Thread.ofPlatform().name(WORKER_NAME).daemon().unstarted(() -> {
-            SchedulingClass.BATCH.applyTo(CURRENT_THREAD);
+            (isAdjusting ? SchedulingClass.BATCH : SchedulingClass.REDUCED).applyTo(CURRENT_THREAD);
             body.run();
         });
     }
@@ -73,6 +76,7 @@ public final class BackgroundScheduler {
 
     /** Must be called every {@link #ADJUSTMENT_INTERVAL}. Does nothing if the process was started with a nice value. */
     public void adjustThreads() {
+        isAdjusting = true;
         if (hasOperatorPriority) {
             return;
         }

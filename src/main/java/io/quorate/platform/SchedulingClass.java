@@ -17,6 +17,9 @@ enum SchedulingClass {
     /** A full share of the processor, in long bursts that other threads may interrupt. */
     BULK(0, 0, 10_000_000),
 
+    /** For the workers of a process on a crowded host, where {@link #BATCH} delays safepoints by up to a second. */
+    REDUCED(3, 5, 20_000_000),
+
     /** A small share of a contended processor. */
     BATCH(3, 10, 20_000_000),
 
