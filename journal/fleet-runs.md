@@ -68,12 +68,43 @@ What the run itself showed:
 - The balancer followed those with more than 150 switchovers. Both coordinators corrected the same imbalance, and they took
   groups in the order of the cluster file, so the first peak group moved five times and its write rate dropped each time. Now
   one coordinator balances and moves the least busy groups first; the run was not repeated.
-- Reads of the first peak group stayed near 42,000/s although nothing failed. The cause was not determined.
+- Reads of the first peak group stayed near 42,000/s although nothing failed. The third run explains that.
 - On one host all twelve nodes suspended their builds for lack of disk space. They were left out, caught up unaided and passed
   the check.
 - The restart schedule of the long run was still active in the short runs after it. It killed 20 more nodes in the
   200-group run and one in the 20-group run.
 - The short 120-group run was cancelled to limit the cost.
+
+## Third run
+
+The budget allowed one peak group, twelve large groups and 120 small ones. docs/performance.md has the figures.
+
+The peak group took three attempts:
+
+| Attempt | Result | Cause |
+|---|---|---|
+| One client, 900 write and 400 read connections, no fault | 41,000 to 47,000 reads/s for 20 s at a time | The servers were 55 to 74% idle. Reads took about 9 ms through the client's host, which 400 connections cannot cover. |
+| One client, 1,200 of each, with faults | All reads, 85% of the writes | That host carried about 85,000 requests/s, too few to work off a backlog. After a restart, writes stayed near 90/s for 9 s, probably because 1,800 connections queued for four concurrent handshakes. |
+| Two clients, 32 concurrent handshakes | The full load | |
+
+Readers also used to wait on a partitioned replica until it returned. They now move when its probe has no reply for 1 s.
+
+The second attempt failed its check with 848 wrong reads; the ten listed were point reads of rows in the last tenth of the load.
+It reused the group of the first, whose heartbeat row had a higher counter, so the wait for catch-up could pass while replicas
+still applied the load. Each run now has a heartbeat row of its own. The third attempt was on a new group.
+
+In the rollouts without faults the slowest groups took twice the median. In the one that we looked at, four replicas were ready
+after 11 s and waited for a primary on a slow host, which was less than the 15 s behind that cause a switchover.
+
+## Runbook and dashboard
+
+The commands of docs/operations.md and docs/recovery.md, except the rolling restart, were run on a local cluster of four groups,
+and the dashboard was opened in Chromium with 1 and 120 groups. That found:
+
+- `retry` after `revert` completed a rollout and listed the reverted group with the new layout. It is now refused.
+- Only the promoted node recorded a promotion, so the event vanished while that node was down.
+- The dashboard dropped a group's migrations while it had no primary, drew lines across times without samples, and let one
+  spike flatten the latency plot.
 
 ## Deployment guide
 

@@ -39,7 +39,19 @@ Mock listeners and the client on one 8-core machine, each version alternating wi
 
 The parts of the second row were not timed separately. An AOT cache was about 20% faster in a noisy trial, but would add a
 70 MB file to each build. Reading a coordinator's view would save the handshakes, but that view is up to 2 s old, and status
-must work without a coordinator. docs/performance.md has the result on real nodes.
+must work without a coordinator.
+
+## Through a coordinator
+
+Reading the cluster file while the arguments are parsed ([process-start.md](process-start.md)) lowered the median of six
+alternating runs from 1.85 to 1.66 s. Eight JVM and Netty options, such as huge pages, no archive relocation and no bytecode
+verification, changed nothing beyond the noise. On 1,000 real nodes that version took 1.53 to 1.84 s on the fastest client
+host, but 2.12 to 2.26 s and 9 CPU-seconds on the slowest.
+
+So the handshakes had to go. A coordinator has open connections and compiled code, and can ask the nodes anew for each
+request, which avoids the objection above. The command asks all coordinators at once, so a frozen one costs nothing, and
+ignores one that reaches at most half of the nodes. Its CPU time fell from 4.0 to 1.4 s. If every coordinator is frozen, the
+command waits 2 s before it asks the nodes itself. docs/performance.md has the times.
 
 ## A busy client host
 

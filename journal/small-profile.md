@@ -48,7 +48,10 @@ One run each:
 
 So the priority was only part of the cause. The small profile had shrunk the memtables 16 times but kept RocksDB's base level
 of 256 MiB. The one compaction thread rewrote all of that for an index in random order, while flushes kept adding files. The
-level sizes now follow the memtables, which leaves the standard profile as it was.
+level sizes now follow the memtables.
+
+Twelve groups on five hosts then had no step-down, but still 142 write stops, because each node had more CPU and loaded faster.
+With the stop at 960 files in the small profile they had none, at most 112 files, and a load of 189 s instead of 199 s.
 
 ### The silences
 
@@ -65,8 +68,20 @@ ran at nice 10, only on primaries, and waited longest for a processor.
 
 The warning is the one of [large-transactions.md](large-transactions.md), which triples the replicas' timeout. A primary now
 also sends it while long statements wait for a worker slot, if its replication thread has stalled for over 100 ms in the last
-minute. Stalls alone do not send it, because that would add 0.9 s to the failovers of every busy host after a zone loss. Build
-workers still run at nice 10, so a migration on a host this overloaded can cause such pauses too.
+minute. Stalls alone do not send it, because that would add 0.9 s to the failovers of every busy host after a zone loss.
+
+### Build workers
+
+The next run of 120 groups had no promotion during its load, but two when all groups began to migrate at once. Four groups
+migrated 100,000 rows each with their 20 nodes on four cores, which is twice that run's density. Two runs on each of two hosts:
+
+| Nice value of the workers | Longest time to reach a safepoint, ms | Promotions | Migration, s |
+|---|---|---|---|
+| 10 | 176; 702; 842; 1,310 | 1; 2; 0; 2 | 31 to 40 |
+| **5** | 289; 117; 178; 124 | 1; 0; 0; 0 | 23 to 29 |
+| 0, which raised write p99 | 264; 152; 256; 134 | 2; 0; 0; 0 | 23 to 28 |
+
+Small nodes now use 5. That makes such promotions rarer and does not exclude them; `--max-concurrent-groups` limits the load.
 
 ## Idle memory
 
