@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.platform.Directories;
+import io.quorate.platform.DiskReadMonitor;
 import io.quorate.schema.ByteReader;
 import io.quorate.store.cache.RowCache;
 import java.nio.file.Files;
@@ -43,7 +44,7 @@ final class Database extends ReferenceCounted {
     private final RocksDB rocksDb;
     private final BatchWriter writer;
     private final RowCache rowCache;
-    private final DiskReadDetector diskReadDetector = new DiskReadDetector();
+    private final DiskReadDetector diskReadDetector = new DiskReadDetector(new DiskReadMonitor()::pollDiskReads);
     // Read without a lock. Changed under the monitor, which is held during manifest writes.
     private final Map<KeyspaceName, Keyspace> keyspaces = new ConcurrentHashMap<>();
     private boolean closed;

@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells from the durations of a sample of point reads whether many of them wait for the disk. Thread-safe; concurrent
@@ -18,16 +19,22 @@ final class DiskReadDetector {
 
     private record State(double slowFraction, boolean diskBound) {}
 
+    private final BooleanSupplier diskReadPoll;
     private volatile State state = new State(0, false);
+
+    /** {@code diskReadPoll} rules out reads that are slow only because the processors are saturated. */
+    DiskReadDetector(BooleanSupplier diskReadPoll) {
+        this.diskReadPoll = diskReadPoll;
+    }
 
     static boolean shouldSample() {
         return ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) == 0;
     }
 
     void recordSample(long readNanos) {
+        boolean isSlow = readNanos > SLOW_READ_NANOS && diskReadPoll.getAsBoolean();
         State previous = state;
-        double slowFraction = previous.slowFraction()
-                + SMOOTHING_WEIGHT * ((readNanos > SLOW_READ_NANOS ? 1 : 0) - previous.slowFraction());
+        double slowFraction = previous.slowFraction() + SMOOTHING_WEIGHT * ((isSlow ? 1 : 0) - previous.slowFraction());
         state = new State(slowFraction, slowFraction > (previous.diskBound() ? EXIT_FRACTION : ENTRY_FRACTION));
     }
 

@@ -5,7 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class DiskReadDetectorTest {
-    private final DiskReadDetector detector = new DiskReadDetector();
+    private boolean hasDiskReads = true;
+    private final DiskReadDetector detector = new DiskReadDetector(() -> hasDiskReads);
+
+    @Test
+    void ignoresSlowReadsThatReachNoDisk() {
+        hasDiskReads = false;
+
+        assertThat(isDiskBoundWithSlowReadEvery(1)).isFalse();
+    }
 
     @Test
     void changesStateOnlyOutsideTheHysteresisBand() {
