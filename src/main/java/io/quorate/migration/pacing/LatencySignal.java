@@ -15,7 +15,10 @@ import org.HdrHistogram.Histogram;
 final class LatencySignal {
     private static final long WINDOW_NANOS = SECONDS.toNanos(2);
     private static final int BASELINE_WINDOW_COUNT = 4;
-    private static final double TOLERATED_RATIO = 1.5;
+
+    /** Clients should see at most 1.5 times their p99, and they also wait in places that the node cannot measure. */
+    private static final double TOLERATED_RATIO = 1.3;
+
     private static final long OVERLOAD_MARGIN_NANOS = Duration.ofMillis(8).toNanos();
 
     private final long minLimitNanos;

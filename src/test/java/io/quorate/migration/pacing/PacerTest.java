@@ -32,7 +32,7 @@ class PacerTest {
 
         assertThat(primary.getBudget()).isEqualTo(1);
         assertThat(replica.getBudget()).isEqualTo(1);
-        assertThat(replica.getThrottleReason()).startsWith("write_latency(p99>30.");
+        assertThat(replica.getThrottleReason()).startsWith("write_latency(p99>26.");
     }
 
     @Test
@@ -45,7 +45,7 @@ class PacerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"35, 2", "60, 1"})
+    @CsvSource({"30, 2", "60, 1"})
     void keepsHigherFloorWithSpareTimeUnlessOverloaded(long latencyMillis, double expectedBudget) {
         hasSpareTime = true;
         simulateCommits(primary, 20, false);
@@ -63,7 +63,7 @@ class PacerTest {
         assertThat(primary.getBudget()).isEqualTo(1);
 
         replicaSyncMillis = 1;
-        simulateCommits(primary, 35, true);
+        simulateCommits(primary, 30, true);
         assertThat(replica.getBudget()).isEqualTo(1);
     }
 
