@@ -70,6 +70,47 @@ Commit 85ac9d8 runs the same threads at nice 10, with the same yields. `bench ma
 | **Idle** | 167,000; 180,000; 146,000 | 12.5; 12.9; 20.2 | 4.3; 5.3; 3.8 | 1 |
 | Nice 10 | 250,000; 241,000; 289,000 | 20.0; 36.2; 20.4 | 10.1; 27.2; 18.4 | 2 |
 
-The idle class stays, because the latency limits are conditions of the job. Nice 10 with a lower floor was not tried. The second
+The idle class stayed at first, because the latency limits are conditions of the job. The second
 idle run was valid, but only because its p99 before the migration was 18 ms. The compiler runs at nice 10: in the idle class, a
 new primary took up to 3.5 s to work off the backlog of its failover.
+
+## Nice 10 with a lower budget
+
+In the idle class, a worker still delayed a safepoint by 83 and 97 ms, and a flush got a third of a processor while a whole phase
+waited for it. Tracing waits of over 1 ms in run queues showed that most were behind other request threads, not behind workers: at
+80% utilization the kernel no longer finds the idle vCPUs. Single runs on one host, `bench main-job --no-verify` with faults:
+
+| Workers | Flushes | Parallel apply | Rows/s | Write p99 before, during (ms) |
+|---|---|---|---|---|
+| Idle, floor of 3 | Idle | From 384 records | 169,000 | 6.5, 14.3 |
+| Idle, floor of 3 | Nice 10 | From 3,000 | 199,000 | 4.2, 13.0 |
+| Nice 10, 2 | Nice 10 | From 3,000 | 227,000 | 4.0, 19.9 |
+| Nice 10, 1 | Nice 10 | From 3,000 | 159,000 | 3.8, 9.4 |
+
+Workers and flushes now run at nice 10, which also needs no privilege; only compactions use the idle class. Parallel apply starts
+at 1,024 records: at 384 it took about one more vCPU throughout a migration. Confining all background threads to nine vCPUs and
+the rest to the others was worse than no affinity (write p99 12.6 ms before the migration, one run).
+
+## How strictly to pace
+
+The limit is 1.5 times the write p99 from before. Single runs with faults on one machine:
+
+| Pacing | Rows | Rows/s | Write p99 before, during (ms) | Ratio |
+|---|---|---|---|---|
+| Fixed, 0.3 workers | 3 million | 69,000 | 5.4, 11.6 | 2.1 |
+| Fixed, 1.2 workers | 20 million | 279,000 | 9.7, 15.5 | 1.6 |
+| The ratio down to one worker (commit 0851352) | 20 million | 296,000 | 9.1, 21.9 | 2.4 |
+| An earlier form of that | 20 million | 298,000 | 12.4, 1,422 (fsyncs of up to 100 ms for 20 s) | 115 |
+| **The ratio down to two workers, overload down to one** | 20 million | 419,000 | 10.2, 21.4 | 2.1 |
+| The same | 10 million | 434,000 | 5.6, 15.9 | 2.8 |
+
+No speed met the ratio on the shared machine. What remains at 0.3 workers is not paced: capture and its flushes, the compiler and
+log replay of two restarted processes, and collections while three of three nodes must answer. The faster pacer was kept, because
+the stricter one cost 30% of the rate for no valid run.
+
+- One writeback range of 128 KiB at a time limited a node to about 380 MB/s. The range now grows to 1 MiB with the budget: replacing
+  the primary key of 20 million rows on one idle node took 45.6 s before and 29.8 s after.
+- The primary compared each build with its own, so it never counted as behind. On separate machines it took 38 s where the replicas
+  took 19. The reference is now the second most advanced build. Not timed by itself.
+- While a node's fsyncs are slow, its floor is a quarter of a worker. In the run with 100 ms fsyncs the budget fell as intended, and
+  the fsyncs stayed slow, so the cause was outside the machine.

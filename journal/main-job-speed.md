@@ -86,11 +86,32 @@ in rate.
 
 Keeping the two unchanged indexes instead of rewriting them would save more, but `ALGORITHM=COPY` asks for a rewrite.
 
+## Fourth series
+
+background-scheduling.md has the largest change, from the idle class to nice 10.
+
+| Change | Effect by itself |
+|---|---|
+| LZ4 through JNI instead of in Java | Rows of dictionary words: 3.5 to 4.0 µs of CPU a row before, 2.4 to 2.5 after (one node, three builds each). No effect on the benchmark's rows, which do not compress |
+| The warm-up waits 10 s on a node that restarts during a migration, and a failover prefers warm nodes | Removes 0.6 to 0.7 vCPUs from the two seconds after a restart. The effect on the rate was below the noise |
+| Sorted runs merged in one pass; a faster start | large-tables.md, process-start.md |
+
+| Attempt | Result |
+|---|---|
+| A young generation of 1.5 GB | 248,000 against 199,000 rows/s in single runs, at the same p99. Collections take only 0.5% of the time, so this was taken for noise |
+| ZGC | Write p99 19 ms before the migration, on a busy host |
+| Less inlining, no type profiles, later on-stack replacement | The first build of a JVM took 5.1 to 8.4 µs a row, against 5.0 and 5.4 |
+| No tiered compilation | 4.2 and 4.4 µs, but all other code would start in the interpreter; not adopted |
+| Platform threads in the load generator | 2.5 more vCPUs |
+
 ## What remains
 
-- After the faults only two nodes have never restarted, so a restarted node is always in the majority. It loses about 1.6 s to
-  its start and compiles all code again.
-- With the pacer at one worker, write p99 still rose 1.8 times. When a restarted node connects, the primary deoptimizes 40 to
-  100 methods within half a second, and with three nodes up every young collection of any of them delays commits.
-- Each gain in steady latency tightens the limit: at 3.6 ms before the migration, it allows 1.8 ms more.
-- On some hosts the disk becomes slow after tens of gigabytes, with fsyncs of 20 to 40 ms. RocksDB's own writes are not paced.
+- The backfill and the merge are limited by the disk: five nodes write 0.9 to 1.2 GB/s to it. Verification, a quarter to a third of
+  the time, is limited by the processors.
+- The profile of a build is flat. Allocating page cache takes 12%, because the host must supply each page again; copies take 7%,
+  block checksums 7%, and no Java method of ours more than about 2%.
+- After the faults only two nodes have never restarted, so a restarted node is always in the majority. Its first build costs twice the
+  CPU of a later one, which is most of the difference between 3 and 20 million rows.
+- The load generator takes 6.5 of the 32 vCPUs, as much as all builds, and its threads wait in run queues like the servers'.
+- Each gain in steady latency tightens the limit: at 4 ms before the migration, it allows 2 ms more, which is half a scheduler tick.
+- On some hosts the disk becomes slow after tens of gigabytes, with fsyncs of 20 to 100 ms.

@@ -17,7 +17,7 @@ RocksDB's insert.
 | **Concurrent writes in one write group, under a redo record** | Chosen: the store repairs itself when it is opened. |
 
 Records are partitioned by key. The redo record doubles the batch's bytes in the memtables, and three threads must wake, so only
-batches of at least 384 records are partitioned; at peak load without a backlog a batch has about 55. Checkpoints are opened
+batches of at least 384 records (later 1,024) are partitioned; at peak load without a backlog a batch has about 55. Checkpoints are opened
 read-only and cannot redo, so writes are not partitioned while one is created.
 
 The first version of the test passed with the redo disabled, because few flushes start between two partitions. It now repeats
