@@ -58,6 +58,7 @@ final class ColumnListEditor {
                     "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
         }
         if (clauses.contains(TableClause.ConvertColumns.class)) {
+            columns.forEach(this::checkConvertible);
             columns.replaceAll(column -> column.type().hasCollation() ? convertColumn(column) : column);
         }
         return columns;
@@ -125,20 +126,25 @@ final class ColumnListEditor {
         }
     }
 
-    private Column convertColumn(Column column) {
+    /** Under CONVERT TO, MySQL sizes a TEXT or BLOB column by its old type unless the new one is the largest. */
+    private void checkConvertible(Column column) {
         TypeKind kind = column.type().kind();
-        // MySQL would size the column by its old type.
-        if (kind.isLargeObject()
-                && kind != TypeKind.LONGTEXT
+        boolean isResized =
+                kind.isString() && kind.isLargeObject() && kind != TypeKind.LONGTEXT && kind != TypeKind.LONGBLOB;
+        if (isResized
                 && source.findColumnById(column.id())
                         .filter(old -> old.type().kind() != kind)
                         .isPresent()) {
             throw SqlException.unsupported(
                     "CONVERT TO together with a change of a column to " + kind + "; use two statements");
         }
+    }
+
+    private Column convertColumn(Column column) {
         // A TEXT type grows to keep its capacity unless this statement adds the column.
-        boolean keepsKind =
-                kind.isLargeObject() && tableCollation != Collation.BINARY && column.id() >= source.nextColumnId();
+        boolean keepsKind = column.type().kind().isLargeObject()
+                && tableCollation != Collation.BINARY
+                && column.id() >= source.nextColumnId();
         Column converted = column.withType(
                 keepsKind
                         ? column.type().withCollation(tableCollation)

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.CollationRules;
@@ -114,6 +115,12 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
     }
 
     Collation mergeCollations(List<Expression> operands) {
+        // MySQL converts the bytes, and can fail, even if another argument makes the result NULL.
+        if (SUBJECT_INDEXES.containsKey(getName())
+                && !selectCollationSources(operands).getFirst().getKind().isBinary()
+                && operands.stream().anyMatch(operand -> operand.getKind().isBinary() && !operand.constant())) {
+            throw SqlException.unsupported(getName() + " of text and a binary column without CAST");
+        }
         return CollationRules.mergeCollations(selectCollationSources(operands), getConnectionCollation(), getName());
     }
 

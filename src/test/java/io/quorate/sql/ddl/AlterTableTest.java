@@ -84,6 +84,7 @@ class AlterTableTest {
                 "ADD c SET('a')",
                 "ADD c CHAR(1) COLLATE utf8mb4_0900_as_cs",
                 "ADD FOREIGN KEY (customer_id) REFERENCES other (id)",
+                "MODIFY reference MEDIUMBLOB, DROP KEY by_reference, CONVERT TO CHARACTER SET latin1",
                 "DROP PRIMARY KEY",
                 "ENGINE=MyISAM",
                 "ORDER BY amount",
