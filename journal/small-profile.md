@@ -100,6 +100,9 @@ The target is missed. 74 MiB of the resident size are pages of the archives and 
 share. The two options that come close do so by mapping less of the archive, so every node that runs SQL would load those
 classes privately and start later. They improve the figure and not what 600 nodes need, so we took neither.
 
+The parallel start ([process-start.md](process-start.md)) often makes G1 expand the heap, which the periodic collection returned
+only after 60 s. Ten nodes had 128 to 143 MiB after 40 s, and 129 to 135 MiB with an interval of 10 s instead of 30.
+
 ## Idle CPU
 
 An idle node uses 0.03 cores in its first minute, which is the 15.6 cores of 600. Most of it is the replication thread,

@@ -72,7 +72,7 @@ public final class JvmOptions {
             "-XX:MaxGCPauseMillis=50",
             "-XX:MinHeapFreeRatio=10",
             "-XX:MaxHeapFreeRatio=20",
-            "-XX:G1PeriodicGCInterval=30000",
+            "-XX:G1PeriodicGCInterval=10000",
             "-XX:MetaspaceSize=96m",
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=2",
