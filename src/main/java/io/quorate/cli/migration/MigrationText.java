@@ -79,13 +79,14 @@ public final class MigrationText {
     private static String formatNodeTable(GroupMigration group) {
         TextTable table = new TextTable("GROUP", "NODE", "PHASE", "ROWS", "PROGRESS", "ETA", "LEFT_OUT", "WAITING");
         for (NodeProgress node : group.nodes()) {
+            boolean completed = node.phase().equals("completed");
             table.addRow(
                     group.group(),
                     node.id(),
                     node.phase(),
-                    node.rows(),
+                    completed && node.rows() == null ? "-" : node.rows(),
                     formatPercent(node.progress()),
-                    formatSeconds(node.etaSeconds()),
+                    completed ? "-" : formatSeconds(node.etaSeconds()),
                     node.leftOut() ? "yes" : "no",
                     Objects.requireNonNullElse(node.waitReason(), ""));
         }
