@@ -15,21 +15,21 @@ node-local times below include verification, so the comparison favours the exper
 
 ## Measurements
 
-`quorate bench main-job --no-faults`, with both builds based on `8351a53` and run alternately, on
-part of a 32-core machine that other jobs overloaded. **No run of either design met the latency
-limits**; none of those listed failed a correctness check. Three pairs were planned for each load.
-The machine's time slots cut both series short: one light-load run of the experiment was cut off,
-and the first run of each design at the higher load gave no result within 75 s, for a cause that
-was not determined.
+Commit `da6c3c1` and its parent ran alternately, each time on a new group of five 4-core virtual machines about 2 ms apart:
+`bench main-job --cluster FILE --no-faults --rows 1000000 --writes-per-second 3000 --reads-per-second 5000 --warm-up 6s`.
+Every run held the load and passed the correctness checks; none met the latency limits.
 
-| Rows, load, cores | Design | Rows/s, each run | Write p50 before, during (ms) |
+| Design | Rows/s | Write p50 before, during (ms) | Write p99 before, during (ms) |
 |---|---|---|---|
-| 500,000; 100 writes/s and 100 reads/s; 18 cores | node-local | 97,500; 121,500 | 3.6, 5.2; 3.5, 5.5 |
-| | through the log | 70,300 | 3.6, 12.8 |
-| 300,000; 3,000 writes/s and 3,000 reads/s; 14 shared cores | node-local | 33,600; 40,000 | 8.4, 456; 4.1, 51 |
-| | through the log | 13,000 | 7.1, 9,899; only 71% of the writes completed |
+| **Node-local** | 101,000 | 6.2, 8.7 | 16, 31 |
+| | 136,000 | 11.6, 17.3 | 20, 44 |
+| | 130,000 | 8.0, 10.9 | 19, 36 |
+| Through the log | 47,000 | 5.5, 20.2 | 16, 46 |
+| | 41,000 | 7.7, 26.2 | 14, 53 |
+| | 49,000 | 5.6, 20.5 | 10, 40 |
 
-These few noisy runs give the order of the two designs, not the ratio.
+The node-local backfill is 2.8 times as fast in the median, and raises write p50 1.4 times instead of 3.7. A first series, on
+a machine that other jobs overloaded, gave the same order and no usable ratio.
 
 ## Decision
 

@@ -9,8 +9,25 @@ off: a shorter one ends that outage sooner, and deposes a healthy primary that p
 | **50 and 450 ms** | 515, 473, 488 ms at 15,000 + 15,000 requests/s | 116 ms, on a busy host | 0 |
 
 Silences and promotions are from one run each of `quorate bench main-job --no-faults --rows 1500000`, about a minute, with
-the replicas instrumented. That is too short to show the absence of false promotions in 30 minutes.
+the replicas instrumented.
 
 Within two minutes a healthy primary came within 4 ms of the shorter timeout, although its heartbeat interval may account for up
 to 50 ms of that. Transactions at the size limit pause a node for up to 300 ms (bugs-node.md). 450 ms meets the 700 ms target and
 leaves room for both, so it stays.
+
+## Thirty minutes of migrations under load
+
+Commit b92082f ran on five 8-core virtual machines about 2 ms apart, with the client on a sixth. They held neither the peak
+load nor 80% of it while migrating, so the load was 60%:
+
+```sh
+quorate bench load --cluster FILE --duration 1800s --writes-per-second 18000 --reads-per-second 30000 \
+    --write-connections 900 --read-connections 500
+# At the same time, in a loop that alternates with "DROP KEY by_status":
+quorate migration start "ALTER TABLE orders ADD KEY by_status (status, created_at), ALGORITHM=COPY" --database quorate_bench --wait
+```
+
+**There was no promotion,** in these 30 minutes with about 280 consecutive rewrites or in the two overloaded trials before them.
+All 32.4 million writes and 54 million reads completed, and the final comparison of all five nodes passed. The latency limits
+did not hold this close to saturation: p99 was 61 ms for writes, 52 ms for reads and 3.1 s for apply lag. The shorter timeout was
+not given such a run.

@@ -23,3 +23,23 @@ built or timed.
 - **Step-down discards the epoch's lock table as a whole,** so no cleanup of individual transactions can be missed.
 - **The write gate counts a transaction from its first lock until its entry is applied.** No entry for an old layout
   can then follow a schema change, so apply never rejects an entry that later pending images depend on.
+
+## Hot rows in multi-statement transactions
+
+A transaction holds a hot row's lock while its reply waits for the previous holder's commit, and then for its remaining round
+trips. Once a migration lengthens that hold beyond the row's arrival interval, all connections queue behind the row. This was
+the worst of the benchmark's variants: write p99 reached 2.9 and 4.9 s where autocommit writes stayed below 80 ms.
+
+`bench main-job --no-faults --no-verify --rows 1000000 --writes-per-second 5000 --reads-per-second 3000 --writes-per-transaction 3`,
+with five nodes and the client on one 8-core virtual machine, alternately:
+
+| The reply to a write in a transaction waits for | Write p50 during the migration (ms) | p99 (ms) |
+|---|---|---|
+| The apply of the previous commit | 3.9, 8.1, 6.6 | 53, 1,298, 322 |
+| **Its acknowledgement** | 4.8, 6.8, 3.8 | 156, 380, 31 |
+| Nothing | 6.0, 5.7, 4.9 | 69, 47, 129 |
+
+The ranges overlap, so the gain of the chosen option is likely but not established. It keeps every guarantee, because the
+transaction's next read waits for all acknowledged writes. Not waiting has the best tail and was rejected: the count of affected
+rows, or `LAST_INSERT_ID(expression)`, would reveal a write that may still be lost. One row therefore takes at most one
+multi-statement transaction for each commit round trip.
