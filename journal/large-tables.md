@@ -2,7 +2,8 @@
 
 **Goal.** Migrate 100 million narrow rows with 2 GiB a node, page cache included, within 25% of the rate at 10 million, and
 remove what would keep 3 billion rows from finishing under frequent restarts. docs/performance.md has the results. Unless
-stated, the runs below used five 4-core virtual machines about 2 ms apart, each with 24 GiB of free disk space.
+stated, the runs below used five 4-core virtual machines about 2 ms apart, each with 24 GiB of free disk space. The large
+table was loaded once; each run started from a copy of the data directories, with the client's loading step removed.
 
 ## Disk space
 
@@ -57,8 +58,8 @@ timed by itself; seeks were 42% of the sampled CPU time during an earlier rebuil
 
 ## A new order of the primary key
 
-A replaced primary key took three times as long as other rewrites, and wrote 21 GB for a table of under 6 GB. The scan produces
-about 830 sorted runs for each keyspace, and a merge read at most 256, so every entry was written three times. Write calls took
+A replaced primary key took three times as long as other rewrites, and wrote 21 GB for a table of under 6 GB. By calculation, the scan
+produces about 830 sorted runs for each keyspace, and a merge read at most 256, so every entry was written three times. Write calls took
 47% of the workers' CPU time, and the workers also waited for the thread that writes back 128 KiB at a time, at 400 MB/s.
 
 The fan-in now follows from the memory of a frame, about 1,600 runs, and a cursor holds no file descriptor between reads. One idle
