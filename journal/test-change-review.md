@@ -81,3 +81,10 @@ that is always wrong. `sql/conversions.sql` has fixed results for those function
 Seed 262527591 of `bench faults` failed P4 on a new entry of `LayoutChange`, which removes `AUTO_INCREMENT` from a column and allows
 NULL. Rows inserted before its revert had NULL, so the revert rolled back, as docs/migrations.md requires. That entry is no longer
 reverted. No checker changed.
+
+## Hard links in `MigrationDiskSpaceIT`
+
+The test failed once because a node seemed to keep a second copy of the table. One of about 70 repetitions reproduced it: the node was
+killed after RocksDB had committed an ingest and before it had deleted the input files, so it ingested them again. Both sets of table
+files were hard links to the same data, which the test added up twice. It now counts each inode once. A leftover checkpoint still fails
+it, because that keeps the files of the dropped table. The first guess, files that a concurrent flush keeps alive, was wrong.

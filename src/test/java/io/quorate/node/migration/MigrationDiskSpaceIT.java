@@ -9,11 +9,18 @@ import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.testing.ClusterFixture;
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -124,22 +131,33 @@ class MigrationDiskSpaceIT {
         return (long) rowCount * content.length;
     }
 
+    /** Counts hard links once: a node that is killed during an ingest links the same files again. */
     private static long measureTableFiles(String node) {
-        return measureTableFiles(CLUSTER.getCluster()
-                .getDirectory()
-                .resolve("nodes", node, "data")
-                .toFile());
+        Map<Object, Long> sizesByInode = new HashMap<>();
+        collectTableFiles(
+                CLUSTER.getCluster()
+                        .getDirectory()
+                        .resolve("nodes", node, "data")
+                        .toFile(),
+                sizesByInode);
+        return sizesByInode.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** Uses {@link File}, whose methods tolerate the concurrent deletion of a file. */
-    private static long measureTableFiles(File file) {
+    /** Uses {@link File}, whose methods tolerate the concurrent deletion of a directory. */
+    private static void collectTableFiles(File file, Map<Object, Long> sizesByInode) {
         File[] children = file.listFiles();
         if (children != null) {
-            return Arrays.stream(children)
-                    .mapToLong(MigrationDiskSpaceIT::measureTableFiles)
-                    .sum();
+            Arrays.stream(children).forEach(child -> collectTableFiles(child, sizesByInode));
+        } else if (file.getName().endsWith(".sst")) {
+            try {
+                BasicFileAttributes attributes = Files.readAttributes(file.toPath(), BasicFileAttributes.class);
+                sizesByInode.put(attributes.fileKey(), attributes.size());
+            } catch (NoSuchFileException _) {
+                // A deleted file takes no space.
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
-        return file.getName().endsWith(".sst") ? file.length() : 0;
     }
 
     private static JsonNode runDryRun(MigratingTable table) {
