@@ -54,7 +54,11 @@ public final class Arithmetic {
                 "DIV",
                 2,
                 call -> bindOperator(
-                        call, Math::divideExact, BigDecimal::divideToIntegralValue, (left, right) -> left / right));
+                        call.mapArguments(
+                                operand -> operand.getKind().isText() ? Conversions.toDecimal(operand) : operand),
+                        Math::divideExact,
+                        BigDecimal::divideToIntegralValue,
+                        (left, right) -> left / right));
         registry.define("UNARY -", 1, Arithmetic::bindNegation);
     }
 

@@ -120,13 +120,15 @@ final class Predicates {
         List<Expression> list = call.arguments().subList(1, call.arguments().size());
         boolean isConstantList = list.stream().allMatch(Expression::constant);
         if (!isConstantList
-                && call.getArgument(0).getKind().isTemporal()
+                && !call.getArgument(0).getKind().isNumeric()
+                && call.arguments().stream()
+                        .anyMatch(argument -> argument.getKind().isTemporal())
                 && list.stream()
                                 .map(candidate -> candidate.getKind().isNumeric())
                                 .distinct()
                                 .count()
                         > 1) {
-            throw SqlException.unsupported("a date or time IN a list of numbers and other values");
+            throw SqlException.unsupported("IN with both numbers and dates or times");
         }
         Expression operand = isConstantList
                         && list.stream()
