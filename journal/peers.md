@@ -36,3 +36,9 @@ Five nodes, and one light writer connected to each. The longest gap in acknowled
 | 30 ms; 300 ms | 0.33 s (0.40 s) | 0.45 s (0.54 s) |
 
 False elections under load were not measured for the shorter timeout.
+
+## Second run
+
+The same settings on all 32 vCPUs, of which other tenants took about 5. Idle: gh-ost 50.5 s, InnoDB 41.0 s (17.2 s on the primary),
+and Quorate at d1d54b7 4.6 s. etcd's gaps with its defaults: 2.08, 1.40, 1.41, 1.07 and 1.30 s after a kill; 1.07, 1.51, 1.40, 1.18 and
+0.96 s after a freeze. The loaded runs were not repeated.
