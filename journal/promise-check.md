@@ -59,14 +59,47 @@ On 9d548f3, seed 80640001 ran each of the 27 faults once (63,007 acknowledged wr
 ## Continuous soak
 
 On ab9656d, `bench faults` with seed 2093676614 ran 155 faults in 41 minutes, 115 of them around a cut-over, with 3,990,881
-acknowledged writes and 158 migrations, and was valid. Its rounds slowed from about 10 s to 25 s; the cause was not diagnosed.
+acknowledged writes and 158 migrations, and was valid. Its rounds slowed from about 10 s to 25 s; [soak-slowdown.md](soak-slowdown.md) has the causes.
 
 ## Property tests and 2 cores
 
 On ab9656d, 242 runs of `ShadowBuilderPropertyTest` (first seeds 92000 and 93000) and 800 of `PowerLossTest` passed. The whole
 suite ran on 2 cores at 28034dd (34 minutes, one failure) and cf00e34 (51 minutes, two failures), but not after their fixes.
 
+## The check for the first release
+
+Another model repeated the check. Of the server it changed only `SnapshotServer`, `FirstReadGate` and names in `replication` and `log`.
+
+| Page | Promises | Checked by |
+|---|---|---|
+| guarantees | P1 to P5, write outcomes, linearizable and monotonic reads, atomic transactions | `bench faults` |
+| migrations | Every method is online; `--id` is repeat-safe; controls survive a failover; `retry`; `revert` keeps later writes; queueing; a write that does not fit stands | `bench faults` |
+| clients | Through a router: statements and DDL run exactly once; only documented errors; session state, insert ids and named locks are kept; the read address never goes back and refuses writes | A JDBC client, not in the repository |
+| sql, migrations | Snapshots, locking reads, savepoints, unique keys, atomic renames; concurrent migrations; `AUTO_INCREMENT` never moves back | The same |
+| recovery | A backup verifies, restores and covers every earlier acknowledged write; writes continue through `node remove` and `add` | The same |
+| operations, security | Rollouts and their reverts survive a killed coordinator; `drain`; account changes survive a failover; a reader cannot write | The same |
+
+| Commit | Run | Faults | Recorded | Result |
+|---|---|---|---|---|
+| About 7bed27a | `bench faults`, 33 minutes | 210 | 1,727,753 acknowledged writes, 311 migrations | Valid; seed 662443192 |
+| 7bed27a | Five machines, both clients | 8 | 85,474 writes; 13,957 transfers | History valid. **Three sessions held one named lock** after a partition: the deposed primary granted it to its waiters. Fixed in 0b0667f. |
+| About 22b88fc | `bench faults` without restarts | 500 | 522,696 writes, 754 migrations | Valid; seed 262527591 |
+| About be3e4c7 | `bench faults`, 400,000 rows | 64 | 3,002,040 writes, 100 migrations | Valid; seed 84192673 |
+| 6b05d7b | `bench faults`, 31 minutes | 208 | 1,192,565 writes at a median of 690/s, 314 migrations | Valid; seed 1877539561 |
+| 6b05d7b | The JDBC client, two groups | 36 | 47,296 transfers, 1,323 migrations, 27 rollouts, 14 backups of which 3 were restored | No violation; seed 425752171 |
+| 6b05d7b | Five machines: four partitions; power loss of all, and of one that also lost its witness | 6 | 204,194 writes, 65 migrations | Valid; seed 972186982. The JDBC client gave no verdict, because a late power loss hit its final reads. |
+| 6b05d7b | Five machines, both clients: three partitions; power loss of all, which also lost their witnesses; an empty disk | 5 | 29,235 writes; 2,734 transfers | Valid; seeds 455775406 and 199067613 |
+| 6b05d7b | Simulator | | 150,000 seeds from 5,000,000 and 200,000 from 6,000,000 | Pass |
+| 6b05d7b | Property tests | | 240 runs from seed 810000 | No mismatch; two timeouts, see [test-change-review.md](test-change-review.md) |
+
+The five machines had 2 cores each and were saturated at medians of 135 to 442 recorded writes/s. A third client wrote to each node
+directly, and none acknowledged a write while it was cut off from a majority. Later commits change `DIV`, `IN`, a displayed
+estimate and one JVM option of the small profile; these runs do not cover them.
+
+The new checks failed as they should on four temporary defects: no uniqueness check in a build, no wait for a restarted replica's
+backlog, reused column ids after a revert, and a lost initial value.
+
 ## Not checked
 
 - No run with faults sustained the peak of 30,000 writes/s.
-- Backups, accounts and rollouts have only their own tests.
+- `group recover`, `node replace`, certificate rotation, input limits and the disk space rules have only their own tests.
