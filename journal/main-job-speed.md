@@ -113,6 +113,15 @@ Against `baseline`, three figures are worse: the write gap after a kill (74 agai
 the row cache must be freed), the gap with a backlog (451 against 365 ms; not examined), and the highest total read rate (239,000 against
 323,000 a second; probably the load generator's nine carrier threads).
 
+The whole series, af1e4da against 032c4b0, alternating: `bench main-job --t0 10s --no-verify`. The host was overloaded for the first three runs.
+
+| Commit | Rows/s | Write p99 before, during (ms) |
+|---|---|---|
+| af1e4da | Timed out; 79,000; 202,000 | None; 18.5, 653; 4.0, 10.5 |
+| 032c4b0 | 149,000; 154,000; 322,000 | 20.2, 975; 12.8, 19.0; 3.8, 10.5 |
+
+The second run of 032c4b0 met every latency limit, but only because its p99 before the migration was high.
+
 ## What remains
 
 - The backfill and the merge are limited by the disk: five nodes write 0.9 to 1.2 GB/s to it. Verification, a quarter to a third of
