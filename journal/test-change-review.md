@@ -102,3 +102,5 @@ On new seeds, 2 of 30 runs of `matchesModelWhenAnIndexIsCopied` timed out. The t
 verification on a snapshot, which only small tables use, starts again after each crash. In two reproductions the manifest held 342
 and 389 abandoned verifications. In that mode, every 50 crashes now allow one more step; the first 50 crashes, the timeout and the
 assertions are unchanged. 250 runs then passed, both seeds included.
+Another model read the change and kept it. It does alter the crash schedule, but only where the old one demanded progress from a step
+that is not resumable by design; the runs that verify a checkpoint keep the old schedule.
