@@ -94,7 +94,8 @@ Another model repeated the check. Of the server it changed only `SnapshotServer`
 
 The five machines had 2 cores each and were saturated at medians of 135 to 442 recorded writes/s. A third client wrote to each node
 directly, and none acknowledged a write while it was cut off from a majority. Later commits change `DIV`, `IN`, a displayed
-estimate and one JVM option of the small profile; these runs do not cover them.
+estimate and one JVM option of the small profile; these runs do not cover them. On 44681a8, which has them, `bench faults` with seed
+895136624 was valid: 400 faults in 23 minutes, 1,421,795 acknowledged writes and 604 migrations.
 
 The new checks failed as they should on four temporary defects: no uniqueness check in a build, no wait for a restarted replica's
 backlog, reused column ids after a revert, and a lost initial value.

@@ -25,4 +25,6 @@ Faults restart each node every minute or so, which would hide a leak, so these r
   by about 50 MiB a minute, in malloc arenas. On one node, `malloc_info` showed 64 arenas, and 246, 439, 573 and 575 MB in use after
   each of four minutes. That fits arenas that each keep their peak rather than a leak, but the machine was lost before a longer
   series confirmed it, probably because it ran out of memory: it also ran ten other nodes.
+- **The same profile with two arenas.** A node's anonymous memory rose by 25 MiB over 1,600 rewrites of 3,000 rows. That also points to
+  the arenas, although this run had almost no other load.
 - RocksDB's Java class keeps each closed `ColumnFamilyHandle`: 2,531 objects of 32 bytes after 600 migrations.
