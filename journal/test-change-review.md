@@ -100,7 +100,6 @@ replicas to catch up. Each run now has its own row. Another model read the chang
 
 On new seeds, 2 of 30 runs of `matchesModelWhenAnIndexIsCopied` timed out. The test crashes the node at most 10 steps apart, and
 verification on a snapshot, which only small tables use, starts again after each crash. In two reproductions the manifest held 342
-and 389 abandoned verifications. In that mode, every 50 crashes now allow one more step; the first 50 crashes, the timeout and the
-assertions are unchanged. 250 runs then passed, both seeds included.
-Another model read the change and kept it. It does alter the crash schedule, but only where the old one demanded progress from a step
-that is not resumable by design; the runs that verify a checkpoint keep the old schedule.
+and 389 abandoned verifications. The test first gave the node more steps after every 50 crashes. That was undone,
+because it changed the crash schedule. Instead, only the first verification of a build now uses a snapshot; later ones use a checkpoint
+and resume. The default seeds and six others pass with the original schedule. The long fault runs precede this change.

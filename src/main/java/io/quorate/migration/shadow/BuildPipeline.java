@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  */
 final class BuildPipeline implements AutoCloseable {
     private static final long CONFLICT_POLL_NANOS = MILLISECONDS.toNanos(20);
+    private static final String VERIFICATION_PREFIX = "verify-";
     private static final int CONFLICTS_PER_CHECK = 50;
     private static final long MIN_BYTES_TO_DEFER_COMPACTIONS = 64 << 20;
     /** A drop stalls apply briefly, so it waits until a prompt cut-over is unlikely. */
@@ -91,7 +92,7 @@ final class BuildPipeline implements AutoCloseable {
     private void verifyShadowTable() throws IOException {
         // Read on the apply thread, so that the flush and the view are certain to include this state.
         BuildState state = environment.callOnApplyThread(_ -> capture.getState());
-        String name = "verify-" + state.stepId();
+        String name = VERIFICATION_PREFIX + state.stepId();
         Path checkpoint = context.tasks().getDirectory().resolve("checkpoint");
         if (!context.tasks().isCompleted(name) && compareTables(name, checkpoint)) {
             context.tasks().runStep(name, _ -> {});
@@ -120,11 +121,16 @@ final class BuildPipeline implements AutoCloseable {
     /** Also makes the current state durable, because readiness must survive a crash. */
     private boolean compareTables(String name, Path checkpoint) throws IOException {
         ShadowKeyspaces keyspaces = context.keyspaces();
-        if (keyspaces.source().estimateBytes() <= context.limits().maxSnapshotVerificationBytes()) {
+        // A restart discards the work on a snapshot, so every later verification uses a checkpoint and can resume.
+        boolean isFirstVerification =
+                context.tasks().listResults(VERIFICATION_PREFIX).isEmpty();
+        if (isFirstVerification
+                && keyspaces.source().estimateBytes() <= context.limits().maxSnapshotVerificationBytes()) {
             CompletableFuture<Long> flush = startFlush();
             ReadView readView = context.openReadView();
             try (VerificationView view = new VerificationView.OfSnapshot(readView);
-                    Verification verification = new Verification(context, view, "verify-" + UUID.randomUUID())) {
+                    Verification verification =
+                            new Verification(context, view, VERIFICATION_PREFIX + UUID.randomUUID())) {
                 boolean hasPassed = verification.compareTables();
                 flush.join();
                 return hasPassed;

@@ -26,8 +26,6 @@ import org.junit.jupiter.params.provider.MethodSource;
  * shadow.first.seed} and {@code shadow.seed.count} select other seeds.
  */
 class ShadowBuilderPropertyTest {
-    private static final int CRASHES_PER_ADDITIONAL_STEP = 50;
-
     @TempDir
     Path directory;
 
@@ -182,15 +180,8 @@ class ShadowBuilderPropertyTest {
     private void openBuilder() {
         Throttle throttle = new Throttle(new Pacer(workerCount));
         throttle.setControls(false, 0, true);
-        crashTrigger = new CrashTrigger(scenario.node.getBuildDirectory(), throttle, drawStepsUntilCrash());
+        crashTrigger =
+                new CrashTrigger(scenario.node.getBuildDirectory(), throttle, 1 + random.nextInt(maxStepsPerCrash));
         scenario.node.openBuilder(scenario.plan, limits, throttle, crashTrigger);
-    }
-
-    /** Verification on a snapshot starts again after each crash, so it ends only in a long enough run of steps. */
-    private int drawStepsUntilCrash() {
-        boolean resumesVerification = limits.maxSnapshotVerificationBytes() < 0;
-        return 1
-                + random.nextInt(maxStepsPerCrash)
-                + (resumesVerification ? 0 : crashCount / CRASHES_PER_ADDITIONAL_STEP);
     }
 }
