@@ -28,6 +28,7 @@ import io.quorate.node.replica.ReplicationDriver;
 import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.node.snapshot.SnapshotServer;
 import io.quorate.node.sql.SqlListener;
+import io.quorate.node.version.GroupUpgrader;
 import io.quorate.node.warmup.WarmUpTask;
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.replication.MalformedDataException;
@@ -198,6 +199,7 @@ public final class Node implements AutoCloseable {
         resources.register(driver);
         driver.start(engine::isMemoryUsageHigh, engine::areWorkersSaturated);
         resources.register(PeriodicTask.start("maintain the storage", MAINTENANCE_INTERVAL, driver::maintainStorage));
+        resources.register(GroupUpgrader.start(store, driver.getReplica(), driver.getCommitService(), network));
         network.startListening(options.config().peerAddress());
     }
 

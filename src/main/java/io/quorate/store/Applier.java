@@ -31,10 +31,12 @@ public final class Applier {
     private LongConsumer tableGuard = _ -> {};
     // Includes the entries in the unwritten batch.
     private long appliedIndex;
+    private volatile GroupVersion groupVersion;
 
     Applier(Store store, long appliedIndex) {
         this.store = store;
         this.appliedIndex = appliedIndex;
+        groupVersion = Generation.readGroupVersion(store.getGeneration().database());
     }
 
     /** Sets the handler of a kind that the store does not apply itself, and loads its state. */
@@ -63,6 +65,11 @@ public final class Applier {
         return getTables().getCatalog();
     }
 
+    /** Returns the version that governs the next entry. Thread-safe. */
+    public GroupVersion getGroupVersion() {
+        return groupVersion;
+    }
+
     /** Adds the entry at {@code index} to the batch. */
     public ApplyResult apply(long index, byte[] payload) {
         checkIndex(index);
@@ -73,6 +80,7 @@ public final class Applier {
             result = switch (kind) {
                 case WRITE -> applyWrite(index, body);
                 case CATALOG -> applyCatalogEntry(index, CatalogEntry.decode(body));
+                case GROUP_VERSION -> raiseGroupVersion(GroupVersion.fromNumber(body.readByte()));
                 case MIGRATION, ACCOUNT ->
                     requireNonNull(handlers.get(kind), () -> "no handler for payload kind " + kind)
                             .applyEntry(index, body, batch);
@@ -96,6 +104,14 @@ public final class Applier {
         if (index != appliedIndex + 1) {
             throw new IllegalArgumentException("cannot apply log index " + index + ": expected " + (appliedIndex + 1));
         }
+    }
+
+    private ApplyResult raiseGroupVersion(GroupVersion version) {
+        if (!groupVersion.isAtLeast(version)) {
+            Generation.writeGroupVersion(version, batch);
+            groupVersion = version;
+        }
+        return ApplyResult.APPLIED;
     }
 
     private ApplyResult applyWrite(long index, ByteReader body) {
@@ -187,6 +203,7 @@ public final class Applier {
         writeBatch();
         store.replaceGeneration(snapshot);
         appliedIndex = snapshot.getAppliedIndex();
+        groupVersion = Generation.readGroupVersion(store.getGeneration().database());
         handlers.values().forEach(EntryHandler::loadState);
         return true;
     }

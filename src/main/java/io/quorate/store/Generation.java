@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.schema.ByteReader;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,8 +13,8 @@ import org.rocksdb.Cache;
 
 /** One open database with the state that is derived from it. Installing a snapshot replaces all of it. */
 record Generation(Database database, Tables tables, SessionResults sessions) {
+    // Holds the group version, so that an older release refuses the store and its snapshots.
     private static final String FORMAT_KEY = "format-version";
-    private static final byte FORMAT_VERSION = 1;
     private static final int KEYSPACES_PER_EXTRA_SPARE = 16;
 
     static Generation open(Path directory, StoreOptions options, Cache cache) {
@@ -30,14 +32,21 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
     }
 
     private static void checkFormatVersion(Database database) {
-        byte[] version = database.readMetadata(FORMAT_KEY);
-        if (version == null) {
+        if (database.readMetadata(FORMAT_KEY) == null) {
             Batch batch = new Batch();
-            batch.putMetadata(FORMAT_KEY, new byte[] {FORMAT_VERSION});
+            writeGroupVersion(GroupVersion.V1, batch);
             database.write(batch);
         } else {
-            new ByteReader(version).checkFormatVersion("store", FORMAT_VERSION);
+            readGroupVersion(database);
         }
+    }
+
+    static GroupVersion readGroupVersion(Database database) {
+        return GroupVersion.fromNumber(new ByteReader(requireNonNull(database.readMetadata(FORMAT_KEY))).readByte());
+    }
+
+    static void writeGroupVersion(GroupVersion version, Batch batch) {
+        batch.putMetadata(FORMAT_KEY, new byte[] {(byte) version.getNumber()});
     }
 
     /**

@@ -61,6 +61,11 @@ public final class Store implements AutoCloseable {
         return version.appliedIndex;
     }
 
+    /** Returns the version of the last applied entry. After a restart it can be lower until the log is replayed. */
+    public GroupVersion getGroupVersion() {
+        return applier.getGroupVersion();
+    }
+
     /** Returns whether a read has found a damaged file since the store was opened or a snapshot was installed. */
     public boolean isDamaged() {
         return generation.database().isDamaged();

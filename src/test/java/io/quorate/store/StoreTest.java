@@ -231,10 +231,24 @@ class StoreTest {
     }
 
     @Test
+    void raisesGroupVersionOnlyThroughLogEntry() {
+        assertThat(fixture.getStore().getGroupVersion()).isEqualTo(GroupVersion.V1);
+        fixture.applyPayload(GroupVersion.V2.encodeEntry());
+        fixture.applyPayload(GroupVersion.V1.encodeEntry());
+        fixture.getStore().getApplier().writeBatch();
+        fixture.getStore().flush();
+        fixture.crashAndReopen();
+
+        assertThat(fixture.getStore().getGroupVersion()).isEqualTo(GroupVersion.V2);
+    }
+
+    @Test
     void refusesNewerFormats() {
         assertThatThrownBy(() -> fixture.applyPayload(new byte[] {2, 1})).hasMessageContaining("log entry payload");
 
-        fixture.getStore().getApplier().getBatch().putMetadata("format-version", new byte[] {2});
+        fixture.getStore().getApplier().getBatch().putMetadata("format-version", new byte[] {
+            (byte) (GroupVersion.LATEST.getNumber() + 1)
+        });
         fixture.getStore().getApplier().writeBatch();
         fixture.getStore().flush();
         assertThatThrownBy(fixture::crashAndReopen).hasMessageContainingAll("store", "version");

@@ -10,6 +10,8 @@ import java.util.List;
 
 /** The one-time creation of a group from nodes that all run and are empty. */
 public final class GroupCreator {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
     private GroupCreator() {}
 
     /** Creates {@code group} and returns its first primary. */
@@ -43,12 +45,28 @@ public final class GroupCreator {
                 new NodeApi.CreateGroupRequest(members),
                 deadline.getRemaining());
         try {
+            waitForLatestVersion(client, group, deadline);
             return client.waitForPrimary(group, deadline);
         } catch (OperationException e) {
             throw new OperationException(
                     OperationException.Kind.OUTCOME_UNKNOWN,
                     "creation of group %s started but is not confirmed: %s".formatted(group.name(), e.getMessage()),
                     e);
+        }
+    }
+
+    /** The first primary logs the newest group version, which some statements need. */
+    private static void waitForLatestVersion(ClusterClient client, GroupConfig group, Deadline deadline) {
+        while (client.getAdminClient()
+                .findStatus(client.waitForPrimary(group, deadline).httpAddress(), deadline.getRemaining())
+                .map(NodeStatus::isUpgradePending)
+                .orElse(true)) {
+            if (deadline.isExpired()) {
+                throw new OperationException(
+                        OperationException.Kind.UNREACHABLE,
+                        "not every node has reported the newest group version; check that all run one release");
+            }
+            deadline.sleepAtMost(POLL_INTERVAL);
         }
     }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param groupId null until the node has created or joined its group
  * @param drained whether an operator is about to stop the node, so that reads and the primary role avoid it
  * @param primary the primary that this node follows, or the node itself
+ * @param groupVersion null on a node of release 0.1.0
  * @param applyLagSeconds the age of the oldest committed entry that is not applied
  * @param members empty until the node has created or joined its group
  * @param alerts conditions that only this node knows of, such as a verification mismatch
@@ -28,6 +29,7 @@ public record NodeStatus(
         long commitIndex,
         long appliedIndex,
         long schemaVersion,
+        @Nullable Versions groupVersion,
         double applyLagSeconds,
 
         List<GroupMember> members,
@@ -66,6 +68,9 @@ public record NodeStatus(
     /** {@code command} shows the details of the condition. */
     public record Alert(String description, @Nullable String command) {}
 
+    /** The group version that the node has applied, and the newest one that its release supports. */
+    public record Versions(int applied, int supported) {}
+
     public record Resources(long diskFreeBytes, long diskTotalBytes, Instant certificateExpiry) {}
 
     /** Rates and latencies of the most recent sampling interval; a latency is null if there was no request. */
@@ -83,6 +88,11 @@ public record NodeStatus(
     /** Returns whether the node is verified, serves and does not lag. */
     public boolean hasCaughtUp() {
         return isServing() && state != State.LAGGING && trust == Trust.VERIFIED;
+    }
+
+    /** Returns whether the group has yet to reach the newest version that this node supports. */
+    public boolean isUpgradePending() {
+        return groupVersion != null && groupVersion.applied() < groupVersion.supported();
     }
 
     public boolean isWritable() {

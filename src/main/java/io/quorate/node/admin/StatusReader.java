@@ -7,6 +7,7 @@ import io.quorate.replication.DurableState;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.ReplicationStatus;
+import io.quorate.store.GroupVersion;
 import java.io.File;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -45,6 +46,7 @@ final class StatusReader {
                 replication.commitIndex(),
                 replication.appliedIndex(),
                 node.store().getCatalog().getSchemaVersion(),
+                new NodeStatus.Versions(node.store().getGroupVersion().getNumber(), GroupVersion.LATEST.getNumber()),
                 applyLag.toMillis() / 1000.0,
                 replication.membership().members().stream()
                         .map(StatusReader::describeMember)

@@ -10,7 +10,8 @@ public enum PayloadKind {
     WRITE(1),
     CATALOG(2),
     MIGRATION(3),
-    ACCOUNT(4);
+    ACCOUNT(4),
+    GROUP_VERSION(5);
 
     private static final int FORMAT_VERSION = 1;
     private static final List<PayloadKind> KINDS = List.of(values());

@@ -78,6 +78,7 @@ public final class GroupViewBuilder {
                 10,
                 10,
                 1,
+                null,
                 state == State.LAGGING ? 2.5 : 0,
                 List.of(),
                 List.of(),

@@ -1,0 +1,61 @@
+package io.quorate.store;
+
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.store.payload.PayloadKind;
+
+/**
+ * The formats and the apply behavior that a group uses. Only a log entry raises it, once every member supports the new
+ * version, so nodes of two releases agree on the effect of each committed entry.
+ */
+public enum GroupVersion {
+    /** Release 0.1.0. */
+    V1(1),
+    /** Release 0.2.0. */
+    V2(2);
+
+    public static final GroupVersion LATEST = V2;
+
+    private final int number;
+
+    GroupVersion(int number) {
+        this.number = number;
+    }
+
+    /** Throws {@link StoreException} if this release does not support {@code number}. */
+    static GroupVersion fromNumber(int number) {
+        for (GroupVersion version : values()) {
+            if (version.number == number) {
+                return version;
+            }
+        }
+        throw new StoreException("cannot use the store: group version=%d, newest supported version=%d; upgrade Quorate"
+                .formatted(number, LATEST.number));
+    }
+
+    public int getNumber() {
+        return number;
+    }
+
+    public boolean isAtLeast(GroupVersion other) {
+        return number >= other.number;
+    }
+
+    /** Throws error 1235, naming {@code feature}, unless this version is at least {@code required}. */
+    public void requireAtLeast(GroupVersion required, String feature) {
+        if (!isAtLeast(required)) {
+            throw new SqlException(
+                    ErrorCode.NOT_SUPPORTED,
+                    "%s needs group version=%d, current version=%d; upgrade every node of the group"
+                            .formatted(feature, required.number, number));
+        }
+    }
+
+    /** Returns the payload of the entry that raises a group to this version. */
+    public byte[] encodeEntry() {
+        ByteWriter writer = PayloadKind.GROUP_VERSION.startPayload();
+        writer.writeByte(number);
+        return writer.toByteArray();
+    }
+}
