@@ -101,6 +101,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void usesRocksDbOnlyInStore() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.quorate.store..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.rocksdb..")
+                .check(CLASSES);
+    }
+
+    @Test
     void marksEveryPackageForNullness() {
         Stream<String> unmarkedPackages = CLASSES.stream()
                 .map(JavaClass::getPackage)

@@ -9,6 +9,7 @@ import io.quorate.log.LogSettings;
 import io.quorate.platform.Directories;
 import io.quorate.platform.NativeMemory;
 import io.quorate.replication.RecoveredState;
+import io.quorate.store.NativeLibrary;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
 import io.quorate.store.StoreOptions;
@@ -18,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +74,7 @@ public final class NodeStorage implements AutoCloseable {
 
     /** Loads the native libraries that the constructor would otherwise load. */
     public static void loadLibraries() {
-        RocksDB.loadLibrary();
+        NativeLibrary.loadLibrary();
         var _ = NativeMemory.getMachineBytes();
     }
 

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.quorate.platform.Writeback;
-import java.io.Closeable;
+import io.quorate.store.sst.OutputFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntSupplier;
 
 /** A new file that reaches the disk in small steps, so that its writeback never delays a log fsync for long. */
-public final class PacedFile implements Closeable {
+public final class PacedFile implements OutputFile {
 
     /** Only a garbage collection frees a direct buffer, so they are reused. */
     private static final Queue<ByteBuffer> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
@@ -42,14 +42,17 @@ public final class PacedFile implements Closeable {
                 IDLE_BUFFERS.poll(), () -> ByteBuffer.allocateDirect(WritebackQueue.MIN_RANGE_BYTES));
     }
 
+    @Override
     public Path getPath() {
         return path;
     }
 
+    @Override
     public long getSize() {
         return writtenBytes + buffer.position();
     }
 
+    @Override
     public void write(ByteBuffer source) throws IOException {
         while (source.hasRemaining()) {
             int count = Math.min(source.remaining(), buffer.remaining());
@@ -62,7 +65,7 @@ public final class PacedFile implements Closeable {
         }
     }
 
-    /** Makes the contents durable. */
+    @Override
     public void sync() throws IOException {
         writeBuffer();
         lastWriteback.join();

@@ -2,16 +2,16 @@ package io.quorate.migration.shadow;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.quorate.migration.bulk.BulkReader;
-import io.quorate.migration.bulk.TableFileWriter;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.shadow.ShadowLayout.Part;
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
 import io.quorate.migration.sort.SortBuffer;
 import io.quorate.migration.sort.SortedRun;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.bulk.BulkReader;
+import io.quorate.store.bulk.TableFileWriter;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

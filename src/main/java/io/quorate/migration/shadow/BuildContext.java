@@ -1,25 +1,23 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.migration.bulk.BulkReader;
-import io.quorate.migration.bulk.KeyspaceView;
-import io.quorate.migration.bulk.RangeSplitter;
-import io.quorate.migration.bulk.TableFileWriter;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowLayout.Part;
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
+import io.quorate.store.bulk.BulkReader;
+import io.quorate.store.bulk.FileIngester;
+import io.quorate.store.bulk.KeyspaceView;
+import io.quorate.store.bulk.RangeSplitter;
+import io.quorate.store.bulk.TableFileWriter;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.RocksDBException;
 
 /** The resources of one attempt to build a shadow table, and the steps that its phases share. */
 record BuildContext(
@@ -71,7 +69,7 @@ record BuildContext(
     }
 
     TableFileWriter createFileWriter(String taskName, WorkMeter meter) {
-        return new TableFileWriter(tasks.getDirectory().resolve(taskName), limits().maxFileBytes(), meter);
+        return new TableFileWriter(tasks.getDirectory().resolve(taskName), limits().maxFileBytes(), meter::createFile);
     }
 
     /** Returns the table files of task {@code name}, which {@code source} fills unless the task is complete. */
@@ -107,21 +105,6 @@ record BuildContext(
 
     /** Moves {@code files}, which must not overlap each other, into the keyspace of {@code part}. */
     void ingestFiles(String name, Part part, List<Path> files) throws IOException {
-        tasks.runStep(name + "-ingest", _ -> {
-            // RocksDB deletes the files only after it has ingested all of them. Ingesting some of them again is
-            // harmless.
-            List<String> remaining =
-                    files.stream().filter(Files::exists).map(Path::toString).toList();
-            if (remaining.isEmpty()) {
-                return;
-            }
-            Keyspace keyspace = keyspaces.getKeyspace(part);
-            try (IngestExternalFileOptions options =
-                    new IngestExternalFileOptions().setMoveFiles(true).setSnapshotConsistency(false)) {
-                keyspace.getRocksDb().ingestExternalFile(keyspace.getHandle(), remaining, options);
-            } catch (RocksDBException e) {
-                throw new IOException("cannot ingest files into " + keyspace + ": " + e.getMessage(), e);
-            }
-        });
+        tasks.runStep(name + "-ingest", _ -> FileIngester.ingestFiles(keyspaces.getKeyspace(part), files));
     }
 }

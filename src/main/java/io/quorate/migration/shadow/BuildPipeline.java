@@ -9,6 +9,7 @@ import io.quorate.store.CompactionDeferral;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
+import io.quorate.store.bulk.VerificationView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

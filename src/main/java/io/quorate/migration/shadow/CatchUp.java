@@ -1,16 +1,16 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.migration.bulk.BulkReader;
-import io.quorate.migration.bulk.ChangeSink;
-import io.quorate.migration.bulk.KeyspaceView;
 import io.quorate.migration.shadow.BuildState.Stage;
 import io.quorate.migration.shadow.ShadowLayout.Part;
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
 import io.quorate.store.Batch;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import io.quorate.store.StoreException;
+import io.quorate.store.bulk.BulkReader;
+import io.quorate.store.bulk.ChangeSink;
+import io.quorate.store.bulk.KeyspaceView;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,14 +2,14 @@ package io.quorate.migration.shadow;
 
 import static io.quorate.migration.shadow.DeltaFormat.KEY_PREFIX_BYTES;
 
-import io.quorate.migration.bulk.KeyspaceView;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.shadow.ShadowLayout.Part;
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
 import io.quorate.schema.codec.IndexKeyEncoder;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
+import io.quorate.store.bulk.KeyspaceView;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

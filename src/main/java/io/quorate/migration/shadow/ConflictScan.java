@@ -2,15 +2,11 @@ package io.quorate.migration.shadow;
 
 import static java.util.Objects.requireNonNull;
 
-import io.quorate.migration.bulk.KeyspaceView;
-import io.quorate.migration.bulk.RangeSplitter;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowLayout.Part;
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
 import io.quorate.migration.sort.RunMerger;
 import io.quorate.migration.sort.SortBuffer;
 import io.quorate.migration.sort.SortedRun;
@@ -20,6 +16,10 @@ import io.quorate.schema.ByteWriter;
 import io.quorate.schema.SqlException;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
+import io.quorate.store.bulk.KeyspaceView;
+import io.quorate.store.bulk.RangeSplitter;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

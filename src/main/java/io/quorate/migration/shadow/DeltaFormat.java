@@ -1,9 +1,9 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.migration.bulk.ChangeSink;
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.bulk.ChangeSink;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 
 /**

@@ -2,9 +2,9 @@ package io.quorate.migration.shadow;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.quorate.migration.sort.EntrySink;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.EntrySink;
 
 /** The count and checksum of a set of entries. The checksum is a sum of 64-bit hashes, so order does not matter. */
 final class Digest implements EntrySink {

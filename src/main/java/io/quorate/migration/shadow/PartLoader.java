@@ -1,14 +1,14 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.migration.bulk.BulkReader;
 import io.quorate.migration.shadow.Backfill.Segment;
 import io.quorate.migration.shadow.ShadowLayout.Part;
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
 import io.quorate.migration.sort.MergeLimits;
 import io.quorate.migration.sort.RunMerger;
 import io.quorate.migration.sort.SortedRun;
 import io.quorate.store.Keyspace;
+import io.quorate.store.bulk.BulkReader;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -82,7 +82,7 @@ final class PartLoader {
     private List<Path> writePartition(RunMerger.Partition partition) throws IOException {
         List<Path> files = context.writeFiles(partition.name(), (writer, meter) -> {
             try (EntryCursor entries = partition.cursorFactory().get()) {
-                entries.copyRemainingTo(writer, meter);
+                entries.copyRemainingTo(writer, meter::recordEntry);
             }
         });
         addProgress(partition.fraction());

@@ -2,14 +2,14 @@ package io.quorate.migration.shadow;
 
 import io.quorate.migration.shadow.ShadowLayout.Kind;
 import io.quorate.migration.shadow.ShadowLayout.Part;
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.EntrySink;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.codec.IndexKeyEncoder;
 import io.quorate.schema.codec.RowConverter;
 import io.quorate.store.Batch;
 import io.quorate.store.Keyspace;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.EntrySink;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Predicate;

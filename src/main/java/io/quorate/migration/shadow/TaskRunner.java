@@ -1,10 +1,10 @@
 package io.quorate.migration.shadow;
 
 import io.quorate.migration.pacing.Throttle.WorkMeter;
-import io.quorate.migration.sort.KeyRange;
 import io.quorate.migration.sort.StepRunner;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.KeyRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,17 +1,18 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.migration.bulk.KeyspaceView;
-import io.quorate.migration.bulk.RangeSplitter;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowLayout.Kind;
 import io.quorate.migration.shadow.ShadowLayout.Part;
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
-import io.quorate.migration.sst.FlushedFiles;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.store.Keyspace;
+import io.quorate.store.bulk.KeyspaceView;
+import io.quorate.store.bulk.RangeSplitter;
+import io.quorate.store.bulk.VerificationView;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
+import io.quorate.store.sst.FlushedFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,9 @@ package io.quorate.migration.sort;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyPrefix;
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.util.Arrays;
 

@@ -5,6 +5,9 @@ import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
+import io.quorate.store.entry.MergingCursor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -117,7 +120,7 @@ public final class RunMerger {
             }
             try (RunWriter writer = new RunWriter(meter.createFile(outputPath))) {
                 entries.copyTo(writer);
-                entries.copyRemainingTo(writer, meter);
+                entries.copyRemainingTo(writer, meter::recordEntry);
                 return List.of(writer.finish());
             }
         }

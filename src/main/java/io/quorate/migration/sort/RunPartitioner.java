@@ -1,5 +1,6 @@
 package io.quorate.migration.sort;
 
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

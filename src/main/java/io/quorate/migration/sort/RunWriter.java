@@ -2,6 +2,8 @@ package io.quorate.migration.sort;
 
 import io.quorate.migration.pacing.PacedFile;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.EntrySink;
+import io.quorate.store.entry.KeyPrefix;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

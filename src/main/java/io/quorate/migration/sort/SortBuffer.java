@@ -2,6 +2,8 @@ package io.quorate.migration.sort;
 
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.EntrySink;
+import io.quorate.store.entry.KeyPrefix;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

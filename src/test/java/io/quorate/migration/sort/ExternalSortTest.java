@@ -8,6 +8,7 @@ import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.EntryCursor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

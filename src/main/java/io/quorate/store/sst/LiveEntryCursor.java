@@ -1,9 +1,9 @@
-package io.quorate.migration.sst;
+package io.quorate.store.sst;
 
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyPrefix;
-import io.quorate.migration.sort.MergingCursor;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyPrefix;
+import io.quorate.store.entry.MergingCursor;
 import java.io.IOException;
 
 /** Keeps the newest version of each key, unless it is a tombstone. */

@@ -1,4 +1,4 @@
-package io.quorate.migration.sort;
+package io.quorate.store.entry;
 
 import java.io.IOException;
 import java.util.List;

@@ -1,9 +1,9 @@
-package io.quorate.migration.bulk;
+package io.quorate.store.bulk;
 
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
 
-import io.quorate.migration.sort.KeyRange;
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
-package io.quorate.migration.sst;
+package io.quorate.store.sst;
 
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
-import io.quorate.migration.sort.MergingCursor;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
+import io.quorate.store.entry.MergingCursor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,17 +1,17 @@
-package io.quorate.migration.sst;
+package io.quorate.store.sst;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.StoreOptions;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
-package io.quorate.migration.bulk;
+package io.quorate.store.bulk;
 
-import io.quorate.migration.pacing.Throttle.WorkMeter;
-import io.quorate.migration.sort.EntrySink;
-import io.quorate.migration.sst.SstWriter;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.EntrySink;
+import io.quorate.store.sst.OutputFile;
+import io.quorate.store.sst.SstWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class TableFileWriter implements EntrySink, ChangeSink, AutoCloseable {
     private final Path pathPrefix;
     private final long maxFileBytes;
-    private final WorkMeter meter;
+    private final OutputFile.Factory fileFactory;
     private final List<String> fileNames = new ArrayList<>();
     private @Nullable SstWriter file;
 
-    public TableFileWriter(Path pathPrefix, long maxFileBytes, WorkMeter meter) {
-        this.meter = meter;
+    public TableFileWriter(Path pathPrefix, long maxFileBytes, OutputFile.Factory fileFactory) {
+        this.fileFactory = fileFactory;
         this.pathPrefix = pathPrefix;
         this.maxFileBytes = maxFileBytes;
     }
@@ -57,7 +57,7 @@ public final class TableFileWriter implements EntrySink, ChangeSink, AutoCloseab
         if (file == null || (file.getSize() >= maxFileBytes && !file.isLastKey(array, keyOffset, keyLength))) {
             finishFile();
             fileNames.add(pathPrefix.getFileName() + "-" + fileNames.size() + ".sst");
-            file = new SstWriter(meter.createFile(pathPrefix.resolveSibling(fileNames.getLast())));
+            file = new SstWriter(fileFactory.createFile(pathPrefix.resolveSibling(fileNames.getLast())));
         }
         return file;
     }

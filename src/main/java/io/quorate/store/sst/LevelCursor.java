@@ -1,12 +1,12 @@
-package io.quorate.migration.sst;
+package io.quorate.store.sst;
 
-import static io.quorate.migration.sst.SstFormat.KEY_TRAILER_BYTES;
+import static io.quorate.store.sst.SstFormat.KEY_TRAILER_BYTES;
 
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
-import io.quorate.migration.sst.SstFormat.BlockHandle;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
+import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.IOException;
 import java.util.List;
 

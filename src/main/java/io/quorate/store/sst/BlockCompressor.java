@@ -1,4 +1,4 @@
-package io.quorate.migration.sst;
+package io.quorate.store.sst;
 
 import io.quorate.schema.ByteWriter;
 import net.jpountz.lz4.LZ4Compressor;

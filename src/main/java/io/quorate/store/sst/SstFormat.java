@@ -1,4 +1,4 @@
-package io.quorate.migration.sst;
+package io.quorate.store.sst;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;

@@ -1,8 +1,7 @@
-package io.quorate.migration.shadow;
+package io.quorate.store.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.quorate.migration.bulk.KeyspaceView;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import java.io.IOException;
@@ -18,7 +17,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /** The source table and the shadow table at one applied index. Any thread may read it. */
-sealed interface VerificationView extends AutoCloseable {
+public sealed interface VerificationView extends AutoCloseable {
     KeyspaceView getKeyspace(Keyspace keyspace);
 
     @Override
@@ -47,7 +46,7 @@ sealed interface VerificationView extends AutoCloseable {
         private final List<ColumnFamilyHandle> handles = new ArrayList<>();
         private final RocksDB database;
 
-        OfCheckpoint(Path directory, List<Keyspace> keyspaces) throws IOException {
+        public OfCheckpoint(Path directory, List<Keyspace> keyspaces) throws IOException {
             this.keyspaces = keyspaces;
             List<ColumnFamilyDescriptor> descriptors = Stream.concat(
                             keyspaces.stream()

@@ -3,6 +3,6 @@
  * more for each entry than the rest of a backfill; journal/table-files.md has the measurements.
  */
 @NullMarked
-package io.quorate.migration.sst;
+package io.quorate.store.sst;
 
 import org.jspecify.annotations.NullMarked;

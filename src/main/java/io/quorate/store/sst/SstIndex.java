@@ -1,12 +1,12 @@
-package io.quorate.migration.sst;
+package io.quorate.store.sst;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.quorate.migration.sort.KeyPrefix;
-import io.quorate.migration.sort.KeyRange;
-import io.quorate.migration.sst.SstFormat.BlockHandle;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.KeyPrefix;
+import io.quorate.store.entry.KeyRange;
+import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

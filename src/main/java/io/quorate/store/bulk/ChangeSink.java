@@ -1,4 +1,4 @@
-package io.quorate.migration.bulk;
+package io.quorate.store.bulk;
 
 import io.quorate.store.Batch;
 import io.quorate.store.Keyspace;

@@ -1,4 +1,4 @@
-package io.quorate.migration.sort;
+package io.quorate.store.entry;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
@@ -49,7 +49,7 @@ public final class KeyPrefix {
      * Returns the first eight of {@code length} bytes in big-endian order, padded with zeros. The array must extend
      * at least eight bytes past the key.
      */
-    static long readPrefix(byte[] array, int offset, int length) {
+    public static long readPrefix(byte[] array, int offset, int length) {
         if (length <= 0) {
             return 0;
         }

@@ -1,12 +1,11 @@
-package io.quorate.migration.sst;
+package io.quorate.store.sst;
 
-import static io.quorate.migration.sst.SstFormat.KEY_TRAILER_BYTES;
+import static io.quorate.store.sst.SstFormat.KEY_TRAILER_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.quorate.migration.pacing.PacedFile;
-import io.quorate.migration.sort.KeyPrefix;
-import io.quorate.migration.sst.SstFormat.BlockHandle;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.KeyPrefix;
+import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,7 +21,7 @@ public final class SstWriter implements Closeable {
     private static final int BLOCK_BYTES = 4000;
     private static final int BUFFER_BYTES = 32 << 10;
 
-    private final PacedFile file;
+    private final OutputFile file;
     private final ByteWriter buffer = new ByteWriter(2 * BUFFER_BYTES);
     private final BlockBuilder block = new BlockBuilder(buffer);
     private final ByteWriter indexBuffer = new ByteWriter();
@@ -36,7 +35,7 @@ public final class SstWriter implements Closeable {
     private long dataBlockCount;
 
     /** Takes ownership of {@code file}. */
-    public SstWriter(PacedFile file) {
+    public SstWriter(OutputFile file) {
         this.file = file;
     }
 

@@ -1,13 +1,13 @@
-package io.quorate.migration.sst;
+package io.quorate.store.sst;
 
-import static io.quorate.migration.sst.SstFormat.BLOCK_TRAILER_BYTES;
-import static io.quorate.migration.sst.SstFormat.FOOTER_BYTES;
-import static io.quorate.migration.sst.SstFormat.FOOTER_VERSION_OFFSET;
-import static io.quorate.migration.sst.SstFormat.readFixedInt;
+import static io.quorate.store.sst.SstFormat.BLOCK_TRAILER_BYTES;
+import static io.quorate.store.sst.SstFormat.FOOTER_BYTES;
+import static io.quorate.store.sst.SstFormat.FOOTER_VERSION_OFFSET;
+import static io.quorate.store.sst.SstFormat.readFixedInt;
 
-import io.quorate.migration.sst.SstFormat.BlockHandle;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;

@@ -1,7 +1,7 @@
-package io.quorate.migration.bulk;
+package io.quorate.store.bulk;
 
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;

@@ -1,4 +1,4 @@
-package io.quorate.migration.sst;
+package io.quorate.store.sst;
 
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.quorate.migration.sort;
+package io.quorate.store.entry;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;

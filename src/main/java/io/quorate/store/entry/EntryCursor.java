@@ -1,10 +1,10 @@
-package io.quorate.migration.sort;
+package io.quorate.store.entry;
 
-import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.schema.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /** Iterates over entries in key order without allocation. A new cursor is positioned before its first entry. */
 public abstract class EntryCursor implements Closeable {
@@ -54,11 +54,11 @@ public abstract class EntryCursor implements Closeable {
         return Arrays.compareUnsigned(entry.array(), 0, keyLength, otherKey, 0, otherLength);
     }
 
-    /** Advances to the end, and passes each entry after the current one to {@code sink}. */
-    public final void copyRemainingTo(EntrySink sink, WorkMeter meter) throws IOException {
+    /** Passes each entry after the current one to {@code sink}, and its value length to {@code entryListener}. */
+    public final void copyRemainingTo(EntrySink sink, IntConsumer entryListener) throws IOException {
         while (advance()) {
             copyTo(sink);
-            meter.recordEntry(getValueLength());
+            entryListener.accept(getValueLength());
         }
     }
 

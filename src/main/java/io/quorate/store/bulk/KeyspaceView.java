@@ -1,10 +1,10 @@
-package io.quorate.migration.bulk;
+package io.quorate.store.bulk;
 
-import io.quorate.migration.sort.EntryCursor;
-import io.quorate.migration.sort.KeyRange;
-import io.quorate.migration.sst.FlushedFiles;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
+import io.quorate.store.sst.FlushedFiles;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
