@@ -18,23 +18,27 @@ final class AutoIncrementStart {
     private AutoIncrementStart() {}
 
     /**
-     * Returns the unsigned value to which the cut-over raises the counter, or 0. The counter does not cover the values
-     * of a column that gains the attribute, so those are read from the shadow table, which must be ready. It is then
-     * equal on every node.
+     * Returns the unsigned value to which the cut-over raises the counter, or 0. If the counter is reset or the column
+     * gains the attribute, the largest value is read from the target's index, which must be ready. It is then equal on
+     * every node.
      */
     static long computeValue(Store store, MigrationPlan plan) {
         TableDefinition target = plan.target();
         int position = target.findAutoIncrementPosition();
-        if (position < 0
-                || plan.source()
-                        .findColumnById(target.columns().get(position).id())
-                        .filter(Column::isAutoIncrement)
-                        .isPresent()) {
+        if (position < 0 || keepsCounter(plan, target.columns().get(position))) {
             return plan.autoIncrement();
         }
         long largestValue = readLargestValue(store, target, position);
         long nextValue = largestValue == MAX_UNSIGNED ? MAX_UNSIGNED : largestValue + 1;
         return Long.compareUnsigned(nextValue, plan.autoIncrement()) > 0 ? nextValue : plan.autoIncrement();
+    }
+
+    private static boolean keepsCounter(MigrationPlan plan, Column column) {
+        return !plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT)
+                && plan.source()
+                        .findColumnById(column.id())
+                        .filter(Column::isAutoIncrement)
+                        .isPresent();
     }
 
     /** Returns 0 if the column at {@code position} has no positive value. */

@@ -40,7 +40,11 @@ final class LocalBuild {
 
     void openBuilder() {
         builder = builderFactory.apply(new ShadowPlan(
-                stage.buildId(), stage.plan().source(), stage.plan().target(), zone));
+                stage.buildId(),
+                stage.plan().source(),
+                stage.plan().target(),
+                zone,
+                stage.plan().hasRule(MigrationPlan.Rule.EXACT_VALUES)));
         setControls(controls);
     }
 

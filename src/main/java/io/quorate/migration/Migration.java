@@ -2,21 +2,42 @@ package io.quorate.migration;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The replicated state of one migration.
  *
  * @param attempt 1 at the submission, and one more after each retry
  * @param attemptIndex the index of the entry that submitted or last retried it
+ * @param wasPostponed whether it was submitted with a postponed cut-over; false before group version 2
+ * @param attachedIds the ids of the routed statements that have attached to it
  */
 public record Migration(
-        MigrationSpec spec, int attempt, long attemptIndex, Instant submittedAt, Controls controls, Stage stage) {
+        MigrationSpec spec,
+        int attempt,
+        long attemptIndex,
+        Instant submittedAt,
+        Controls controls,
+        Stage stage,
+        boolean wasPostponed,
+        List<String> attachedIds) {
     public String getId() {
         return spec.id();
     }
 
     public boolean isFinished() {
         return stage instanceof Stage.Finished;
+    }
+
+    /** Returns the plan of a running or completed migration. */
+    public Optional<MigrationPlan> findPlan() {
+        return switch (stage) {
+            case Stage.Running running -> Optional.of(running.plan());
+            case Stage.Completed completed -> Optional.of(completed.build().plan());
+            case Stage.Queued _, Stage.RolledBack _ -> Optional.empty();
+        };
     }
 
     /** Returns the time from the submission until the end, or until {@code now} if it is unfinished. */
@@ -28,10 +49,21 @@ public record Migration(
     }
 
     Migration withStage(Stage newStage) {
-        return new Migration(spec, attempt, attemptIndex, submittedAt, controls, newStage);
+        return new Migration(spec, attempt, attemptIndex, submittedAt, controls, newStage, wasPostponed, attachedIds);
     }
 
     Migration withControls(Controls newControls) {
-        return new Migration(spec, attempt, attemptIndex, submittedAt, newControls, stage);
+        return new Migration(spec, attempt, attemptIndex, submittedAt, newControls, stage, wasPostponed, attachedIds);
+    }
+
+    Migration withAttachedId(String id) {
+        List<String> ids =
+                Stream.concat(attachedIds.stream(), Stream.of(id)).distinct().toList();
+        return new Migration(spec, attempt, attemptIndex, submittedAt, controls, stage, wasPostponed, ids);
+    }
+
+    Migration createNextAttempt(long index, Instant time) {
+        Controls resumed = controls.applyAction(Controls.Action.RESUME, 0);
+        return new Migration(spec, attempt + 1, index, time, resumed, new Stage.Queued(), wasPostponed, attachedIds);
     }
 }

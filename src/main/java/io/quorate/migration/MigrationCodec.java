@@ -7,10 +7,15 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.store.StoreException;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.Set;
 
-/** The binary form of a migration's metadata record and of the parts that log entries share with it. */
+/**
+ * The binary form of a migration's metadata record and of the parts that log entries share with it. The extended form,
+ * version 2, is written only for values that version 1 cannot hold, which exist only from group version 2 on.
+ */
 final class MigrationCodec {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int QUEUED = 1;
     private static final int RUNNING = 2;
     private static final int COMPLETED = 3;
@@ -20,38 +25,51 @@ final class MigrationCodec {
 
     static byte[] encodeMigration(Migration migration) {
         ByteWriter writer = new ByteWriter();
-        writer.writeByte(FORMAT_VERSION);
+        boolean extended = migration.wasPostponed()
+                || !migration.attachedIds().isEmpty()
+                || migration
+                        .findPlan()
+                        .filter(MigrationCodec::needsExtendedForm)
+                        .isPresent();
+        writer.writeByte(extended ? FORMAT_VERSION : 1);
         writeSpec(migration.spec(), writer);
         writer.writeVarInt(migration.attempt());
         writer.writeVarLong(migration.attemptIndex());
         writeTime(migration.submittedAt(), writer);
         writeControls(migration.controls(), writer);
-        writeStage(migration.stage(), writer);
+        writeStage(migration.stage(), extended, writer);
+        if (extended) {
+            writer.writeBoolean(migration.wasPostponed());
+            writer.writeList(migration.attachedIds(), writer::writeString);
+        }
         return writer.toByteArray();
     }
 
     static Migration decodeMigration(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         reader.checkFormatVersion("migration record", FORMAT_VERSION);
+        boolean extended = bytes[0] == FORMAT_VERSION;
         return new Migration(
                 readSpec(reader),
                 reader.readVarInt(),
                 reader.readVarLong(),
                 readTime(reader),
                 readControls(reader),
-                readStage(reader));
+                readStage(reader, extended),
+                extended && reader.readBoolean(),
+                extended ? reader.readList(reader::readString) : List.of());
     }
 
-    private static void writeStage(Stage stage, ByteWriter writer) {
+    private static void writeStage(Stage stage, boolean extended, ByteWriter writer) {
         switch (stage) {
             case Stage.Queued _ -> writer.writeByte(QUEUED);
             case Stage.Running running -> {
                 writer.writeByte(RUNNING);
-                writeRunning(running, writer);
+                writeRunning(running, extended, writer);
             }
             case Stage.Completed completed -> {
                 writeFinished(COMPLETED, completed, writer);
-                writeRunning(completed.build(), writer);
+                writeRunning(completed.build(), extended, writer);
                 writer.writeVarLong(completed.schemaVersion());
                 writer.writeList(completed.leftOutNodes(), writer::writeString);
             }
@@ -69,16 +87,16 @@ final class MigrationCodec {
         writeTime(stage.time(), writer);
     }
 
-    private static Stage readStage(ByteReader reader) {
+    private static Stage readStage(ByteReader reader, boolean extended) {
         int tag = reader.readByte();
         return switch (tag) {
             case QUEUED -> new Stage.Queued();
-            case RUNNING -> readRunning(reader);
+            case RUNNING -> readRunning(reader, extended);
             case COMPLETED ->
                 new Stage.Completed(
                         reader.readVarLong(),
                         readTime(reader),
-                        readRunning(reader),
+                        readRunning(reader, extended),
                         reader.readVarLong(),
                         reader.readList(reader::readString));
             case ROLLED_BACK ->
@@ -91,13 +109,13 @@ final class MigrationCodec {
         };
     }
 
-    private static void writeRunning(Stage.Running running, ByteWriter writer) {
+    private static void writeRunning(Stage.Running running, boolean extended, ByteWriter writer) {
         writer.writeVarLong(running.buildId());
-        writePlan(running.plan(), writer);
+        writePlan(running.plan(), extended, writer);
     }
 
-    private static Stage.Running readRunning(ByteReader reader) {
-        return new Stage.Running(reader.readVarLong(), readPlan(reader));
+    private static Stage.Running readRunning(ByteReader reader, boolean extended) {
+        return new Stage.Running(reader.readVarLong(), readPlan(reader, extended));
     }
 
     static void writeSpec(MigrationSpec spec, ByteWriter writer) {
@@ -138,19 +156,29 @@ final class MigrationCodec {
         return new Controls(reader.readBoolean(), reader.readVarLong(), reader.readBoolean());
     }
 
-    static void writePlan(MigrationPlan plan, ByteWriter writer) {
+    static boolean needsExtendedForm(MigrationPlan plan) {
+        return !plan.rules().isEmpty();
+    }
+
+    static void writePlan(MigrationPlan plan, boolean extended, ByteWriter writer) {
         writer.writeVarLong(plan.layoutVersion());
         DefinitionCodec.writeTable(plan.source(), writer);
         DefinitionCodec.writeTable(plan.target(), writer);
         writer.writeVarLong(plan.autoIncrement());
+        if (extended) {
+            writer.writeList(plan.rules().stream().map(Enum::name).sorted().toList(), writer::writeString);
+        }
     }
 
-    static MigrationPlan readPlan(ByteReader reader) {
+    static MigrationPlan readPlan(ByteReader reader, boolean extended) {
         return new MigrationPlan(
                 reader.readVarLong(),
                 DefinitionCodec.readTable(reader),
                 DefinitionCodec.readTable(reader),
-                reader.readVarLong());
+                reader.readVarLong(),
+                extended
+                        ? Set.copyOf(reader.readList(() -> MigrationPlan.Rule.valueOf(reader.readString())))
+                        : Set.of());
     }
 
     static void writeTime(Instant time, ByteWriter writer) {

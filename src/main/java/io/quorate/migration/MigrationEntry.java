@@ -31,6 +31,9 @@ public sealed interface MigrationEntry {
     /** Starts a migration that is first in its table's queue. */
     record Start(String id, MigrationPlan plan) implements MigrationEntry {}
 
+    /** Records that a routed statement waits for the migration, so that its repetition finds the outcome. */
+    record Attach(String id, String statementId) implements MigrationEntry {}
+
     record Control(String id, Controls.Action action, long maxRowsPerSecond) implements MigrationEntry {}
 
     /** Queues a rolled-back migration again, unless {@code attempt} has already been retried. */

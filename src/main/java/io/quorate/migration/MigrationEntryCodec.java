@@ -31,20 +31,36 @@ final class MigrationEntryCodec {
     private static final int CUT_OVER = 5;
     private static final int ROLLBACK = 6;
     private static final int PREPARE = 7;
+    private static final int ATTACH = 8;
+    /** Precedes the tag of an entry whose plan has the extended form. */
+    private static final int EXTENDED = 9;
 
     private MigrationEntryCodec() {}
 
     static byte[] encodeEntry(MigrationEntry entry) {
         ByteWriter writer = PayloadKind.MIGRATION.startPayload();
+        boolean extended = switch (entry) {
+            case Submit submit -> submit.plan() != null && MigrationCodec.needsExtendedForm(submit.plan());
+            case Prepare prepare -> MigrationCodec.needsExtendedForm(prepare.plan());
+            case Start start -> MigrationCodec.needsExtendedForm(start.plan());
+            default -> false;
+        };
+        if (extended) {
+            writer.writeByte(EXTENDED);
+        }
         switch (entry) {
-            case Submit submit -> writeSubmit(submit, writer);
+            case Submit submit -> writeSubmit(submit, extended, writer);
+            case MigrationEntry.Attach attach -> {
+                writeHeader(ATTACH, attach.id(), writer);
+                writer.writeString(attach.statementId());
+            }
             case Prepare prepare -> {
                 writeHeader(PREPARE, prepare.id(), writer);
-                writePlan(prepare.plan(), writer);
+                writePlan(prepare.plan(), extended, writer);
             }
             case Start start -> {
                 writeHeader(START, start.id(), writer);
-                writePlan(start.plan(), writer);
+                writePlan(start.plan(), extended, writer);
             }
             case Control control -> {
                 writeHeader(CONTROL, control.id(), writer);
@@ -78,25 +94,31 @@ final class MigrationEntryCodec {
         writer.writeString(id);
     }
 
-    private static void writeSubmit(Submit submit, ByteWriter writer) {
+    private static void writeSubmit(Submit submit, boolean extended, ByteWriter writer) {
         writer.writeByte(SUBMIT);
         writeSpec(submit.spec(), writer);
         writeControls(submit.controls(), writer);
         writeTime(submit.time(), writer);
         writer.writeBoolean(submit.plan() != null);
         if (submit.plan() != null) {
-            writePlan(submit.plan(), writer);
+            writePlan(submit.plan(), extended, writer);
         }
     }
 
     static MigrationEntry decodeEntry(ByteReader body) {
-        int tag = body.readByte();
+        int firstByte = body.readByte();
+        boolean extended = firstByte == EXTENDED;
+        int tag = extended ? body.readByte() : firstByte;
         return switch (tag) {
+            case ATTACH -> new MigrationEntry.Attach(body.readString(), body.readString());
             case SUBMIT ->
                 new Submit(
-                        readSpec(body), readControls(body), readTime(body), body.readBoolean() ? readPlan(body) : null);
-            case PREPARE -> new Prepare(body.readString(), readPlan(body));
-            case START -> new Start(body.readString(), readPlan(body));
+                        readSpec(body),
+                        readControls(body),
+                        readTime(body),
+                        body.readBoolean() ? readPlan(body, extended) : null);
+            case PREPARE -> new Prepare(body.readString(), readPlan(body, extended));
+            case START -> new Start(body.readString(), readPlan(body, extended));
             case CONTROL ->
                 new Control(body.readString(), Controls.Action.valueOf(body.readString()), body.readVarLong());
             case RETRY -> new Retry(body.readString(), body.readVarInt(), readTime(body));

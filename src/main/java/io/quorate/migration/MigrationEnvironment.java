@@ -1,9 +1,13 @@
 package io.quorate.migration;
 
+import io.quorate.store.GroupVersion;
+
 /** The node on which a {@link MigrationStateMachine} runs. The changes for one entry take effect atomically. */
 public interface MigrationEnvironment {
     /** Returns the layout version of a table, or 0 if it does not exist. */
     long getLayoutVersion(long tableId);
+
+    GroupVersion getGroupVersion();
 
     long allocateKeyspaceId();
 

@@ -10,7 +10,9 @@ import io.quorate.migration.MigrationEntry.Submit;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.store.ApplyResult;
+import io.quorate.store.GroupVersion;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -22,6 +24,7 @@ import java.util.Optional;
 public final class MigrationStateMachine {
     static final int MAX_UNFINISHED_COUNT = 64;
     static final int MAX_RETAINED_COUNT = 1000;
+    static final int MAX_ATTACHED_COUNT = 1000;
 
     private final MigrationEnvironment environment;
     private Migrations migrations;
@@ -41,6 +44,7 @@ public final class MigrationStateMachine {
             case Submit submit -> applySubmit(index, submit);
             case Prepare prepare -> applyPrepare(index, prepare);
             case Start start -> startMigration(index, getStartableMigration(start.id(), start.plan()), start.plan());
+            case MigrationEntry.Attach attach -> applyAttach(attach);
             case Control control -> applyControl(control);
             case Retry retry -> applyRetry(index, retry);
             case Rollback rollback -> applyRollback(index, rollback);
@@ -60,7 +64,9 @@ public final class MigrationStateMachine {
             }
             return;
         }
-        Migration migration = new Migration(spec, 1, index, submit.time(), submit.controls(), new Stage.Queued());
+        boolean wasPostponed = isVersion2() && submit.controls().postponeCutOver();
+        Migration migration = new Migration(
+                spec, 1, index, submit.time(), submit.controls(), new Stage.Queued(), wasPostponed, List.of());
         enqueueMigration(migration);
         removeOldestIfFull();
         if (submit.plan() != null && canStart(migration, submit.plan())) {
@@ -89,12 +95,32 @@ public final class MigrationStateMachine {
         if (migrations.listAll().size() > MAX_RETAINED_COUNT) {
             String id = migrations.listAll().stream()
                     .filter(Migration::isFinished)
-                    .findFirst()
+                    .min(Comparator.comparingLong(this::getRetentionIndex))
                     .orElseThrow()
                     .getId();
             migrations = migrations.withoutMigration(id);
             environment.deleteMigration(id);
         }
+    }
+
+    /** A migration of many hours must not be the first to expire once it ends. */
+    private long getRetentionIndex(Migration migration) {
+        return isVersion2() && migration.stage() instanceof Stage.Finished finished
+                ? finished.logIndex()
+                : migration.attemptIndex();
+    }
+
+    private boolean isVersion2() {
+        return environment.getGroupVersion().isAtLeast(GroupVersion.V2);
+    }
+
+    private void applyAttach(MigrationEntry.Attach attach) {
+        Migration migration = getMigration("attach to", attach.id()).withAttachedId(attach.statementId());
+        if (migration.attachedIds().size() > MAX_ATTACHED_COUNT) {
+            throw createRefusal(
+                    "attach to", attach.id(), MAX_ATTACHED_COUNT + " statements have attached, which is the limit");
+        }
+        saveMigration(migration);
     }
 
     private void applyPrepare(long index, Prepare prepare) {
@@ -140,9 +166,7 @@ public final class MigrationStateMachine {
     private void applyRetry(long index, Retry retry) {
         Migration migration = getMigration("retry", retry.id());
         if (migration.stage() instanceof Stage.RolledBack && migration.attempt() == retry.attempt()) {
-            Controls controls = migration.controls().applyAction(Controls.Action.RESUME, 0);
-            enqueueMigration(new Migration(
-                    migration.spec(), retry.attempt() + 1, index, retry.time(), controls, new Stage.Queued()));
+            enqueueMigration(migration.createNextAttempt(index, retry.time()));
         }
     }
 

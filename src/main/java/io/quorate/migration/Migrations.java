@@ -32,6 +32,14 @@ public final class Migrations {
         return all.stream().filter(migration -> migration.getId().equals(id)).findFirst();
     }
 
+    /** Returns the migration that the statement with {@code statementId} has started or attached to. */
+    public Optional<Migration> findByStatementId(String statementId) {
+        return findById(statementId)
+                .or(() -> all.stream()
+                        .filter(migration -> migration.attachedIds().contains(statementId))
+                        .findFirst());
+    }
+
     /** Returns the only migration of the table that may run: the unfinished one that was submitted first. */
     public Optional<Migration> findQueueHead(long tableId) {
         return unfinished.stream()

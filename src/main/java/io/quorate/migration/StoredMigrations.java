@@ -5,6 +5,7 @@ import io.quorate.store.Applier;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.Batch;
 import io.quorate.store.EntryHandler;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.payload.PayloadKind;
 import java.util.List;
@@ -62,12 +63,19 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     @Override
     public ApplyResult applyEntry(long index, ByteReader body, Batch batch) {
+        // A cut-over reads the written state, which must include every earlier entry and no part of this one.
+        applier.writeBatch();
         return stateMachine.applyEntry(index, MigrationEntry.decode(body));
     }
 
     @Override
     public long getLayoutVersion(long tableId) {
         return applier.getCatalog().getLayoutVersion(tableId);
+    }
+
+    @Override
+    public GroupVersion getGroupVersion() {
+        return applier.getGroupVersion();
     }
 
     @Override
@@ -101,17 +109,17 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     @Override
     public boolean prepareCutOver(Stage.Running stage, long index) {
-        if (stage.plan().getMethod() == MigrationPlan.Method.METADATA) {
-            return true;
-        }
-        // The shadow table is checked against the written state, which must include every earlier entry.
-        applier.writeBatch();
-        return builds.prepareCutOver(stage, index);
+        return stage.plan().getMethod() == MigrationPlan.Method.METADATA || builds.prepareCutOver(stage, index);
     }
 
     @Override
     public long cutOver(Stage.Running stage) {
-        applier.replaceTable(stage.plan().target(), AutoIncrementStart.computeValue(store, stage.plan()));
+        MigrationPlan plan = stage.plan();
+        long autoIncrement = AutoIncrementStart.computeValue(store, plan);
+        applier.replaceTable(plan.target(), autoIncrement);
+        if (plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT)) {
+            applier.resetAutoIncrement(plan.target().id(), autoIncrement);
+        }
         builds.finishBuild(stage, applier.getBatch());
         return applier.getCatalog().getSchemaVersion();
     }

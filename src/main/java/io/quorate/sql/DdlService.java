@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs DDL through the replicated log. No method waits for a commit, and futures fail with {@code SqlException}. */
+/** Runs DDL through the replicated log. Failures are {@code SqlException}. */
 public interface DdlService {
     /** Holds writes to the affected tables and commits {@code changes} as one entry. */
     CompletableFuture<@Nullable Void> changeCatalog(
@@ -16,12 +16,11 @@ public interface DdlService {
 
     /**
      * Runs an ALTER TABLE, CREATE INDEX or DROP INDEX statement on {@code table} as a migration, or attaches to an
-     * unfinished migration with the same statement. Completes at the end of the migration. The statement is planned
+     * unfinished migration with the same statement. Blocks until the migration ends; KILL cancels a migration that the statement has started. The statement is planned
      * once the earlier migrations of the table have finished. {@code table} is not resolved for a statement that a
      * router repeats, because its migration may have renamed the table.
      */
-    CompletableFuture<@Nullable Void> alterTable(
-            long epoch, Supplier<TableDefinition> table, String statement, StatementContext context);
+    void alterTable(long epoch, Supplier<TableDefinition> table, String statement, StatementContext context);
 
     /** Returns the result of SHOW MIGRATIONS. */
     RowSet listMigrations();

@@ -43,6 +43,12 @@ public interface StatementContext {
 
     void addWarning(SqlException condition);
 
+    /** Raises the warning count by conditions that SHOW WARNINGS does not list. */
+    void countOmittedConditions(long count);
+
+    /** Returns whether KILL, and not a disconnection or shutdown, has interrupted the statement. */
+    boolean isKilled();
+
     /** Waits for {@code future} and rethrows its {@code SqlException}; throws error 1317 on KILL or disconnection. */
     <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future);
 

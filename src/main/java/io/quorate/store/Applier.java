@@ -158,6 +158,12 @@ public final class Applier {
         getTables().commitCatalog(editor, batch);
     }
 
+    /** For entry handlers: sets a table's counter to {@code nextValue}, or to 1 if that is 0, even if it is higher. */
+    public void resetAutoIncrement(long tableId, long nextValue) {
+        getTables().getCounters().removeCounter(tableId, batch);
+        getTables().getCounters().raiseCounter(tableId, nextValue);
+    }
+
     /** Drops the keyspaces outside the catalog that {@code isClaimed} rejects. Call it directly after loading state. */
     public void dropUnclaimedKeyspaces(Predicate<KeyspaceName> isClaimed) {
         Generation generation = store.getGeneration();

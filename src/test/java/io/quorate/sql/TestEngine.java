@@ -99,9 +99,8 @@ public final class TestEngine implements DdlService, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> alterTable(
-            long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
-        return CompletableFuture.failedFuture(SqlException.unsupported("migrations in TestEngine"));
+    public void alterTable(long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
+        throw SqlException.unsupported("migrations in TestEngine");
     }
 
     @Override

@@ -40,7 +40,7 @@ final class RowEntries {
         ShadowPlan plan = layout.plan();
         parts = new @Nullable Part[layout.parts().size()];
         layout.parts().stream().filter(isNeeded).forEach(part -> parts[part.number()] = part);
-        converter = layout.rewritesRows() ? new RowConverter(plan.source(), plan.target(), plan.zone()) : null;
+        converter = layout.rewritesRows() ? plan.createConverter() : null;
         encoder = new IndexKeyEncoder(plan.target());
         offsets = new int[parts.length + 1];
         keyLengths = new int[parts.length];

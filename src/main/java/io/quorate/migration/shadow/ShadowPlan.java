@@ -1,6 +1,8 @@
 package io.quorate.migration.shadow;
 
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.RowConverter;
+import io.quorate.schema.codec.ValueChange;
 import java.time.ZoneId;
 
 /**
@@ -9,5 +11,19 @@ import java.time.ZoneId;
  * @param migrationId unique in the group and never reused, also for a retry
  * @param target every index whose keyspace id is not in {@code source} is built
  * @param zone the time zone of conversions to and from TIMESTAMP
+ * @param requiresExactValues whether a row does not fit if its conversion would change a value
  */
-public record ShadowPlan(long migrationId, TableDefinition source, TableDefinition target, ZoneId zone) {}
+public record ShadowPlan(
+        long migrationId, TableDefinition source, TableDefinition target, ZoneId zone, boolean requiresExactValues) {
+    public ShadowPlan(long migrationId, TableDefinition source, TableDefinition target, ZoneId zone) {
+        this(migrationId, source, target, zone, false);
+    }
+
+    public RowConverter createConverter() {
+        return new RowConverter(source, target, zone, requiresExactValues ? ShadowPlan::rejectChange : null);
+    }
+
+    private static void rejectChange(ValueChange change) {
+        throw change.createError();
+    }
+}

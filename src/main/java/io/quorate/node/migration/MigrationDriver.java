@@ -4,6 +4,7 @@ import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
+import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
 import io.quorate.migration.cutover.CutOverDecider;
 import io.quorate.migration.cutover.Decision;
@@ -12,7 +13,6 @@ import io.quorate.migration.shadow.Conflict;
 import io.quorate.node.replica.Replica;
 import io.quorate.replication.NodeId;
 import io.quorate.schema.ErrorCode;
-import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.SqlEngine;
@@ -87,11 +87,23 @@ final class MigrationDriver {
         }
         if (!(migration.stage() instanceof Stage.Running running)) {
             advanceQueued(migration);
+        } else if (mayChangeLaterWrites(migration.spec(), running.plan())) {
+            trackOperation(rollBack(
+                    migration,
+                    ErrorCode.NOT_SUPPORTED,
+                    "release 0.1.0 started this revert, which could round later writes; upgrade every node, then run 'quorate migration retry "
+                            + migration.getId() + "'"));
         } else if (running.plan().getMethod() != MigrationPlan.Method.METADATA) {
             advanceBuild(migration, running);
         } else if (migration.controls().allowsCutOver()) {
             trackOperation(cutOver(migration, running, List.of()));
         }
+    }
+
+    private static boolean mayChangeLaterWrites(MigrationSpec spec, MigrationPlan plan) {
+        return spec.revertedId() != null
+                && plan.getMethod() == MigrationPlan.Method.REWRITE
+                && !plan.hasRule(MigrationPlan.Rule.EXACT_VALUES);
     }
 
     private void advanceQueued(Migration migration) {
@@ -117,11 +129,9 @@ final class MigrationDriver {
         }
     }
 
-    /** The entry adds the row number column, or changes no column if an earlier primary has added it. */
     private CompletableFuture<?> startNumbering(Migration migration, MigrationPlan plan) {
         TableDefinition table = plan.source();
-        MigrationPlan preparation =
-                new MigrationPlan(plan.layoutVersion(), RowNumberColumn.removeFrom(table), table, plan.autoIncrement());
+        MigrationPlan preparation = services.planner().planNumbering(plan);
         return services.committer()
                 .runWithWritesHeld(
                         List.of(table.id()),

@@ -16,6 +16,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.ddl.AlterPlan;
 import io.quorate.sql.ddl.AlterTable;
 import io.quorate.sql.ddl.DdlParser;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.catalog.Catalog;
 import java.time.Instant;
@@ -72,8 +73,8 @@ final class MigrationPlanner {
         }
         long layoutVersion = catalog.getLayoutVersion(spec.tableId());
         if (spec.revertedId() != null) {
-            return new MigrationPlan(
-                    layoutVersion, source, planInverse(spec.revertedId(), RowNumberColumn.removeFrom(source)), 0);
+            return requireExactValues(new MigrationPlan(
+                    layoutVersion, source, planInverse(spec.revertedId(), RowNumberColumn.removeFrom(source)), 0));
         }
         AlterPlan plan = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
                 .planChange(RowNumberColumn.removeFrom(source), time, spec.zone());
@@ -86,7 +87,44 @@ final class MigrationPlanner {
                     RowNumberColumn.linkAutoIncrementColumn(numbered, plan.target()),
                     plan.autoIncrement());
         }
-        return new MigrationPlan(layoutVersion, source, plan.target(), plan.autoIncrement());
+        MigrationPlan planned = new MigrationPlan(layoutVersion, source, plan.target(), plan.autoIncrement());
+        return restartsCounter(planned) ? resetCounter(planned) : planned;
+    }
+
+    /** Returns the change that adds the row number column, or keeps it if an earlier attempt has added it. */
+    MigrationPlan planNumbering(MigrationPlan plan) {
+        TableDefinition table = plan.source();
+        MigrationPlan preparation =
+                new MigrationPlan(plan.layoutVersion(), RowNumberColumn.removeFrom(table), table, plan.autoIncrement());
+        boolean hasNumbers = Optional.ofNullable(store.getCatalog().findTable(table.id()))
+                .flatMap(RowNumberColumn::findIn)
+                .isPresent();
+        return hasNumbers ? preparation : resetCounter(preparation);
+    }
+
+    private MigrationPlan requireExactValues(MigrationPlan plan) {
+        if (plan.getMethod() != MigrationPlan.Method.REWRITE) {
+            return plan;
+        }
+        store.getGroupVersion().requireAtLeast(GroupVersion.V2, "A revert that converts values");
+        return plan.withRule(MigrationPlan.Rule.EXACT_VALUES);
+    }
+
+    /** As in MySQL, a counter ends with its column, and the AUTO_INCREMENT option replaces it. */
+    private static boolean restartsCounter(MigrationPlan plan) {
+        boolean keepsColumn = plan.source().columns().stream()
+                .anyMatch(column -> column.isAutoIncrement()
+                        && plan.target().findColumnById(column.id()).isPresent());
+        return plan.target().findAutoIncrementPosition() >= 0 && (plan.autoIncrement() != 0 || !keepsColumn);
+    }
+
+    private MigrationPlan resetCounter(MigrationPlan plan) {
+        GroupVersion version = store.getGroupVersion();
+        long counter = store.getNextAutoIncrement(plan.source().id());
+        if (counter != 1 && Long.compareUnsigned(counter, plan.autoIncrement()) > 0) {
+            version.requireAtLeast(GroupVersion.V2, "Lowering an AUTO_INCREMENT counter");
+        }
+        return version.isAtLeast(GroupVersion.V2) ? plan.withRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT) : plan;
     }
 
     /** The cut-over checks this too, but only after the whole build. */

@@ -55,7 +55,7 @@ public final class MigrationService implements AutoCloseable {
     private final GroupAccess group;
     private final LocalResources local;
     private final StepScheduler scheduler = new StepScheduler("migration-control", this::runStep);
-    private final MigrationWaiters waiters = new MigrationWaiters();
+    private final MigrationWaiters waiters;
     private final PhaseLog phaseLog = new PhaseLog();
     private final LeftOutRecovery leftOutRecovery = new LeftOutRecovery();
     private final Queue<Migration> changes = new ConcurrentLinkedQueue<>();
@@ -72,6 +72,7 @@ public final class MigrationService implements AutoCloseable {
     public MigrationService(GroupAccess group, LocalResources local, Supplier<SqlEngine> engine) {
         this.group = group;
         this.local = local;
+        waiters = new MigrationWaiters(local.store(), local.pacer());
         builds = new LocalBuilds(
                 local.store(), local.applyExecutor(), local.pacer(), local.directory(), scheduler::requestStep);
         storedMigrations = StoredMigrations.register(local.store(), builds, this::queueChange);
@@ -87,7 +88,11 @@ public final class MigrationService implements AutoCloseable {
         endpoints = new MigrationEndpoints(group.commitService(), migrations, planner, committer, submitter, describer);
         alerts = new MigrationAlerts(group.name(), migrations, builds, drivers);
         dryRunner = new DryRunner(group.name(), local, planner, builds.getSpeed(), scheduler::requestStep);
-        ddlService = new ReplicatedDdlService(local.store(), migrations, committer, submitter, waiters, describer);
+        ddlService = new ReplicatedDdlService(
+                local.store(),
+                committer,
+                new AlterStatements(local.store(), migrations, committer, submitter, waiters),
+                describer);
     }
 
     public DdlService getDdlService() {
@@ -142,8 +147,9 @@ public final class MigrationService implements AutoCloseable {
                 .ifPresent(replica::requestSnapshot);
     }
 
-    /** Runs on the apply thread, at a cut-over while writes are held, and so leaves all work to the next step. */
+    /** Runs on the apply thread, at a cut-over while writes are held, and so leaves other work to the next step. */
     private void queueChange(Migration migration) {
+        waiters.startNoteScans(migration);
         changes.add(migration);
         scheduler.requestStep();
     }

@@ -1,54 +1,111 @@
 package io.quorate.node.migration;
 
+import io.quorate.migration.ConversionNoteScan;
 import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.Stage;
+import io.quorate.migration.pacing.Pacer;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import java.util.List;
+import io.quorate.store.Store;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The ALTER TABLE statements that wait for the end of their migrations. Thread-safe. */
 final class MigrationWaiters {
-    private record Waiter(String id, long epoch, CompletableFuture<@Nullable Void> future) {}
-
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+    private final Store store;
+    private final Pacer pacer;
 
-    /** Returns a future that a later {@link #reportChange} or {@link #failEndedEpochs} completes. */
-    CompletableFuture<@Nullable Void> addWaiter(String id, long epoch) {
-        Waiter waiter = new Waiter(id, epoch, new CompletableFuture<>());
+    MigrationWaiters(Store store, Pacer pacer) {
+        this.store = store;
+        this.pacer = pacer;
+    }
+
+    /** The migration need not exist yet. */
+    Waiter addWaiter(String id, long epoch) {
+        Waiter waiter = new Waiter(id, epoch);
         waiters.add(waiter);
-        return waiter.future();
+        return waiter;
+    }
+
+    /** Call it on the apply thread, so that the scans for notes begin before the cut-over. */
+    void startNoteScans(Migration migration) {
+        streamWaiters(migration).forEach(waiter -> waiter.startNoteScan(migration));
     }
 
     void reportChange(Migration migration) {
-        for (Waiter waiter :
-                removeWaiters(waiter -> migration.isFinished() && waiter.id().equals(migration.getId()))) {
+        streamWaiters(migration).forEach(waiter -> {
             if (migration.stage() instanceof Stage.RolledBack rolledBack) {
-                waiter.future().completeExceptionally(new SqlException(rolledBack.code(), rolledBack.reason()));
-            } else {
-                waiter.future().complete(null);
+                waiter.end.completeExceptionally(new SqlException(rolledBack.code(), rolledBack.reason()));
+            } else if (migration.isFinished()) {
+                waiter.end.complete(null);
             }
-        }
+        });
     }
 
     /** {@code writableEpoch} is read after each waiter, which may belong to an epoch that has only just begun. */
     void failEndedEpochs(LongSupplier writableEpoch) {
-        for (Waiter waiter : removeWaiters(waiter -> waiter.epoch() != writableEpoch.getAsLong())) {
-            String message = """
-                    This node is no longer the primary, and migration %s continues without it; \
-                    run 'quorate migration show %1$s' for its outcome""".formatted(waiter.id());
-            waiter.future().completeExceptionally(new SqlException(ErrorCode.OUTCOME_UNKNOWN, message));
+        for (Waiter waiter : waiters) {
+            if (waiter.epoch != writableEpoch.getAsLong()) {
+                waiter.end.completeExceptionally(waiter.createDetachedError("This node is no longer the primary"));
+            }
         }
     }
 
-    private List<Waiter> removeWaiters(Predicate<Waiter> filter) {
-        List<Waiter> removed = waiters.stream().filter(filter).toList();
-        removed.forEach(waiters::remove);
-        return removed;
+    private Stream<Waiter> streamWaiters(Migration migration) {
+        return waiters.stream().filter(waiter -> waiter.id.equals(migration.getId()));
+    }
+
+    /** One waiting statement. */
+    final class Waiter implements AutoCloseable {
+        private final String id;
+        private final long epoch;
+        private final CompletableFuture<@Nullable Void> end = new CompletableFuture<>();
+        private @Nullable ConversionNoteScan scan;
+        private CompletableFuture<ConversionNoteScan.Notes> notes =
+                CompletableFuture.completedFuture(ConversionNoteScan.Notes.NONE);
+
+        private Waiter(String id, long epoch) {
+            this.id = id;
+            this.epoch = epoch;
+        }
+
+        /** Returns the future that {@link #reportChange} or {@link #failEndedEpochs} completes. */
+        CompletableFuture<@Nullable Void> getEnd() {
+            return end;
+        }
+
+        synchronized CompletableFuture<ConversionNoteScan.Notes> getNotes() {
+            return notes;
+        }
+
+        SqlException createDetachedError(String cause) {
+            return new SqlException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "%s, and migration %s continues; run 'quorate migration show %2$s' for its outcome"
+                            .formatted(cause, id));
+        }
+
+        private synchronized void startNoteScan(Migration migration) {
+            MigrationPlan plan = migration.findPlan().orElse(null);
+            if (scan == null && plan != null && waiters.contains(this)) {
+                scan = new ConversionNoteScan(
+                        store, pacer, plan, migration.spec().zone());
+                notes = scan.start();
+            }
+        }
+
+        @Override
+        public synchronized void close() {
+            waiters.remove(this);
+            if (scan != null) {
+                scan.cancel();
+            }
+        }
     }
 }

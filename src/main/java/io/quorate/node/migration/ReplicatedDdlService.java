@@ -1,11 +1,6 @@
 package io.quorate.node.migration;
 
-import io.quorate.migration.Controls;
-import io.quorate.migration.Migration;
-import io.quorate.migration.MigrationSpec;
-import io.quorate.migration.Migrations;
 import io.quorate.schema.TableDefinition;
-import io.quorate.sql.CommitTag;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.RowSet;
 import io.quorate.sql.StatementContext;
@@ -15,39 +10,22 @@ import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.SessionResult;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the DDL statements of SQL sessions through the log. */
 final class ReplicatedDdlService implements DdlService {
     private final Store store;
-    private final Supplier<Migrations> migrations;
     private final EntryCommitter committer;
-    private final MigrationSubmitter submitter;
-    private final MigrationWaiters waiters;
+    private final AlterStatements alterStatements;
     private final MigrationDescriber describer;
 
-    /** By migration id. A submission continues after its statement is cancelled, and a retry must not plan it again. */
-    private final Map<String, CompletableFuture<@Nullable Void>> unappliedSubmissions = new ConcurrentHashMap<>();
-
     ReplicatedDdlService(
-            Store store,
-            Supplier<Migrations> migrations,
-            EntryCommitter committer,
-            MigrationSubmitter submitter,
-            MigrationWaiters waiters,
-            MigrationDescriber describer) {
+            Store store, EntryCommitter committer, AlterStatements alterStatements, MigrationDescriber describer) {
         this.store = store;
-        this.migrations = migrations;
         this.committer = committer;
-        this.submitter = submitter;
-        this.waiters = waiters;
+        this.alterStatements = alterStatements;
         this.describer = describer;
     }
 
@@ -67,52 +45,8 @@ final class ReplicatedDdlService implements DdlService {
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> alterTable(
-            long epoch, Supplier<TableDefinition> tableResolver, String statement, StatementContext context) {
-        String id = createId(context.getCommitTag());
-        CompletableFuture<@Nullable Void> earlierSubmission = unappliedSubmissions.get(id);
-        if (earlierSubmission != null) {
-            return earlierSubmission.thenCompose(_ -> awaitEnd(id, epoch));
-        }
-        if (migrations.get().findById(id).isPresent()) {
-            return awaitEnd(id, epoch);
-        }
-        TableDefinition table = tableResolver.get();
-        String defaultDatabase = Objects.requireNonNullElse(context.getDatabase(), table.database());
-        MigrationSpec spec = new MigrationSpec(
-                id,
-                table.id(),
-                table.database(),
-                table.name(),
-                statement.strip(),
-                defaultDatabase,
-                context.getTimeZone(),
-                null,
-                false);
-        Optional<Migration> existing = migrations.get().listUnfinished().stream()
-                .filter(migration -> migration.spec().hasSameChange(spec))
-                .findFirst();
-        if (existing.isPresent()) {
-            return awaitEnd(existing.get().getId(), epoch);
-        }
-        CompletableFuture<@Nullable Void> submission = submitter.submitMigration(epoch, spec, Controls.DEFAULT);
-        unappliedSubmissions.put(id, submission);
-        return submission
-                .whenComplete((_, _) -> unappliedSubmissions.remove(id, submission))
-                .thenCompose(_ -> awaitEnd(id, epoch));
-    }
-
-    /** A statement that a router repeats after a failover has the same tag, and so finds its migration. */
-    private static String createId(@Nullable CommitTag tag) {
-        return tag == null
-                ? "m" + Long.toHexString(ThreadLocalRandom.current().nextLong())
-                : "s" + Long.toHexString(tag.sessionId()) + "-" + tag.sequence();
-    }
-
-    private CompletableFuture<@Nullable Void> awaitEnd(String id, long epoch) {
-        CompletableFuture<@Nullable Void> end = waiters.addWaiter(id, epoch);
-        migrations.get().findById(id).ifPresent(waiters::reportChange);
-        return end;
+    public void alterTable(long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
+        alterStatements.runStatement(epoch, table, statement, context);
     }
 
     @Override

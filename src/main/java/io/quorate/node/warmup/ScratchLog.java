@@ -96,9 +96,8 @@ final class ScratchLog implements CommitService, DdlService, ApplyExecutor {
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> alterTable(
-            long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
-        return CompletableFuture.failedFuture(SqlException.unsupported("migrations of a scratch table"));
+    public void alterTable(long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
+        throw SqlException.unsupported("migrations of a scratch table");
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Converts the common values of one changed column from field to field, without decoding them. Its results equal those
  * of {@link io.quorate.schema.value.ColumnConversion}, to which it leaves every other value and every error.
+ * No value that it converts is a {@link ValueChange}.
  */
 sealed interface FieldConversion {
     int MAX_LONG_DIGITS = 18;
@@ -129,13 +130,13 @@ sealed interface FieldConversion {
         }
     }
 
-    /** Reads a string that has only digits. */
+    /** Reads a string that has only digits, and no leading zero. */
     record ParseInteger(long maximum) implements FieldConversion {
         @Override
         public boolean tryConvert(byte[] row, int offset, ByteWriter output) {
             int start = Fields.getStringOffset(row, offset);
             int end = Fields.skipField(row, offset);
-            if (start == end || end - start > MAX_LONG_DIGITS) {
+            if (start == end || end - start > MAX_LONG_DIGITS || (row[start] == '0' && end - start > 1)) {
                 return false;
             }
             long value = 0;

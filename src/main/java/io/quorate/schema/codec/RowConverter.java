@@ -9,6 +9,7 @@ import io.quorate.schema.value.ColumnConversion;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +38,21 @@ public final class RowConverter {
     private final ParsedRow row;
     private final Step[] steps;
     private final ZoneId zone;
+    private final @Nullable Consumer<ValueChange> changeHandler;
 
     /** Creates a converter that uses {@code zone} for conversions to and from TIMESTAMP. */
     public RowConverter(TableDefinition source, TableDefinition target, ZoneId zone) {
+        this(source, target, zone, null);
+    }
+
+    /** {@code changeHandler} receives each value that the conversion changes, and may throw {@link SqlException}. */
+    public RowConverter(
+            TableDefinition source,
+            TableDefinition target,
+            ZoneId zone,
+            @Nullable Consumer<ValueChange> changeHandler) {
         this.zone = zone;
+        this.changeHandler = changeHandler;
         row = new ParsedRow(source, RowCodec.countFields(source.columns()));
         List<Step> planned = new ArrayList<>();
         int fieldCount = RowCodec.countFields(target.columns());
@@ -128,8 +140,19 @@ public final class RowConverter {
     }
 
     private void convertValue(ConvertValue convert, ByteWriter output) {
-        Object converted = ColumnConversion.convertValue(
-                row.readValue(convert.source), convert.source.type(), convert.target, zone);
+        Object value = row.readValue(convert.source);
+        Object converted = ColumnConversion.convertValue(value, convert.source.type(), convert.target, zone);
+        if (changeHandler != null && value != null && converted != null && !isReversible(convert, value, converted)) {
+            changeHandler.accept(new ValueChange(convert.source, convert.target, value, converted));
+        }
         ValueCodec.writeValue(convert.target.type(), converted, output);
+    }
+
+    private boolean isReversible(ConvertValue convert, Object value, Object converted) {
+        try {
+            return value.equals(ColumnConversion.convertValue(converted, convert.target.type(), convert.source, zone));
+        } catch (SqlException _) {
+            return false;
+        }
     }
 }

@@ -31,7 +31,7 @@ public final class DdlExecutor {
             if (alter.clauses().clauses().isEmpty()) {
                 planner.getTable(alter.table());
             } else {
-                context.awaitResult(service.alterTable(epoch, () -> planner.getTable(alter.table()), sql, context));
+                service.alterTable(epoch, () -> planner.getTable(alter.table()), sql, context);
             }
             return UpdateResult.EMPTY;
         }

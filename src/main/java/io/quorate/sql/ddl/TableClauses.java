@@ -51,10 +51,10 @@ public record TableClauses(List<TableClause> clauses) {
                 .filter(name -> !name.equalsIgnoreCase("InnoDB"));
     }
 
-    /** Returns the value of the AUTO_INCREMENT option, or 0. */
+    /** Returns the value of the AUTO_INCREMENT option, in which 0 means 1, or 0 without that option. */
     long getAutoIncrement() {
         return findLast(TableClause.SetAutoIncrement.class)
-                .map(TableClause.SetAutoIncrement::nextValue)
+                .map(clause -> clause.nextValue() == 0 ? 1 : clause.nextValue())
                 .orElse(0L);
     }
 

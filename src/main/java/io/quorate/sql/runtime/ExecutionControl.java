@@ -21,6 +21,7 @@ public final class ExecutionControl {
     private static final int MAX_INLINE_WORK = 600;
 
     private volatile boolean cancelled;
+    private volatile boolean killed;
     private volatile @Nullable Thread worker;
     private @Nullable WorkerSlots slots;
     private boolean defersSlot;
@@ -90,6 +91,16 @@ public final class ExecutionControl {
     public void cancel() {
         cancelled = true;
         LockSupport.unpark(worker);
+    }
+
+    /** Cancels the statement for a KILL statement. Thread-safe. */
+    public void kill() {
+        killed = true;
+        cancel();
+    }
+
+    public boolean isKilled() {
+        return killed;
     }
 
     public boolean isOnWorker() {

@@ -47,6 +47,10 @@ final class Diagnostics {
         }
     }
 
+    void countOmittedConditions(long omittedCount) {
+        count = Math.clamp(count + omittedCount, 0, Integer.MAX_VALUE);
+    }
+
     int getCount() {
         return count;
     }

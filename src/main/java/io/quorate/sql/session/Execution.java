@@ -285,6 +285,16 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
+    public void countOmittedConditions(long count) {
+        diagnostics.countOmittedConditions(count);
+    }
+
+    @Override
+    public boolean isKilled() {
+        return control.isKilled();
+    }
+
+    @Override
     public void awaitCommit(CompletableFuture<@Nullable Void> commit) {
         control.awaitUninterruptibly(commit);
     }

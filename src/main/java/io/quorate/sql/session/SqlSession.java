@@ -210,6 +210,14 @@ final class SqlSession implements Session {
     }
 
     /** Thread-safe. */
+    void killStatement() {
+        StatementRunner running = runner;
+        if (running != null) {
+            running.kill();
+        }
+    }
+
+    /** Thread-safe. */
     void cancelStatement() {
         StatementRunner running = runner;
         if (running != null) {

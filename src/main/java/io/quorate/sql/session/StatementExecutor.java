@@ -132,7 +132,7 @@ final class StatementExecutor {
         if (!session.mayControl(target)) {
             throw new SqlException(ErrorCode.KILL_DENIED, "You are not owner of thread " + id);
         }
-        target.cancelStatement();
+        target.killStatement();
         if (!kill.queryOnly()) {
             target.options.closeConnection().run();
         }

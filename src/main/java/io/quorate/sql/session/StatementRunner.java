@@ -52,6 +52,10 @@ final class StatementRunner {
         this.results = new ResultBuffer(sink, control);
     }
 
+    void kill() {
+        control.kill();
+    }
+
     void cancel() {
         control.cancel();
     }

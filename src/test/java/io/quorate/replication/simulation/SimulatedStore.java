@@ -11,6 +11,7 @@ import io.quorate.replication.LogEntry;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.SqlException;
 import io.quorate.store.ApplyResult;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.payload.PayloadKind;
 
 /** Applies entries to {@link Tables}, with the production {@link MigrationStateMachine}. */
@@ -102,6 +103,11 @@ final class SimulatedStore implements MigrationEnvironment {
     @Override
     public long getLayoutVersion(long tableId) {
         return layoutVersion;
+    }
+
+    @Override
+    public GroupVersion getGroupVersion() {
+        return GroupVersion.LATEST;
     }
 
     @Override

@@ -1,0 +1,166 @@
+package io.quorate.node.migration;
+
+import io.quorate.migration.Controls;
+import io.quorate.migration.ConversionNoteScan;
+import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationEntry;
+import io.quorate.migration.MigrationSpec;
+import io.quorate.migration.Migrations;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.CommitTag;
+import io.quorate.sql.StatementContext;
+import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.store.GroupVersion;
+import io.quorate.store.Store;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the ALTER TABLE statements of SQL sessions as migrations. Thread-safe. */
+final class AlterStatements {
+    private final Store store;
+    private final Supplier<Migrations> migrations;
+    private final EntryCommitter committer;
+    private final MigrationSubmitter submitter;
+    private final MigrationWaiters waiters;
+    /** By statement id. An entry outlives the connection of its statement, and a repetition must not append another. */
+    private final Map<String, CompletableFuture<@Nullable Void>> unappliedEntries = new ConcurrentHashMap<>();
+
+    AlterStatements(
+            Store store,
+            Supplier<Migrations> migrations,
+            EntryCommitter committer,
+            MigrationSubmitter submitter,
+            MigrationWaiters waiters) {
+        this.store = store;
+        this.migrations = migrations;
+        this.committer = committer;
+        this.submitter = submitter;
+        this.waiters = waiters;
+    }
+
+    /** Implements {@link io.quorate.sql.DdlService#alterTable}. */
+    void runStatement(long epoch, Supplier<TableDefinition> tableResolver, String statement, StatementContext context) {
+        String statementId = createId(context.getCommitTag());
+        Optional.ofNullable(unappliedEntries.get(statementId)).ifPresent(context::awaitCommit);
+        Optional<Migration> earlier = migrations.get().findByStatementId(statementId);
+        Execution execution = new Execution(statementId, epoch, context);
+        if (earlier.isPresent()) {
+            execution.awaitMigration(earlier.get().getId(), () -> ExecutionControl.COMPLETED);
+            return;
+        }
+        TableDefinition table = tableResolver.get();
+        String defaultDatabase = Objects.requireNonNullElse(context.getDatabase(), table.database());
+        MigrationSpec spec = new MigrationSpec(
+                statementId,
+                table.id(),
+                table.database(),
+                table.name(),
+                statement.strip(),
+                defaultDatabase,
+                context.getTimeZone(),
+                null,
+                false);
+        migrations.get().listUnfinished().stream()
+                .filter(migration -> migration.spec().hasSameChange(spec))
+                .map(Migration::getId)
+                .findFirst()
+                .ifPresentOrElse(
+                        id -> execution.awaitMigration(id, () -> execution.recordAttachment(id)),
+                        () -> execution.awaitMigration(
+                                statementId, () -> submitter.submitMigration(epoch, spec, Controls.DEFAULT)));
+    }
+
+    /** A statement that a router repeats after a failover has the same tag, and so finds its migration. */
+    private static String createId(@Nullable CommitTag tag) {
+        return tag == null
+                ? "m" + Long.toHexString(ThreadLocalRandom.current().nextLong())
+                : "s" + Long.toHexString(tag.sessionId()) + "-" + tag.sequence();
+    }
+
+    /** One statement on its worker thread. A migration has the id of the statement that started it. */
+    private final class Execution {
+        private final String statementId;
+        private final long epoch;
+        private final StatementContext context;
+
+        Execution(String statementId, long epoch, StatementContext context) {
+            this.statementId = statementId;
+            this.epoch = epoch;
+            this.context = context;
+        }
+
+        CompletableFuture<@Nullable Void> recordAttachment(String id) {
+            if (context.getCommitTag() == null) {
+                return ExecutionControl.COMPLETED;
+            }
+            store.getGroupVersion()
+                    .requireAtLeast(GroupVersion.V2, "Attaching to migration " + id + " through a router");
+            return committer.commitPayload(epoch, new MigrationEntry.Attach(id, statementId).encode());
+        }
+
+        /** {@code submission} commits the entry, if any, that links the statement to migration {@code id}. */
+        void awaitMigration(String id, Supplier<CompletableFuture<@Nullable Void>> submission) {
+            try (MigrationWaiters.Waiter waiter = waiters.addWaiter(id, epoch)) {
+                awaitEntry(submission.get());
+                Migration migration = migrations.get().findById(id).orElseThrow();
+                waiters.startNoteScans(migration);
+                waiters.reportChange(migration);
+                if (!awaitUnlessInterrupted(waiter.getEnd())) {
+                    cancelOrDetach(migration, waiter);
+                }
+                context.awaitCommit(waiter.getEnd());
+                // The change is committed, so an interruption only omits the notes.
+                if (awaitUnlessInterrupted(waiter.getNotes())
+                        && !waiter.getNotes().isCompletedExceptionally()) {
+                    ConversionNoteScan.Notes notes = waiter.getNotes().join();
+                    notes.first().forEach(context::addNote);
+                    context.countOmittedConditions(notes.count() - notes.first().size());
+                }
+            }
+        }
+
+        private void awaitEntry(CompletableFuture<@Nullable Void> entry) {
+            unappliedEntries.put(statementId, entry);
+            try {
+                context.awaitCommit(entry);
+            } finally {
+                unappliedEntries.remove(statementId, entry);
+            }
+        }
+
+        private boolean awaitUnlessInterrupted(CompletableFuture<?> future) {
+            try {
+                return context.awaitResult(future.handle((_, _) -> true));
+            } catch (SqlException _) {
+                return false;
+            }
+        }
+
+        /** Returns only if the migration has ended, by the rollback or by a cut-over that precedes it in the log. */
+        private void cancelOrDetach(Migration migration, MigrationWaiters.Waiter waiter) {
+            String id = migration.getId();
+            if (context.isKilled() && id.equals(statementId)) {
+                MigrationEntry rollback = new MigrationEntry.Rollback(
+                        id,
+                        migration.attempt(),
+                        Instant.now(),
+                        ErrorCode.QUERY_INTERRUPTED,
+                        "Query execution was interrupted, and migration " + id + " was cancelled");
+                context.awaitCommit(
+                        committer.commitPayload(epoch, rollback.encode()).exceptionally(_ -> null));
+            }
+            if (migrations.get().findById(id).filter(Migration::isFinished).isEmpty()) {
+                throw waiter.createDetachedError("The statement was interrupted");
+            }
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.quorate.schema.codec;
+
+import io.quorate.schema.Column;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.ValueFormat;
+
+/** A stored value that the conversion of its column rounds, truncates or normalizes, so that it cannot be restored. */
+public record ValueChange(Column source, Column target, Object value, Object converted) {
+    public String describeValues() {
+        return "'%s' would become '%s'"
+                .formatted(
+                        ValueFormat.describeValue(value, source.type().scale()),
+                        ValueFormat.describeValue(converted, target.type().scale()));
+    }
+
+    /** Returns the reason why the row does not fit if values must stay exact. */
+    public SqlException createError() {
+        return new SqlException(
+                ErrorCode.DATA_TRUNCATED,
+                "Data truncated for column '%s': %s".formatted(target.name(), describeValues()));
+    }
+}

@@ -1,0 +1,238 @@
+package io.quorate.node.migration;
+
+import static io.quorate.node.migration.MigratingTable.GROUP;
+import static io.quorate.node.migration.MigratingTable.queryRows;
+import static io.quorate.testing.ClusterFixture.waitUntil;
+import static io.quorate.testing.SqlAssertions.executeSql;
+import static io.quorate.testing.SqlAssertions.queryColumn;
+import static io.quorate.testing.SqlAssertions.queryLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.RouterConfig;
+import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.security.Credentials;
+import io.quorate.testing.ClusterFixture;
+import io.quorate.workload.group.GroupAdmin;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks what a client sees of an ALTER TABLE statement that is killed, repeated, rounds values or sets a counter. */
+class AlterStatementIT {
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1).withRouters(1);
+
+    private static final String REWRITE = "MODIFY price DECIMAL(14,4) NOT NULL";
+    private static final String POSTPONE = "--postpone-cut-over";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"QUERY", "CONNECTION"})
+    void cancelsMigrationWhenItsStatementIsKilled(String scope) throws Exception {
+        MigratingTable table = new MigratingTable(CLUSTER, REWRITE);
+        table.startMigration(REWRITE, POSTPONE);
+        try (Connection connection = table.connectToPrimary()) {
+            Future<Integer> errorCode = startStatement(connection, "ALTER TABLE items DROP COLUMN zip, ALGORITHM=COPY");
+            GroupAdmin admin = CLUSTER.createAdmin(GROUP);
+            waitUntil(
+                    "the statement is queued",
+                    () -> admin.findLatestMigration().orElseThrow().state() == State.QUEUED);
+            String id = admin.findLatestMigration().orElseThrow().id();
+            admin.controlMigration(new MigrationApi.ControlRequest(id, MigrationApi.Action.THROTTLE, 1));
+            table.runControl("complete", "--wait").assertExitCode(0);
+            table.waitForState(id, State.RUNNING);
+
+            table.executeSql("KILL " + scope + " " + waitForAlterSession(table));
+
+            assertThat(table.waitForState(id, State.ROLLED_BACK).error()).contains("1317");
+            if (scope.equals("QUERY")) {
+                assertThat(errorCode.get()).isEqualTo(1317);
+            }
+        }
+        table.assertEqualsExpected();
+    }
+
+    @Test
+    void detachesKilledStatementThatHadAttached() throws Exception {
+        MigratingTable table = new MigratingTable(CLUSTER, REWRITE);
+        table.startMigration(REWRITE, POSTPONE);
+        try (Connection connection = table.connectToPrimary()) {
+            Future<Integer> errorCode = startStatement(connection, "ALTER TABLE items " + REWRITE);
+            table.waitForState(State.READY);
+            table.executeSql("KILL QUERY " + waitForAlterSession(table));
+
+            assertThat(errorCode.get()).isEqualTo(1180);
+        }
+        table.runControl("complete", "--wait").assertExitCode(0);
+        table.assertEqualsExpected();
+    }
+
+    @Test
+    void doesNotRunAttachedStatementAgainWhenRouterRepeatsIt() throws Exception {
+        String change = "ADD INDEX (quantity)";
+        MigratingTable table = new MigratingTable(CLUSTER, change);
+        table.startMigration(change, POSTPONE);
+        table.waitForState(State.READY);
+        RouterConfig router = CLUSTER.getConfig().getRouter(null);
+        try (Connection connection = DriverManager.getConnection(
+                "jdbc:mysql://" + router.writeAddress() + "/" + table.getId(),
+                Credentials.ADMIN_USER,
+                CLUSTER.getCluster().getCredentials().adminPassword())) {
+            Future<Integer> errorCode = startStatement(connection, "ALTER TABLE items " + change);
+            waitForAlterSession(table);
+            table.writeRandomRows();
+            CLUSTER.getProcess(router.id()).pause();
+            try {
+                CLUSTER.runCommand("switchover", GROUP, "--yes").assertExitCode(0);
+                table.runControl("complete", "--wait").assertExitCode(0);
+            } finally {
+                CLUSTER.getProcess(router.id()).resume();
+            }
+
+            assertThat(errorCode.get()).isNull();
+            assertThat(queryColumn(
+                            connection,
+                            "SELECT INDEX_NAME FROM information_schema.STATISTICS WHERE TABLE_SCHEMA = DATABASE()"
+                                    + " AND TABLE_NAME = 'items' AND INDEX_NAME LIKE 'quantity%'"))
+                    .containsExactly("quantity");
+        }
+    }
+
+    /** The expected notes are those of MySQL 8.4. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            DECIMAL(8,3) | 1.255                     | DECIMAL(8,1) | 1265 | Data truncated
+            DECIMAL(8,3) | 1.200                     | DECIMAL(8,1) |      |
+            DECIMAL(8,3) | 1.255                     | INT          |      |
+            FLOAT        | 1.1                       | DECIMAL(8,1) | 1265 | Data truncated
+            TEXT         | '1.255'                   | DECIMAL(8,1) | 1265 | Data truncated
+            TIME(3)      | '1:2:3.456'               | DECIMAL(9,1) | 1265 | Data truncated
+            TEXT         | 'ab    '                  | VARCHAR(3)   | 1265 | Data truncated
+            TEXT         | 'ab    '                  | CHAR(3)      |      |
+            DATETIME(3)  | '2020-01-02 03:04:05.678' | DATE         | 1292 | Incorrect date value: '2020-01-02 03:04:06'
+            DATETIME(3)  | '2020-01-02 00:00:00.4'   | DATE         |      |
+            VARCHAR(30)  | '2020-1-2 3:4:5'          | TIME         | 1292 | Incorrect time value: '2020-1-2 3:4:5'
+            VARCHAR(30)  | '10:11:12'                | TIME         |      |
+            BIGINT       | 20200102030405            | DATE         | 1292 | Incorrect date value: '20200102030405'
+            """)
+    void givesNotesForRoundedValues(String source, String value, String target, String code, String message)
+            throws SQLException {
+        try (Connection connection = createTable("id INT PRIMARY KEY, c " + source)) {
+            executeSql(
+                    connection,
+                    "INSERT INTO t VALUES (1, NULL), (2, " + value + ")",
+                    "ALTER TABLE t MODIFY c " + target);
+
+            assertThat(queryRows(connection, "SHOW WARNINGS"))
+                    .isEqualTo(
+                            code == null
+                                    ? List.of()
+                                    : List.of(List.of("Note", code, message + " for column 'c' at row 2")));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            AUTO_INCREMENT=2                  | 6
+            AUTO_INCREMENT=0                  | 6
+            AUTO_INCREMENT=50                 | 50
+            AUTO_INCREMENT=50, ALGORITHM=COPY | 50
+            ALGORITHM=COPY                    | 9001
+            DROP id; ADD id INT AUTO_INCREMENT UNIQUE | 2
+            DROP id; ADD id INT NOT NULL DEFAULT 7 UNIQUE; MODIFY id INT AUTO_INCREMENT | 8
+            MODIFY id INT NOT NULL; MODIFY id INT AUTO_INCREMENT | 6
+            """)
+    void restartsAutoIncrementCounter(String changes, long expectedId) throws SQLException {
+        try (Connection connection = createTable("k INT PRIMARY KEY, id INT AUTO_INCREMENT UNIQUE")) {
+            executeSql(connection, "INSERT INTO t VALUES (1, 5), (2, 9000)", "DELETE FROM t WHERE k = 2");
+            for (String change : changes.split(";", -1)) {
+                executeSql(connection, "ALTER TABLE t " + change);
+            }
+            executeSql(connection, "INSERT INTO t (k) VALUES (3)");
+
+            assertThat(queryLong(connection, "SELECT id FROM t WHERE k = 3")).isEqualTo(expectedId);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            DECIMAL(10,2) | DECIMAL(14,4) | 1.25                  | 0.0049
+            INT           | DECIMAL(14,2) | 3                     | 3.5
+            DATE          | DATETIME      | '2020-01-02'          | '2020-01-02 03:04:05'
+            DATETIME      | DATETIME(3)   | '2020-01-02 03:04:05' | '2020-01-02 03:04:05.1'
+            TIME          | TIME(6)       | '03:04:05'            | '03:04:05.000001'
+            FLOAT         | DOUBLE        | 0.5                   | 0.1
+            INT           | VARCHAR(20)   | '7'                   | '007'
+            CHAR(5)       | VARCHAR(5)    | 'a'                   | 'a '
+            BINARY(2)     | VARBINARY(4)  | 'ab'                  | 'a'
+            ENUM('a','b') | VARCHAR(5)    | 'b'                   | 'B'
+            JSON          | LONGTEXT      | '[1, 2]'              | '[1,2]'
+            """)
+    void revertsOnlyIfNoValueWouldChange(String source, String target, String exactValue, String inexactValue)
+            throws SQLException {
+        try (Connection connection = createTable("id INT PRIMARY KEY, c " + source)) {
+            executeSql(
+                    connection,
+                    "INSERT INTO t VALUES (1, " + exactValue + ")",
+                    "ALTER TABLE t MODIFY c " + target,
+                    "INSERT INTO t VALUES (2, " + exactValue + "), (3, " + inexactValue + ")");
+            List<String> values = queryColumn(connection, "SELECT c FROM t");
+            String id = CLUSTER.createAdmin(GROUP)
+                    .findLatestMigration()
+                    .orElseThrow()
+                    .id();
+
+            assertThat(CLUSTER.runCommand("migration", "revert", id, "--wait")
+                            .assertExitCode(1)
+                            .stderr())
+                    .contains("1265", "would become", "primary key 3");
+            assertThat(queryColumn(connection, "SELECT c FROM t")).isEqualTo(values);
+
+            executeSql(connection, "DELETE FROM t WHERE id = 3");
+            CLUSTER.runCommand("migration", "retry", id + "-revert", "--wait").assertExitCode(0);
+            assertThat(queryColumn(connection, "SELECT c FROM t")).hasSize(2).containsOnly(exactValue.replace("'", ""));
+        }
+    }
+
+    private static Connection createTable(String columns) throws SQLException {
+        Connection connection = CLUSTER.connectToPrimary(GROUP);
+        executeSql(
+                connection,
+                "DROP DATABASE IF EXISTS scratch",
+                "CREATE DATABASE scratch",
+                "USE scratch",
+                "CREATE TABLE t (" + columns + ")");
+        return connection;
+    }
+
+    /** Returns a future of the statement's error code, which is null on success. */
+    private static Future<Integer> startStatement(Connection connection, String sql) {
+        FutureTask<Integer> task = new FutureTask<>(() -> {
+            try {
+                executeSql(connection, sql);
+                return null;
+            } catch (SQLException e) {
+                return e.getErrorCode();
+            }
+        });
+        Thread.ofPlatform().start(task);
+        return task;
+    }
+
+    private static String waitForAlterSession(MigratingTable table) throws SQLException {
+        String query = "SELECT ID FROM information_schema.PROCESSLIST WHERE INFO LIKE 'ALTER%' AND DB = DATABASE()";
+        try (Connection connection = table.connectToPrimary()) {
+            waitUntil(
+                    "the statement runs", () -> !queryColumn(connection, query).isEmpty());
+            return queryColumn(connection, query).getFirst();
+        }
+    }
+}
