@@ -2,7 +2,6 @@ package io.quorate.store;
 
 import java.util.List;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -18,7 +17,7 @@ public final class Keyspace extends ReferenceCounted {
     private final KeyspaceName name;
     private final ColumnFamilyHandle handle;
     private final int columnFamilyId;
-    private int suspensionCount;
+
     /** The row cache has seen every write after this sequence number. */
     private volatile long cachedSinceSequence = NOT_CACHED;
 
@@ -68,14 +67,6 @@ public final class Keyspace extends ReferenceCounted {
         return failure;
     }
 
-    int countLevel0Files() {
-        try {
-            return Integer.parseInt(getRocksDb().getProperty(handle, "rocksdb.num-files-at-level0"));
-        } catch (RocksDBException e) {
-            throw new StoreException("cannot count the files of " + this, e);
-        }
-    }
-
     long getFileBytes() {
         return readProperty("rocksdb.live-sst-files-size");
     }
@@ -100,32 +91,6 @@ public final class Keyspace extends ReferenceCounted {
     /** Deletes the keyspace durably, without a flush. Blocks; no unwritten batch may refer to the keyspace. */
     public void drop() {
         database.dropKeyspaces(List.of(this));
-    }
-
-    /** Suspensions nest. Only the maintenance thread calls this method and {@link #resumeCompactions}. */
-    void suspendCompactions() {
-        if (suspensionCount++ == 0) {
-            setCompactionsEnabled(false);
-        }
-    }
-
-    void resumeCompactions() {
-        if (--suspensionCount == 0 && database.listKeyspaces().contains(this)) {
-            setCompactionsEnabled(true);
-        }
-    }
-
-    private void setCompactionsEnabled(boolean enabled) {
-        try {
-            getRocksDb()
-                    .setOptions(
-                            handle,
-                            MutableColumnFamilyOptions.builder()
-                                    .setDisableAutoCompactions(!enabled)
-                                    .build());
-        } catch (RocksDBException e) {
-            throw new StoreException("cannot set compactions of " + this + " to enabled=" + enabled, e);
-        }
     }
 
     private long readProperty(String property) {

@@ -130,10 +130,6 @@ public final class Store implements AutoCloseable {
         generation.createSpareKeyspaces(count);
     }
 
-    public CompactionDeferral deferCompactions(List<Keyspace> keyspaces) {
-        return new CompactionDeferral(maintenance, keyspaces);
-    }
-
     /** Makes every written batch durable, and returns the flushed index. Blocks the caller, but not apply. */
     public long flush() {
         return callDatabase(database -> {

@@ -1,5 +1,7 @@
 package io.quorate.migration.shadow;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowLayout.Part;
@@ -27,6 +29,8 @@ record BuildContext(
         TaskRunner tasks,
         WorkerPool workers,
         ProgressTracker progress) {
+    private static final int MAX_FILES_PER_INGEST = 8;
+
     @FunctionalInterface
     interface FileSource {
         void writeEntries(TableFileWriter writer, WorkMeter meter) throws IOException;
@@ -105,6 +109,16 @@ record BuildContext(
 
     /** Moves {@code files}, which must not overlap each other, into the keyspace of {@code part}. */
     void ingestFiles(String name, Part part, List<Path> files) throws IOException {
-        tasks.runStep(name + "-ingest", _ -> FileIngester.ingestFiles(keyspaces.getKeyspace(part), files));
+        // An ingest blocks apply for a time that grows with its file count.
+        for (int start = 0; start < files.size(); start += MAX_FILES_PER_INGEST) {
+            List<Path> step = files.subList(start, Math.min(files.size(), start + MAX_FILES_PER_INGEST));
+            tasks.runStep(name + "-ingest-" + start, _ -> {
+                Keyspace keyspace = keyspaces.getKeyspace(part);
+                while (FileIngester.hasCompactionDebt(keyspace)) {
+                    environment.throttle().sleep(MILLISECONDS.toNanos(20));
+                }
+                FileIngester.ingestFiles(keyspace, step);
+            });
+        }
     }
 }

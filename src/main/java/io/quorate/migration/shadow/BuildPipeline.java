@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.quorate.migration.shadow.BuildState.Stage;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
 import io.quorate.platform.Directories;
-import io.quorate.store.CompactionDeferral;
 import io.quorate.store.Keyspace;
-import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
 import io.quorate.store.bulk.VerificationView;
 import java.io.IOException;
@@ -28,14 +26,14 @@ final class BuildPipeline implements AutoCloseable {
     private static final long CONFLICT_POLL_NANOS = MILLISECONDS.toNanos(20);
     private static final String VERIFICATION_PREFIX = "verify-";
     private static final int CONFLICTS_PER_CHECK = 50;
-    private static final long MIN_BYTES_TO_DEFER_COMPACTIONS = 64 << 20;
+
     /** A drop stalls apply briefly, so it waits until a prompt cut-over is unlikely. */
     private static final long DELTA_RETENTION_NANOS = MILLISECONDS.toNanos(5000);
 
     private final BuildContext context;
     private final BuildEnvironment environment;
     private final Capture capture;
-    private final CompactionDeferral compactionDeferral;
+
     private final ExecutorService flushExecutor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("backfill-flush").daemon().factory());
     private boolean isDeltaDropped;
@@ -44,7 +42,6 @@ final class BuildPipeline implements AutoCloseable {
         this.context = context;
         environment = context.environment();
         capture = context.capture();
-        compactionDeferral = environment.store().deferCompactions(listDeferredKeyspaces());
     }
 
     /** Builds the shadow table and keeps it ready. Ends only with an exception, on cancellation or failure. */
@@ -63,31 +60,15 @@ final class BuildPipeline implements AutoCloseable {
             waitUntilVerificationIsDue();
             context.progress().startPhase(Phase.VERIFY);
             verifyShadowTable();
-            compactionDeferral.close();
+
             context.progress().startPhase(Phase.READY);
         }
     }
 
     @Override
     public void close() {
-        compactionDeferral.close();
-        flushExecutor.close();
-    }
 
-    /**
-     * Compactions would compete with the build to rewrite the source, which is about to be dropped, or the new files.
-     */
-    private List<Keyspace> listDeferredKeyspaces() {
-        if (context.keyspaces().source().estimateBytes() <= MIN_BYTES_TO_DEFER_COMPACTIONS) {
-            return List.of();
-        }
-        ShadowPlan plan = environment.plan();
-        return environment
-                .store()
-                .openKeyspaces(Stream.concat(plan.target().indexes().stream(), plan.source().indexes().stream())
-                        .map(index -> new KeyspaceName.Index(index.keyspaceId()))
-                        .distinct()
-                        .toList());
+        flushExecutor.close();
     }
 
     private void verifyShadowTable() throws IOException {
