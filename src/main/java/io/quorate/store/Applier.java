@@ -60,6 +60,11 @@ public final class Applier {
         return batch;
     }
 
+    /** Returns the index of the entry that is being applied or, between entries, of the next one. */
+    public long getCurrentIndex() {
+        return appliedIndex + 1;
+    }
+
     /** Returns the catalog including the changes in the unwritten batch. */
     public Catalog getCatalog() {
         return getTables().getCatalog();
@@ -176,6 +181,7 @@ public final class Applier {
 
     /** Writes the batch together with the applied index, and shows the result to new read views. */
     public void writeBatch() {
+        getTables().finishCaptures(batch);
         getTables().getCounters().writeChanges(batch);
         if (appliedIndex != store.getAppliedIndex()) {
             batch.putMetadata(Database.APPLIED_INDEX_KEY, appliedIndex);

@@ -32,6 +32,7 @@ public final class Batch {
             byte[] value,
             int valueOffset,
             int valueLength) {
+        keyspace.getWriteTracker().recordPut();
         records.startPut(keyspace.getColumnFamilyId(), key, keyOffset, keyLength)
                 .writeSizedBytes(value, valueOffset, valueLength);
         if (keyspace.isRowCacheEnabled()) {
@@ -49,6 +50,7 @@ public final class Batch {
     }
 
     public void delete(Keyspace keyspace, byte[] key, int keyOffset, int keyLength) {
+        keyspace.getWriteTracker().recordDeletion(key, keyOffset, keyLength);
         records.addDeletion(keyspace.getColumnFamilyId(), key, keyOffset, keyLength);
         if (keyspace.isRowCacheEnabled()) {
             addRowWrite(keyspace, key, keyOffset, keyLength, null);

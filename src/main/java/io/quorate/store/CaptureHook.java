@@ -12,6 +12,9 @@ public interface CaptureHook {
      */
     void captureChange(Batch batch, byte[] primaryKey, byte @Nullable [] before, byte @Nullable [] after);
 
+    /** Adds the state that must become durable together with the applied index. Called last for every batch. */
+    default void finishBatch(Batch batch) {}
+
     /**
      * Returns the definition of a shadow table that holds exactly the rows captured so far, with no conflict, or null.
      * Called after every batch; read views of that batch can then read the table in that layout too.

@@ -17,6 +17,7 @@ public final class Keyspace extends ReferenceCounted {
     private final KeyspaceName name;
     private final ColumnFamilyHandle handle;
     private final int columnFamilyId;
+    private volatile WriteTracker writeTracker = WriteTracker.NONE;
 
     /** The row cache has seen every write after this sequence number. */
     private volatile long cachedSinceSequence = NOT_CACHED;
@@ -69,6 +70,15 @@ public final class Keyspace extends ReferenceCounted {
 
     long getFileBytes() {
         return readProperty("rocksdb.live-sst-files-size");
+    }
+
+    /** Call it between batches, or with {@link WriteTracker#NONE} at any time. */
+    public void setWriteTracker(WriteTracker tracker) {
+        writeTracker = tracker;
+    }
+
+    WriteTracker getWriteTracker() {
+        return writeTracker;
     }
 
     int getColumnFamilyId() {

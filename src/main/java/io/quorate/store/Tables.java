@@ -66,6 +66,12 @@ final class Tables {
         }
     }
 
+    void finishCaptures(Batch batch) {
+        for (CaptureHook hook : hooks.values()) {
+            hook.finishBatch(batch);
+        }
+    }
+
     /** Applies all row changes of a write entry, or throws {@code SqlException} and applies none. */
     void writeRows(ByteReader body, Batch batch) {
         List<TableHeader> headers = body.readList(() -> TableHeader.read(body));

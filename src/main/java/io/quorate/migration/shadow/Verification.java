@@ -108,7 +108,7 @@ final class Verification implements AutoCloseable {
             ByteReader result = context.tasks().runTask(prefix + "-" + number, (meter, output) -> {
                 try (EntryCursor cursor = files == null || number % RANGES_PER_ITERATOR_SCAN == 0
                         ? contents.openCursor(range)
-                        : files.openCursor(range)) {
+                        : files.openCursor(range, Long.MAX_VALUE)) {
                     runScan(scanner, range, cursor, meter, output);
                 }
             });

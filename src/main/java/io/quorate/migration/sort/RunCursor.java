@@ -32,8 +32,7 @@ final class RunCursor extends EntryCursor {
     @Override
     public boolean advance() throws IOException {
         boolean hasEntry = started ? readEntry() : seekToRangeStart();
-        return hasEntry
-                && (nextFramePosition <= uncheckedEndPosition || compareKey(range.end(), range.end().length) < 0);
+        return hasEntry && (nextFramePosition <= uncheckedEndPosition || range.isBelowEnd(entry.array(), 0, keyLength));
     }
 
     @Override
@@ -47,7 +46,7 @@ final class RunCursor extends EntryCursor {
     private boolean seekToRangeStart() throws IOException {
         started = true;
         for (SortedRun.IndexEntry indexEntry : run.readIndex().entries()) {
-            if (Arrays.compareUnsigned(indexEntry.key(), range.end()) >= 0) {
+            if (!range.isBelowEnd(indexEntry.key(), 0, indexEntry.key().length)) {
                 break;
             }
             uncheckedEndPosition = indexEntry.position();

@@ -42,7 +42,7 @@ public final class BulkReader {
             FlushedFiles files = Objects.requireNonNullElseGet(
                     flushedFiles, () -> new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle()));
             flushedFiles = files;
-            try (EntryCursor entries = files.openCursor(range)) {
+            try (EntryCursor entries = files.openCursor(range, Long.MAX_VALUE)) {
                 consumer.consumeEntries(entries);
                 return;
             } catch (NoSuchFileException | EOFException | BlockChecksumException e) {

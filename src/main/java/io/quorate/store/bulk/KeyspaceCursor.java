@@ -3,21 +3,23 @@ package io.quorate.store.bulk;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 
 /** Reads a key range through a RocksDB iterator, without allocating for each entry. */
 final class KeyspaceCursor extends EntryCursor {
-    private final Slice upperBound;
+    private final @Nullable Slice upperBound;
     private final ReadOptions options;
     private final RocksIterator iterator;
     private boolean started;
 
-    KeyspaceCursor(KeyspaceView view, KeyRange range) {
-        upperBound = new Slice(range.end());
-        options = view.createReadOptions().setIterateUpperBound(upperBound);
+    KeyspaceCursor(KeyspaceView view, KeyRange range, ReadTier tier) {
+        upperBound = range.end() == null ? null : new Slice(range.end());
+        options = view.createReadOptions().setReadTier(tier).setIterateUpperBound(upperBound);
         iterator = view.database().newIterator(view.handle(), options);
         iterator.seek(range.start());
     }
@@ -65,6 +67,8 @@ final class KeyspaceCursor extends EntryCursor {
     public void close() {
         iterator.close();
         options.close();
-        upperBound.close();
+        if (upperBound != null) {
+            upperBound.close();
+        }
     }
 }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
@@ -57,6 +58,6 @@ public record KeyspaceView(
     }
 
     public EntryCursor openCursor(KeyRange range) {
-        return new KeyspaceCursor(this, range);
+        return new KeyspaceCursor(this, range, ReadTier.READ_ALL_TIER);
     }
 }

@@ -44,7 +44,7 @@ public final class RangeSplitter {
     public static List<KeyRange> splitKeyspace(
             KeyspaceView view, @Nullable KeyRange bounds, LongUnaryOperator toRangeBytes) throws IOException {
         try (Slice lowerBound = bounds == null ? null : new Slice(bounds.start());
-                Slice upperBound = bounds == null ? null : new Slice(bounds.end());
+                Slice upperBound = bounds == null || bounds.end() == null ? null : new Slice(bounds.end());
                 ReadOptions options = view.createReadOptions()
                         .setIterateLowerBound(lowerBound)
                         .setIterateUpperBound(upperBound);

@@ -1,13 +1,23 @@
 package io.quorate.store.entry;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The keys from {@code start}, inclusive, to {@code end}, exclusive, in unsigned byte order. */
-public record KeyRange(byte[] start, byte[] end) {
+/** The keys from {@code start}, inclusive, to {@code end}, exclusive, in unsigned byte order. A null end is unbounded. */
+public record KeyRange(byte[] start, byte @Nullable [] end) {
+    public static final KeyRange ALL_KEYS = new KeyRange(new byte[0], null);
+
+    /** Returns whether the key from index {@code from} to index {@code to} of {@code array} is below the end. */
+    public boolean isBelowEnd(byte[] array, int from, int to) {
+        return end == null || Arrays.compareUnsigned(array, from, to, end, 0, end.length) < 0;
+    }
+
     /** Returns the smallest key that is greater than {@code key}. */
     public static byte[] getSuccessor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);
@@ -24,10 +34,11 @@ public record KeyRange(byte[] start, byte[] end) {
         return reader.readList(() -> new KeyRange(reader.readSizedBytes(), reader.readSizedBytes()));
     }
 
+    /** Each of {@code ranges} must have an end. */
     public static void writeRanges(List<KeyRange> ranges, ByteWriter writer) {
         writer.writeList(ranges, range -> {
             writer.writeSizedBytes(range.start);
-            writer.writeSizedBytes(range.end);
+            writer.writeSizedBytes(requireNonNull(range.end));
         });
     }
 }

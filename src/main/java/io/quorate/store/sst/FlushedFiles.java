@@ -30,10 +30,10 @@ public final class FlushedFiles {
     }
 
     /**
-     * Opens a cursor. If a compaction has replaced one of the files, this method can throw
+     * Opens a cursor that ignores the writes after {@code maxSequence}. If a compaction has replaced one of the files, this method can throw
      * {@link java.nio.file.NoSuchFileException}, and the cursor {@link java.io.EOFException}.
      */
-    public EntryCursor openCursor(KeyRange range) throws IOException {
+    public EntryCursor openCursor(KeyRange range, long maxSequence) throws IOException {
         List<LevelCursor> cursors = new ArrayList<>();
         try {
             for (List<SstFileMetaData> level : levels) {
@@ -42,7 +42,7 @@ public final class FlushedFiles {
                         .toList();
                 if (!overlapping.isEmpty()) {
                     List<SstFile> files = new ArrayList<>();
-                    cursors.add(new LevelCursor(files, range));
+                    cursors.add(new LevelCursor(files, range, maxSequence));
                     for (SstFileMetaData file : overlapping) {
                         files.add(new SstFile(Path.of(file.path(), file.fileName()), file.size()));
                     }
@@ -57,6 +57,6 @@ public final class FlushedFiles {
 
     private static boolean overlapsRange(SstFileMetaData file, KeyRange range) {
         return Arrays.compareUnsigned(file.largestKey(), range.start()) >= 0
-                && Arrays.compareUnsigned(file.smallestKey(), range.end()) < 0;
+                && range.isBelowEnd(file.smallestKey(), 0, file.smallestKey().length);
     }
 }

@@ -8,12 +8,19 @@ import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.List;
 
-/** Reads every version and tombstone in a key range of consecutive table files, newest version first. */
+/** Reads every version and tombstone up to a sequence number in a key range of consecutive table files, newest version first. */
 final class LevelCursor extends EntryCursor {
+    private static final VarHandle TRAILER =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private final List<SstFile> files;
     private final KeyRange range;
+    private final long maxSequence;
     /** The key with its trailer, of which the next key can share a part. */
     private final ByteWriter storedKey = new ByteWriter();
 
@@ -24,7 +31,8 @@ final class LevelCursor extends EntryCursor {
     private boolean isBoundaryBlock;
 
     /** Takes ownership of {@code files}. */
-    LevelCursor(List<SstFile> files, KeyRange range) {
+    LevelCursor(List<SstFile> files, KeyRange range, long maxSequence) {
+        this.maxSequence = maxSequence;
         this.files = files;
         this.range = range;
     }
@@ -35,8 +43,7 @@ final class LevelCursor extends EntryCursor {
             if (!block.hasRemaining() && !readNextBlock()) {
                 return false;
             }
-            readEntry();
-        } while (isBoundaryBlock && !isInRange());
+        } while (readEntry() > maxSequence || (isBoundaryBlock && !isInRange()));
         return true;
     }
 
@@ -48,10 +55,11 @@ final class LevelCursor extends EntryCursor {
     }
 
     private boolean isInRange() {
-        return compareKey(range.start(), range.start().length) >= 0 && compareKey(range.end(), range.end().length) < 0;
+        return compareKey(range.start(), range.start().length) >= 0 && range.isBelowEnd(entry.array(), 0, keyLength);
     }
 
-    private void readEntry() throws IOException {
+    /** Returns the sequence number of the entry. */
+    private long readEntry() throws IOException {
         storedKey.truncate(block.readVarInt());
         int suffixLength = block.readVarInt();
         int valueLength = block.readVarInt();
@@ -63,11 +71,13 @@ final class LevelCursor extends EntryCursor {
         if (valueLength > 0) {
             entry.writeBytes(block.array(), suffixOffset + suffixLength, valueLength);
         }
-        int entryType = storedKey.array()[keyLength];
+        long trailer = (long) TRAILER.get(storedKey.array(), keyLength);
+        int entryType = (byte) trailer;
         tombstone = entryType == SstFormat.ENTRY_DELETION;
         if (!tombstone && entryType != SstFormat.ENTRY_VALUE) {
             throw files.get(fileIndex).createError("unsupported entry type " + entryType);
         }
+        return trailer >>> Byte.SIZE;
     }
 
     private boolean readNextBlock() throws IOException {

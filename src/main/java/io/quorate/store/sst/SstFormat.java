@@ -24,6 +24,8 @@ final class SstFormat {
     static final int CHECKSUM_XXH3 = 4;
     static final int COMPRESSION_NONE = 0;
     static final int COMPRESSION_LZ4 = 4;
+    static final int INDEX_SINGLE_BLOCK = 0;
+    static final int INDEX_PARTITIONED = 2;
     static final int ENTRY_DELETION = 0;
     static final int ENTRY_VALUE = 1;
 

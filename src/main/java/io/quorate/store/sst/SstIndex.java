@@ -25,14 +25,32 @@ final class SstIndex {
         SstFile.Footer footer = file.readFooter();
         Map<String, byte[]> metaIndex = readMetaBlock(file, footer.metaIndex());
         Map<String, byte[]> properties = readMetaBlock(file, findHandle(file, metaIndex, SstFormat.PROPERTIES_BLOCK));
-        if (isSet(properties, SstFormat.INDEX_TYPE_PROPERTY) || isSet(properties, "rocksdb.num.range-deletions")) {
-            throw file.createError("partitioned indexes and range deletions are not supported");
+        int indexType = properties.getOrDefault(SstFormat.INDEX_TYPE_PROPERTY, ZERO)[0];
+        if ((indexType != SstFormat.INDEX_SINGLE_BLOCK && indexType != SstFormat.INDEX_PARTITIONED)
+                || isSet(properties, "rocksdb.num.range-deletions")) {
+            throw file.createError("range deletions or index_type=%d are not supported".formatted(indexType));
         }
+        List<BlockHandle> handles = searchIndexBlock(
+                file,
+                footer.index() == null ? findHandle(file, metaIndex, "rocksdb.index") : footer.index(),
+                properties,
+                range);
+        if (indexType == SstFormat.INDEX_SINGLE_BLOCK) {
+            return handles;
+        }
+        List<BlockHandle> blocks = new ArrayList<>();
+        for (BlockHandle partition : handles) {
+            blocks.addAll(searchIndexBlock(file, partition, properties, range));
+        }
+        return blocks;
+    }
+
+    private static List<BlockHandle> searchIndexBlock(
+            SstFile file, BlockHandle handle, Map<String, byte[]> properties, KeyRange range) throws IOException {
         int keyTrailerBytes =
                 isSet(properties, SstFormat.INDEX_HAS_USER_KEYS_PROPERTY) ? 0 : SstFormat.KEY_TRAILER_BYTES;
         boolean hasValueLengths = !isSet(properties, "rocksdb.index.value.is.delta.encoded");
-        ByteReader index = file.readEntries(
-                footer.index() == null ? findHandle(file, metaIndex, "rocksdb.index") : footer.index());
+        ByteReader index = file.readEntries(handle);
         List<BlockHandle> blocks = new ArrayList<>();
         // The key of an index entry is at or above every key of its block, and at or below every key of the next.
         while (index.hasRemaining()) {
@@ -49,7 +67,7 @@ final class SstIndex {
             int blockLength = index.readVarInt();
             if (Arrays.compareUnsigned(index.array(), keyStart, keyEnd, range.start(), 0, range.start().length) >= 0) {
                 blocks.add(new BlockHandle(blockOffset, blockLength));
-                if (Arrays.compareUnsigned(index.array(), keyStart, keyEnd, range.end(), 0, range.end().length) >= 0) {
+                if (!range.isBelowEnd(index.array(), keyStart, keyEnd)) {
                     break;
                 }
             }

@@ -110,7 +110,8 @@ class TableFilesTest {
 
     private List<Map.Entry<String, String>> readEntries(KeyRange range) throws IOException {
         List<Map.Entry<String, String>> entries = new ArrayList<>();
-        try (EntryCursor cursor = new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle()).openCursor(range)) {
+        try (EntryCursor cursor =
+                new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle()).openCursor(range, Long.MAX_VALUE)) {
             while (cursor.advance()) {
                 entries.add(Map.entry(HEX.formatHex(cursor.copyKey()), HEX.formatHex(cursor.copyValue())));
             }
