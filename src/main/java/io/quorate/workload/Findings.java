@@ -20,6 +20,19 @@ public final class Findings {
         }
     }
 
+    public synchronized void addAll(Summary other) {
+        other.examples().forEach(this::add);
+        count += other.count() - other.examples().size();
+    }
+
+    /** Returns the findings and forgets them. */
+    public synchronized Summary drain() {
+        Summary summary = summarize();
+        examples.clear();
+        count = 0;
+        return summary;
+    }
+
     public synchronized Summary summarize() {
         return new Summary(count, List.copyOf(examples));
     }

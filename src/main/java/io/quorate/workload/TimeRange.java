@@ -28,6 +28,19 @@ public record TimeRange(long startNanos, long endNanos) {
         return nanos >= startNanos && nanos < endNanos;
     }
 
+    public boolean overlaps(TimeRange other) {
+        return startNanos < other.endNanos && other.startNanos < endNanos;
+    }
+
+    public static boolean isInAny(long nanos, TimeRange... ranges) {
+        for (TimeRange range : ranges) {
+            if (range.contains(nanos)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns windows of {@code length}, {@code step} apart, that cover this range. The last one ends with it. */
     public List<TimeRange> listWindows(Duration length, Duration step) {
         List<TimeRange> windows = new ArrayList<>();

@@ -166,7 +166,9 @@ class FailureScenariosIT {
                         1,
                         load,
                         Duration.ofSeconds(2),
+                        Duration.ofSeconds(3),
                         true,
+                        _ -> List.of(),
                         _ -> {}));
 
         assertThat(result.correctness().clients().failedReads().examples()).isEmpty();

@@ -32,7 +32,9 @@ final class FailoverGapCommand extends GroupBenchCommand {
     Report runWorkload() {
         BenchSettings settings = options.createSettings(this);
         requireAtLeast("--runs", runCount, 1);
-        if (variant != FailoverBench.Variant.SWITCHOVER) {
+        if (variant == FailoverBench.Variant.KILL || variant == FailoverBench.Variant.BACKLOG) {
+            requireNodeControl("pass --variant switchover");
+        } else if (variant != FailoverBench.Variant.SWITCHOVER) {
             requireTemporaryGroup("pass --variant switchover");
         }
         if (variant == FailoverBench.Variant.RESET && !isThroughRouter()) {

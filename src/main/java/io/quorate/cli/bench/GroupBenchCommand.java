@@ -1,12 +1,14 @@
 package io.quorate.cli.bench;
 
 import io.quorate.cluster.Address;
+import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.OperationException;
 import io.quorate.workload.client.GroupEndpoints;
 import io.quorate.workload.client.SqlAccount;
 import io.quorate.workload.client.SqlEndpoint;
 import io.quorate.workload.group.RunningGroup;
+import io.quorate.workload.group.SupervisedGroup;
 import io.quorate.workload.group.TargetGroup;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,19 +47,43 @@ abstract class GroupBenchCommand extends WorkloadCommand {
             description = "Of a temporary group: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     private MemoryProfile memoryProfile = MemoryProfile.STANDARD;
 
+    @Option(
+            names = "--supervised",
+            description =
+                    "The nodes in --cluster run under 'quorate bench supervise'. Each run ERASES them and creates the group.")
+    private boolean supervised;
+
+    final GroupConfig selectGroup() {
+        return selectGroup(groupName);
+    }
+
+    /** Like {@link #requireTemporaryGroup}, for faults that a supervisor can inject too. */
+    final void requireNodeControl(String alternative) {
+        if (!supervised) {
+            requireTemporaryGroup("pass --supervised, or " + alternative);
+        }
+    }
+
     final boolean isThroughRouter() {
         return throughRouter;
     }
 
     final TargetGroup openGroup() {
         if (!servers.isEmpty()) {
-            if (throughRouter || groupName != null) {
-                throw OperationException.ofInvalidInput("--servers cannot be combined with --router or --group");
+            if (throughRouter || supervised || groupName != null) {
+                throw OperationException.ofInvalidInput(
+                        "--servers cannot be combined with --router, --supervised or --group");
             }
             return new TargetGroup.Servers(new GroupEndpoints(
                     "servers", servers.stream().map(this::createEndpoint).toList(), null));
         }
         RunningGroup runningGroup = findRunningGroup(groupName, throughRouter);
+        if (supervised) {
+            if (runningGroup == null) {
+                throw OperationException.ofInvalidInput("--supervised needs --cluster");
+            }
+            return SupervisedGroup.recreateGroup(runningGroup, AgentCommand::getAgentAddress);
+        }
         return runningGroup != null ? runningGroup : startTemporaryGroup(memoryProfile, throughRouter, false);
     }
 

@@ -8,7 +8,6 @@ import io.quorate.workload.bench.MigrationRun;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -16,10 +15,7 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description =
                 "Migrate a table at peak load: once without faults, then through a lagging replica, two crashes and a failover.")
-final class MainJobCommand extends GroupBenchCommand {
-    @Mixin
-    private TableLoadOptions options = new TableLoadOptions();
-
+final class MainJobCommand extends MigrationBenchCommand {
     @Option(names = "--no-faults", description = "Run only the migration without faults.")
     private boolean withoutFaults;
 
@@ -29,16 +25,20 @@ final class MainJobCommand extends GroupBenchCommand {
             description = "Run only the migration with faults, timed as if the first run had taken this long.")
     private @Nullable Duration t0;
 
+    MainJobCommand() {
+        super(new TableLoadOptions());
+    }
+
     @Override
     Report runWorkload() {
-        BenchSettings settings = options.createSettings(this);
+        BenchSettings settings = createSettings();
         if (withoutFaults && t0 != null) {
             throw OperationException.ofInvalidInput("--no-faults cannot be combined with --t0");
         }
         if (withoutFaults) {
             return MigrationRun.runWithoutFaults(this::openGroup, settings);
         }
-        requireTemporaryGroup("pass --no-faults");
+        requireNodeControl("pass --no-faults");
         return t0 == null
                 ? MainJob.runJob(this::openGroup, settings)
                 : MainJob.runWithFaults(this::openGroup, settings, t0);

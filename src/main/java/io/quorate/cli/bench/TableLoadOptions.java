@@ -4,10 +4,14 @@ import static io.quorate.cli.OptionChecks.requireAtLeast;
 
 import io.quorate.workload.bench.BenchSettings;
 import io.quorate.workload.load.LoadSettings;
+import io.quorate.workload.load.RemoteReader;
 import io.quorate.workload.load.WriteMix;
 import io.quorate.workload.table.TableChange;
+import io.quorate.workload.table.TableParameters;
 import io.quorate.workload.table.TableShape;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
 import picocli.CommandLine.Option;
 
 /** The options that describe the orders table and its load. The defaults are the main job's. */
@@ -40,13 +44,15 @@ final class TableLoadOptions {
     @Option(
             names = "--write-connections",
             paramLabel = "N",
-            description = "Default: 600 at the default rate, and scaled with it.")
+            description =
+                    "Default: 600 at the default rate on one machine, scaled with the rate and the round-trip time.")
     private int writeConnectionCount;
 
     @Option(
             names = "--read-connections",
             paramLabel = "N",
-            description = "Default: 175 at the default rate, and scaled with it.")
+            description =
+                    "Default: 175 at the default rate on one machine, scaled with the rate and the round-trip time.")
     private int readConnectionCount;
 
     @Option(
@@ -81,7 +87,17 @@ final class TableLoadOptions {
         shape = defaultShape;
     }
 
+    TableLoadOptions(int defaultRowCount) {
+        this();
+        rowCount = defaultRowCount;
+    }
+
     BenchSettings createSettings(WorkloadCommand command) {
+        return createSettings(command, Duration.ZERO, _ -> List.of());
+    }
+
+    BenchSettings createSettings(
+            WorkloadCommand command, Duration coolDown, Function<TableParameters, List<RemoteReader>> remoteReaders) {
         LoadSettings load = new LoadSettings(
                 requireAtLeast("--writes-per-second", writesPerSecond, 0),
                 requireAtLeast("--reads-per-second", readsPerSecond, 0),
@@ -97,7 +113,9 @@ final class TableLoadOptions {
                 command.seed,
                 load,
                 warmUp,
+                coolDown,
                 !skipsVerification,
+                remoteReaders,
                 command::logProgress);
     }
 }

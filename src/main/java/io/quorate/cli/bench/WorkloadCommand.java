@@ -87,14 +87,18 @@ abstract class WorkloadCommand extends ClusterCommand {
         return group;
     }
 
+    final GroupConfig selectGroup(@Nullable String groupName) {
+        return groupName == null
+                ? getCluster().groups().getFirst()
+                : getCluster().getGroup(groupName);
+    }
+
     /** Returns group {@code groupName} of {@code --cluster}, by default the first, or null without that option. */
     final @Nullable RunningGroup findRunningGroup(@Nullable String groupName, boolean throughRouter) {
         if (!hasClusterFile() && groupName == null) {
             return null;
         }
-        GroupConfig group = groupName == null
-                ? getCluster().groups().getFirst()
-                : getCluster().getGroup(groupName);
+        GroupConfig group = selectGroup(groupName);
         logProgress("using the running group %s of %s"
                 .formatted(group.name(), getCluster().file()));
         return new RunningGroup(getCluster(), group, getClient(), throughRouter);

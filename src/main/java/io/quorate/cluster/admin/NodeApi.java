@@ -66,6 +66,10 @@ public final class NodeApi {
     /** Messages below {@code minMessageBytes} still pass. An empty {@code peers} clears the fault. */
     public record BlockPeersRequest(List<String> peers, int minMessageBytes) {}
 
+    public static final Endpoint<LimitRetentionRequest, Empty> LIMIT_RETENTION =
+            Endpoint.ofCommand("fault/limit-retention", LimitRetentionRequest.class, Empty.class);
+
+    public record LimitRetentionRequest(long bytes) {}
     /** A {@code delayMillis} of 0 clears the delay. */
     public record DelayApplyRequest(long delayMillis) {}
 }

@@ -3,20 +3,25 @@ package io.quorate.workload.bench;
 import io.quorate.workload.Timing;
 import io.quorate.workload.client.GroupEndpoints;
 import io.quorate.workload.load.LoadSettings;
+import io.quorate.workload.load.RemoteReader;
 import io.quorate.workload.load.TableWorkload;
 import io.quorate.workload.load.Traffic;
 import io.quorate.workload.table.TableChange;
-import io.quorate.workload.table.TableModel;
+import io.quorate.workload.table.TableParameters;
 import io.quorate.workload.table.TableShape;
 import io.quorate.workload.table.TableVerifier;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * What every benchmark on the orders table shares.
  *
  * @param warmUp the time under load before anything is measured
+ * @param coolDown the time after a cut-over for which the limits still hold
  * @param verifiesTable false skips the final scan of the table, which makes the run not valid
+ * @param remoteReaders gives the other machines that send reads
  * @param log receives progress lines
  */
 public record BenchSettings(
@@ -26,21 +31,26 @@ public record BenchSettings(
         long seed,
         LoadSettings load,
         Duration warmUp,
+        Duration coolDown,
         boolean verifiesTable,
+        Function<TableParameters, List<RemoteReader>> remoteReaders,
         Consumer<String> log) {
     BenchSettings withSeed(long newSeed) {
-        return new BenchSettings(shape, change, rowCount, newSeed, load, warmUp, verifiesTable, log);
+        return new BenchSettings(
+                shape, change, rowCount, newSeed, load, warmUp, coolDown, verifiesTable, remoteReaders, log);
     }
 
     BenchSettings withLoad(LoadSettings newLoad) {
-        return new BenchSettings(shape, change, rowCount, seed, newLoad, warmUp, verifiesTable, log);
+        return new BenchSettings(
+                shape, change, rowCount, seed, newLoad, warmUp, coolDown, verifiesTable, remoteReaders, log);
     }
 
     TableWorkload loadTable(GroupEndpoints endpoints) {
         log.accept("%s: loading rows=%d seed=%d".formatted(endpoints.name(), rowCount, seed));
         long startNanos = Timing.getNanos();
-        TableWorkload workload =
-                TableWorkload.loadTable(endpoints, new TableModel(shape, change, rowCount, seed), load);
+        TableParameters table = new TableParameters(shape, change, rowCount, seed);
+        TableWorkload workload = TableWorkload.loadTable(endpoints, table.createModel(), load);
+        workload.setRemoteReaders(remoteReaders.apply(table));
         log.accept(
                 "%s: loaded in %.1f s".formatted(endpoints.name(), Timing.toSeconds(Timing.getNanos() - startNanos)));
         return workload;
@@ -60,7 +70,18 @@ public record BenchSettings(
         traffic.waitForBacklog();
     }
 
+    /** Returns the settings of one of several consecutive changes. */
     BenchSettings withChange(TableChange newChange, boolean newVerifiesTable) {
-        return new BenchSettings(shape, newChange, rowCount, seed, load, warmUp, newVerifiesTable, log);
+        return new BenchSettings(
+                shape,
+                newChange,
+                rowCount,
+                seed,
+                load,
+                warmUp,
+                Duration.ofSeconds(3),
+                newVerifiesTable,
+                remoteReaders,
+                log);
     }
 }

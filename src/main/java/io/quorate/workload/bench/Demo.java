@@ -100,7 +100,9 @@ public final class Demo {
                 seed,
                 load,
                 Duration.ofSeconds(8),
+                Duration.ZERO,
                 true,
+                _ -> List.of(),
                 log);
     }
 

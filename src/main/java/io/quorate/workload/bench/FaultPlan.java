@@ -1,15 +1,51 @@
 package io.quorate.workload.bench;
 
-import java.time.Duration;
+import io.quorate.workload.Check;
+import io.quorate.workload.Tasks;
+import io.quorate.workload.group.TargetGroup;
+import io.quorate.workload.load.GroupMonitor;
+import io.quorate.workload.load.NodeObservation;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The faults of one migration run. */
-sealed interface FaultPlan {
+interface FaultPlan {
+    /** What a plan acts on. {@code replicas} are those at the start, in random order. */
+    record Target(TargetGroup group, GroupMonitor monitor, ObservedFaults faults, List<NodeObservation> replicas) {}
+
+    /** Injects the faults that are in force from before the warm-up. */
+    default void injectInitialFaults(Target target) {}
+
+    /** Returns whether it has submitted the migration itself. Otherwise a SQL client does. */
+    default boolean submitMigration(Target target) {
+        return false;
+    }
+
+    /** Starts the faults of the migration, which was submitted just now. None may begin once it has ended. */
+    default void scheduleFaults(Target target, Tasks tasks, BooleanSupplier hasEnded) {}
+
+    default boolean killsPrimary() {
+        return false;
+    }
+
+    /** Returns the conditions that this plan adds to a valid run. */
+    default List<Check> listChecks() {
+        return List.of();
+    }
+
     record None() implements FaultPlan {}
 
-    record DeadReplica() implements FaultPlan {}
+    record DeadReplica() implements FaultPlan {
+        @Override
+        public void injectInitialFaults(Target target) {
+            target.faults().killNode(target.replicas().getFirst(), "replica");
+        }
+    }
 
-    record LaggingReplica() implements FaultPlan {}
-
-    /** The main job's faults, at fractions of the duration {@code t0} of the run without faults. */
-    record MainJobFaults(Duration t0) implements FaultPlan {}
+    record LaggingReplica() implements FaultPlan {
+        @Override
+        public void injectInitialFaults(Target target) {
+            target.faults().delayApply(target.replicas().getFirst(), MigrationRun.APPLY_DELAY);
+        }
+    }
 }

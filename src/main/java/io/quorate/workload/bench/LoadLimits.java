@@ -15,11 +15,12 @@ final class LoadLimits {
     private static final double MIN_COMPLETED_PERCENT = 99;
     private static final double MAX_P99_MILLIS = 25;
     private static final double MAX_APPLY_LAG_MILLIS = 1000;
+    private static final double MAX_SEND_DELAY_MILLIS = 5;
 
     private LoadLimits() {}
 
     /** Requests scheduled in {@code excluded} are left out of the throughput and latency limits. */
-    static List<Check> checkLoad(Traffic traffic, GroupMonitor monitor, TimeRange range, TimeRange excluded) {
+    static List<Check> checkLoad(Traffic traffic, GroupMonitor monitor, TimeRange range, TimeRange... excluded) {
         double completedPercent = Math.min(
                 traffic.writes().summarize(range, excluded).getCompletedPercent(),
                 traffic.reads().summarize(range, excluded).getCompletedPercent());
@@ -34,7 +35,17 @@ final class LoadLimits {
                 Check.requireAtMost("apply_lag_p99_ms", monitor.computeApplyLagP99Millis(range), MAX_APPLY_LAG_MILLIS));
     }
 
-    private static double findWorstP99Millis(RequestSchedule schedule, TimeRange range, TimeRange excluded) {
+    /** A run in which this check fails is void, because it has measured the load generator. */
+    static Check checkGenerator(Traffic traffic, TimeRange range, TimeRange... excluded) {
+        return Check.requireAtMost(
+                "generator_send_delay_p99_ms",
+                Math.max(
+                        traffic.writes().computeSendDelayP99Millis(range, excluded),
+                        traffic.reads().computeSendDelayP99Millis(range, excluded)),
+                MAX_SEND_DELAY_MILLIS);
+    }
+
+    private static double findWorstP99Millis(RequestSchedule schedule, TimeRange range, TimeRange... excluded) {
         return range.listWindows(WINDOW, WINDOW_STEP).parallelStream()
                 .mapToDouble(window -> schedule.summarize(window, excluded).p99Ms())
                 .max()

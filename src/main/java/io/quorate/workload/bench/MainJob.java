@@ -28,7 +28,7 @@ public final class MainJob {
                             withFaults.formatText(),
                             rowsPerSecond,
                             timeWithFaultsOverT0,
-                            valid ? "valid" : "NOT VALID");
+                            MigrationResult.formatVerdict(valid, withoutFaults.isVoid() || withFaults.isVoid()));
         }
     }
 
@@ -53,6 +53,6 @@ public final class MainJob {
 
     /** Runs only the second half of the job, with a known {@code t0}. */
     public static MigrationResult runWithFaults(Supplier<TargetGroup> groups, BenchSettings settings, Duration t0) {
-        return MigrationRun.runWithFaults(groups, settings, new FaultPlan.MainJobFaults(t0));
+        return MigrationRun.runWithFaults(groups, settings, new MainJobFaults(t0));
     }
 }

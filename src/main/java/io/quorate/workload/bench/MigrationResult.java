@@ -1,5 +1,6 @@
 package io.quorate.workload.bench;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.quorate.workload.Check;
 import io.quorate.workload.Report;
 import io.quorate.workload.load.LatencySummary;
@@ -9,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One migration under load.
  *
+ * @param isVoid whether the load generator fell behind, or the primary was not killed in time
  * @param seconds from submission until a majority served the new layout and indexes
  * @param failoverGapMs the longest gap in acknowledged writes after the primary was killed, if it was
  * @param promotions the increase of the epoch; null for a server without the admin API
  */
 public record MigrationResult(
         boolean valid,
+        @JsonProperty("void") boolean isVoid,
         int rows,
         long seed,
         double seconds,
@@ -27,21 +30,27 @@ public record MigrationResult(
         @Nullable Long promotions,
         List<Check> checks,
         Correctness correctness,
+        List<UsageSampler.Summary> nodes,
         List<Event> events,
         List<TimelinePoint> timeline)
         implements Report {
     /** A fault or a node's switch to the new layout, {@code seconds} after the submission. */
     public record Event(double seconds, String description) {}
 
+    static String formatVerdict(boolean valid, boolean isVoid) {
+        return valid ? "valid" : isVoid ? "VOID" : "NOT VALID";
+    }
+
     @Override
     public String formatText() {
         StringBuilder text = new StringBuilder()
                 .append("%d rows in %.3f s: %d rows/s, %s%n"
-                        .formatted(rows, seconds, rowsPerSecond, valid ? "valid" : "NOT VALID"))
+                        .formatted(rows, seconds, rowsPerSecond, formatVerdict(valid, isVoid)))
                 .append("  writes before: %s%n  writes during: %s%n"
                         .formatted(writesBefore.formatText(), writesDuring.formatText()))
                 .append("  reads before:  %s%n  reads during:  %s%n"
                         .formatted(readsBefore.formatText(), readsDuring.formatText()));
+        nodes.forEach(node -> text.append("  %s%n".formatted(node.formatText())));
         events.forEach(event -> text.append("  %8.3f s  %s%n".formatted(event.seconds(), event.description())));
         if (failoverGapMs != null) {
             text.append("  write gap at failover: %.1f ms%n".formatted(failoverGapMs));

@@ -33,11 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class MigrationRun {
     static final Duration APPLY_DELAY = Duration.ofSeconds(2);
 
-    private static final Duration TIME_AFTER_MIGRATION = Duration.ofSeconds(3);
-    private static final Duration FAILOVER_EXCLUSION = Duration.ofSeconds(2);
-    private static final Duration PRIMARY_RESTART_DELAY = Duration.ofSeconds(2);
     private static final Duration CUT_OVER_RADIUS = Duration.ofMillis(500);
     private static final Duration CUT_OVER_RADIUS_NEAR_FAILOVER = Duration.ofMillis(50);
+    private static final Duration MAX_FAILOVER_GAP = Duration.ofMinutes(1);
     private static final Duration MIGRATION_TIMEOUT = Duration.ofHours(6);
     private static final double MAX_WRITE_P99_RATIO = 1.5;
     private static final double MAX_CUT_OVER_GAP_MILLIS = 25;
@@ -48,7 +46,7 @@ public final class MigrationRun {
     private final TableWorkload workload;
     private final GroupMonitor monitor;
     private final ObservedFaults faults;
-    private volatile TimeRange excluded = TimeRange.EMPTY;
+    private final UsageSampler usage;
     private volatile long statementEndNanos = Timing.NEVER;
     private volatile @Nullable String migrationFailure;
 
@@ -59,6 +57,7 @@ public final class MigrationRun {
         this.workload = workload;
         this.monitor = workload.getMonitor();
         this.faults = new ObservedFaults(group, settings.log());
+        this.usage = new UsageSampler(group);
     }
 
     public static MigrationResult runWithoutFaults(Supplier<TargetGroup> groups, BenchSettings settings) {
@@ -83,21 +82,23 @@ public final class MigrationRun {
         List<NodeObservation> replicas = new ArrayList<>(monitor.getNodes());
         replicas.remove(monitor.waitForPrimary());
         Collections.shuffle(replicas, new SplittableRandom(settings.seed()));
+        FaultPlan.Target target = new FaultPlan.Target(group, monitor, faults, replicas);
         TimeRange migration;
         Traffic traffic = workload.startTraffic(settings.load());
         try (traffic;
                 Tasks tasks = new Tasks()) {
-            injectInitialFaults(replicas);
+            plan.injectInitialFaults(target);
+            usage.startSampling(tasks);
             settings.waitForWarmUp(traffic);
             afterWarmUp.run();
             Timing.sleep(getBaselineLength());
             long submitNanos = Timing.getNanos();
-            tasks.start("alter-table", this::executeAlterTable);
+            if (!plan.submitMigration(target)) {
+                tasks.start("alter-table", this::executeAlterTable);
+            }
             tasks.start(
                     "progress", () -> ProgressLog.logProgress(group, traffic, settings.log(), tasks, this::detectEnd));
-            if (plan instanceof FaultPlan.MainJobFaults(Duration t0)) {
-                scheduleMainJobFaults(tasks, TimeRange.startAt(submitNanos, t0), replicas);
-            }
+            plan.scheduleFaults(target, tasks, () -> getEndNanos() != Timing.NEVER);
             migration = new TimeRange(submitNanos, waitForMigration());
             traffic.waitForReplies(getMeasuredRange(migration));
         }
@@ -113,40 +114,7 @@ public final class MigrationRun {
     private TimeRange getMeasuredRange(TimeRange migration) {
         return new TimeRange(
                 migration.startNanos() - getBaselineLength().toNanos(),
-                migration.endNanos() + TIME_AFTER_MIGRATION.toNanos());
-    }
-
-    private void injectInitialFaults(List<NodeObservation> replicas) {
-        switch (plan) {
-            case FaultPlan.None _ -> {}
-            case FaultPlan.DeadReplica _ -> faults.killNode(replicas.getFirst(), "replica");
-            case FaultPlan.LaggingReplica _, FaultPlan.MainJobFaults _ ->
-                faults.delayApply(replicas.getFirst(), APPLY_DELAY);
-        }
-    }
-
-    private void scheduleMainJobFaults(Tasks tasks, TimeRange t0, List<NodeObservation> replicas) {
-        scheduleFault(tasks, t0, 0.2, () -> {
-            faults.killNode(replicas.getLast(), "replica");
-            faults.restartNode(replicas.getLast());
-        });
-        scheduleFault(tasks, t0, 0.5, () -> faults.killNode(replicas.getFirst(), "lagging replica"));
-        scheduleFault(tasks, t0, 0.7, () -> {
-            NodeObservation primary = monitor.waitForPrimary();
-            excluded = TimeRange.startAt(Timing.getNanos(), FAILOVER_EXCLUSION);
-            faults.killNode(primary, "primary");
-            Timing.sleepUntil(excluded.startNanos() + PRIMARY_RESTART_DELAY.toNanos());
-            faults.restartNode(primary);
-        });
-    }
-
-    private void scheduleFault(Tasks tasks, TimeRange t0, double fraction, Runnable fault) {
-        tasks.start("fault-at-" + fraction, () -> {
-            Timing.sleepUntil(t0.startNanos() + (long) (fraction * t0.getLengthNanos()));
-            if (getEndNanos() == Timing.NEVER) {
-                fault.run();
-            }
-        });
+                migration.endNanos() + settings.coolDown().toNanos());
     }
 
     private void executeAlterTable() {
@@ -191,6 +159,7 @@ public final class MigrationRun {
     private MigrationResult createResult(Traffic traffic, TimeRange migration, @Nullable Long promotions) {
         TimeRange measured = getMeasuredRange(migration);
         TimeRange baseline = new TimeRange(measured.startNanos(), migration.startNanos());
+        TimeRange[] excluded = faults.listFailovers();
         LatencySummary writesBefore = traffic.writes().summarize(baseline);
         LatencySummary writesDuring = traffic.writes().summarize(migration, excluded);
 
@@ -201,16 +170,24 @@ public final class MigrationRun {
             limits.add(Check.requireAtMost(
                     "cut_over_write_gap_ms", computeCutOverGapMillis(traffic), MAX_CUT_OVER_GAP_MILLIS));
         }
-        if (plan instanceof FaultPlan.MainJobFaults) {
-            limits.add(Check.requireAtLeast(
-                    "primary_kills_during_migration", migration.contains(excluded.startNanos()) ? 1 : 0, 1));
+        limits.add(
+                Check.requireAtMost("running_nodes_without_new_layout", countUnmigratedNodes(measured.endNanos()), 0));
+        limits.addAll(plan.listChecks());
+        List<Check> preconditions = new ArrayList<>(List.of(LoadLimits.checkGenerator(traffic, measured, excluded)));
+        if (plan.killsPrimary()) {
+            long killCount = Stream.of(excluded)
+                    .filter(failover -> migration.contains(failover.startNanos()))
+                    .count();
+            preconditions.add(Check.requireAtLeast("primary_kills_during_migration", (double) killCount, 1));
         } else if (promotions != null) {
             limits.add(Check.requireAtMost("promotions", promotions.doubleValue(), 0));
         }
+        limits.addAll(preconditions);
         Correctness correctness = settings.verifyWorkload(workload, true);
         List<Check> checks = correctness.listChecks(limits);
         return new MigrationResult(
                 Check.areAllPassed(checks),
+                !Check.areAllPassed(preconditions),
                 settings.rowCount(),
                 settings.seed(),
                 Timing.toSeconds(migration.getLengthNanos()),
@@ -219,22 +196,37 @@ public final class MigrationRun {
                 writesDuring,
                 traffic.reads().summarize(baseline),
                 traffic.reads().summarize(migration, excluded),
-                excluded.equals(TimeRange.EMPTY)
+                excluded.length == 0
                         ? null
-                        : traffic.writes()
-                                .findLongestGapMillis(new TimeRange(excluded.startNanos(), measured.endNanos())),
+                        : Stream.of(excluded)
+                                .mapToDouble(failover -> traffic.writes()
+                                        .findLongestGapMillis(new TimeRange(
+                                                failover.startNanos(),
+                                                Math.min(
+                                                        measured.endNanos(),
+                                                        failover.startNanos() + MAX_FAILOVER_GAP.toNanos()))))
+                                .max()
+                                .orElseThrow(),
                 promotions,
                 checks,
                 correctness,
+                usage.summarize(baseline, migration),
                 listEvents(migration.startNanos()),
                 TimelinePoint.computeTimeline(traffic, monitor, measured, migration.startNanos()));
+    }
+
+    private int countUnmigratedNodes(long deadlineNanos) {
+        return (int) monitor.getNodes().stream()
+                .filter(node ->
+                        monitor.isChangeObservable() && !node.isFaulted() && node.getMigratedNanos() > deadlineNanos)
+                .count();
     }
 
     /** The cut-over's gap always counts. The range is narrower where it would include the gap of the failover. */
     private double computeCutOverGapMillis(Traffic traffic) {
         long cutOverNanos = Math.min(monitor.getCutOverNanos(), statementEndNanos);
         TimeRange range = TimeRange.centerAt(cutOverNanos, CUT_OVER_RADIUS);
-        boolean isNearFailover = excluded.contains(range.startNanos()) || excluded.contains(range.endNanos());
+        boolean isNearFailover = Stream.of(faults.listFailovers()).anyMatch(range::overlaps);
         return traffic.writes()
                 .findLongestGapMillis(
                         isNearFailover ? TimeRange.centerAt(cutOverNanos, CUT_OVER_RADIUS_NEAR_FAILOVER) : range);

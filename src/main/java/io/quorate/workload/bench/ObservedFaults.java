@@ -1,5 +1,6 @@
 package io.quorate.workload.bench;
 
+import io.quorate.workload.TimeRange;
 import io.quorate.workload.Timing;
 import io.quorate.workload.group.TargetGroup;
 import io.quorate.workload.load.NodeObservation;
@@ -13,6 +14,9 @@ final class ObservedFaults {
     /** An injected fault or its end. */
     record Event(long nanos, String description) {}
 
+    private static final Duration FAILOVER_EXCLUSION = Duration.ofSeconds(2);
+
+    private final List<TimeRange> failovers = new CopyOnWriteArrayList<>();
     private final TargetGroup group;
     private final Consumer<String> log;
     private final List<Event> events = new CopyOnWriteArrayList<>();
@@ -27,11 +31,21 @@ final class ObservedFaults {
     }
 
     void killNode(NodeObservation node, String role) {
-        beginFault("kill " + role, node, group.getFaultInjector()::killNode);
+        beginFault("kill " + role, node, group.getNodeControl()::killNode);
+    }
+
+    void killPrimary(NodeObservation primary) {
+        failovers.add(TimeRange.startAt(Timing.getNanos(), FAILOVER_EXCLUSION));
+        killNode(primary, "primary");
+    }
+
+    /** Returns the time after each {@link #killPrimary} that is left out of the latency and throughput limits. */
+    TimeRange[] listFailovers() {
+        return failovers.toArray(TimeRange[]::new);
     }
 
     void restartNode(NodeObservation node) {
-        endFault("restart", node, group.getFaultInjector()::startNode);
+        endFault("restart", node, group.getNodeControl()::startNode);
     }
 
     void delayApply(NodeObservation node, Duration delay) {

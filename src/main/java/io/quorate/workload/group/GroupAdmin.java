@@ -76,6 +76,11 @@ public record GroupAdmin(ClusterClient client, GroupConfig config) {
         callNode(nodeId, NodeApi.DELAY_APPLY, new NodeApi.DelayApplyRequest(delay.toMillis()));
     }
 
+    /** Overrides the size of the log that the node keeps for absent members; 0 restores its budget. */
+    public void limitRetention(String nodeId, long bytes) {
+        callNode(nodeId, NodeApi.LIMIT_RETENTION, new NodeApi.LimitRetentionRequest(bytes));
+    }
+
     /** Makes the node reset its connections from routers, and returns their number. */
     public int resetRouterConnections(String nodeId) {
         return client.getAdminClient()

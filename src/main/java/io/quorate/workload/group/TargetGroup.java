@@ -7,7 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /** What a workload runs against: a temporary group, a group of a running cluster, or servers known only by address. */
-public sealed interface TargetGroup extends AutoCloseable permits TargetGroup.Servers, RunningGroup, TemporaryGroup {
+public sealed interface TargetGroup extends AutoCloseable
+        permits TargetGroup.Servers, RunningGroup, SupervisedGroup, TemporaryGroup {
     /** Servers that are addressed over SQL only, such as a MySQL primary and its replicas. */
     record Servers(GroupEndpoints endpoints) implements TargetGroup {
         @Override
@@ -29,6 +30,17 @@ public sealed interface TargetGroup extends AutoCloseable permits TargetGroup.Se
         return findAdmin()
                 .orElseThrow(
                         () -> OperationException.ofInvalidInput("this benchmark needs the admin API; omit --servers"));
+    }
+
+    default Optional<NodeControl> findNodeControl() {
+        return Optional.empty();
+    }
+
+    default NodeControl getNodeControl() {
+        return findNodeControl()
+                .orElseThrow(
+                        () -> OperationException.ofInvalidInput(
+                                "nodes are killed only in a temporary or supervised group; omit --cluster and --servers, or pass --supervised"));
     }
 
     default FaultInjector getFaultInjector() {

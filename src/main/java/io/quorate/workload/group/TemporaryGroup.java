@@ -103,6 +103,11 @@ public final class TemporaryGroup implements TargetGroup {
     }
 
     @Override
+    public Optional<NodeControl> findNodeControl() {
+        return Optional.of(new LocalNodeControl(cluster, faultInjector));
+    }
+
+    @Override
     public FaultInjector getFaultInjector() {
         return faultInjector;
     }

@@ -15,7 +15,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Probes every node over SQL for its role, its apply lag and its layout, and routes the load. Thread-safe. */
@@ -30,25 +32,35 @@ public final class GroupMonitor implements AutoCloseable {
     private final Heartbeat heartbeat;
     private final Queue<SqlSession> primarySessions = new ConcurrentLinkedQueue<>();
     private final Queue<SqlSession> readSessions = new ConcurrentLinkedQueue<>();
+    private final Map<NodeObservation, Long> minProbeNanos = new ConcurrentHashMap<>();
     private final PrimaryLocator locator;
     private final Tasks tasks = new Tasks();
 
-    GroupMonitor(GroupEndpoints endpoints, TableModel model, Duration probeInterval) {
-        SqlEndpoint primary = PrimaryLocator.findPrimary(endpoints.nodes());
+    GroupMonitor(GroupEndpoints endpoints, TableModel model, ProbeSettings probes, Duration probeInterval) {
         this.nodes = endpoints.nodes().stream().map(NodeObservation::new).toList();
         this.model = model;
-        this.classifier = LayoutClassifier.create(primary, model);
+        this.classifier = new LayoutClassifier(probes.sourceSignature(), probes.targetSignature());
         this.newIndexQueries = model.getTargetLayout().indexes().stream()
                 .filter(index -> !model.getSourceLayout().indexes().contains(index))
                 .map(index -> model.getTargetLayout().formatIndexScan(index) + " LIMIT 1")
                 .toList();
-        this.heartbeat = new Heartbeat(primary);
+        this.heartbeat = new Heartbeat(probes.heartbeatRowId());
         this.locator = new PrimaryLocator(
                 endpoints.nodes(),
                 probeInterval,
                 promoted -> primarySessions.forEach(session -> session.abortUnless(promoted)));
-        tasks.start("heartbeat", () -> writeHeartbeats(probeInterval));
         nodes.forEach(node -> tasks.start("probe-" + node.getEndpoint(), () -> probeNode(node, probeInterval)));
+    }
+
+    /** One monitor of a run writes the heartbeat. */
+    void startHeartbeats(Duration interval) {
+        tasks.start("heartbeat", () -> writeHeartbeats(interval));
+    }
+
+    /** Returns the shortest time that a probe has taken on the most distant node that has answered one. */
+    Duration getRoundTripTime() {
+        return Duration.ofNanos(
+                minProbeNanos.values().stream().mapToLong(Long::longValue).max().orElse(0));
     }
 
     public List<NodeObservation> getNodes() {
@@ -175,6 +187,7 @@ public final class GroupMonitor implements AutoCloseable {
                 try {
                     long queryNanos = Timing.getNanos();
                     long value = heartbeat.readValue(session, node.getEndpoint());
+                    minProbeNanos.merge(node, Timing.getNanos() - queryNanos, Math::min);
                     // The layout is probed first, so that it is up to date for whoever waits for the heartbeat.
                     probeLayout(session, node);
                     node.recordHeartbeat(value);

@@ -9,8 +9,6 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.HdrHistogram.Histogram;
@@ -23,20 +21,26 @@ final class Heartbeat {
     private static final String TABLE = TableLayout.DATABASE + ".heartbeat";
     private static final String UPDATE = "UPDATE " + TABLE + " SET counter = ? WHERE id = ? AND counter < ?";
 
-    private record LagSample(long nanos, long lagNanos) {}
-
     /** New in each run, so that the row of an earlier run cannot make a lagging replica appear current. */
-    private final int rowId = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    private final int rowId;
 
-    private final String query = "SELECT counter FROM " + TABLE + " WHERE id = " + rowId;
+    private final String query;
     private final NavigableMap<Long, Long> acknowledgementNanos = new ConcurrentSkipListMap<>();
-    private final Queue<LagSample> samples = new ConcurrentLinkedQueue<>();
+    private final NavigableMap<Long, Long> lagByQueryNanos = new ConcurrentSkipListMap<>();
 
-    Heartbeat(SqlEndpoint primary) {
+    Heartbeat(int rowId) {
+        this.rowId = rowId;
+        query = "SELECT counter FROM " + TABLE + " WHERE id = " + rowId;
+    }
+
+    /** Creates the table with one row, and returns the id of that row. */
+    static int createTable(SqlEndpoint primary) {
+        int rowId = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
         primary.executeStatements(
                 "DROP TABLE IF EXISTS " + TABLE,
                 "CREATE TABLE " + TABLE + " (id INT NOT NULL PRIMARY KEY, counter BIGINT NOT NULL)",
                 "INSERT INTO " + TABLE + " (id, counter) VALUES (" + rowId + ", 0)");
+        return rowId;
     }
 
     /** Writes the current timestamp as the value. */
@@ -59,15 +63,13 @@ final class Heartbeat {
     /** Records that a replica showed {@code value} to a query sent at {@code queryNanos}. */
     void recordLag(long value, long queryNanos) {
         Map.Entry<Long, Long> oldestMissing = acknowledgementNanos.higherEntry(value);
-        samples.add(new LagSample(
-                queryNanos, oldestMissing == null ? 0 : Math.max(0, queryNanos - oldestMissing.getValue())));
+        lagByQueryNanos.merge(
+                queryNanos, oldestMissing == null ? 0 : Math.max(0, queryNanos - oldestMissing.getValue()), Math::max);
     }
 
     double computeLagP99Millis(TimeRange range) {
         Histogram lags = new Histogram(3);
-        samples.stream()
-                .filter(sample -> range.contains(sample.nanos()))
-                .forEach(sample -> lags.recordValue(sample.lagNanos()));
+        lagByQueryNanos.subMap(range.startNanos(), range.endNanos()).values().forEach(lags::recordValue);
         return Timing.toMillis(lags.getValueAtPercentile(99));
     }
 }

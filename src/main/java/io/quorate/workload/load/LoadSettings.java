@@ -29,6 +29,9 @@ public record LoadSettings(
     /** The same at 3.5 ms. */
     private static final int PEAK_READ_CONNECTION_COUNT = 175;
 
+    private static final int ROUND_TRIPS_IN_FLIGHT = 5;
+    private static final Duration LOOPBACK_ROUND_TRIP_TIME = Duration.ofNanos(500_000);
+    private static final Duration MAX_ROUND_TRIP_TIME = Duration.ofMillis(5);
     private static final int MIN_CONNECTION_COUNT = 5;
     private static final int MAX_CONNECTION_COUNT = 1000;
 
@@ -50,6 +53,21 @@ public record LoadSettings(
                 Math.ceilDiv(readsPerSecond, divisor),
                 Math.ceilDiv(countWriters(), divisor),
                 Math.ceilDiv(countReaders(), divisor),
+                writeMix,
+                writesPerTransaction,
+                textProtocol);
+    }
+
+    /** Returns this load with more connections, where none are configured, for requests that cross a network. */
+    LoadSettings sizeConnections(Duration roundTripTime) {
+        double seconds = ROUND_TRIPS_IN_FLIGHT
+                * Math.clamp(roundTripTime.minus(LOOPBACK_ROUND_TRIP_TIME).toNanos(), 0, MAX_ROUND_TRIP_TIME.toNanos())
+                / 1e9;
+        return new LoadSettings(
+                writesPerSecond,
+                readsPerSecond,
+                countWriters() + (writeConnectionCount > 0 ? 0 : (int) (writesPerSecond * seconds)),
+                countReaders() + (readConnectionCount > 0 ? 0 : (int) (readsPerSecond * seconds)),
                 writeMix,
                 writesPerTransaction,
                 textProtocol);

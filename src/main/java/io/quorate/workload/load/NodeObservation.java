@@ -19,6 +19,7 @@ public final class NodeObservation {
     private final AtomicLong targetLayoutNanos = new AtomicLong(Timing.NEVER);
     private volatile long migratedNanos = Timing.NEVER;
     private volatile long heartbeat = -1;
+    private volatile long recoveredNanos;
     private volatile boolean serving;
     private volatile boolean probeTimedOut;
     private volatile boolean applyDelayed;
@@ -54,11 +55,15 @@ public final class NodeObservation {
         return serving;
     }
 
-    boolean isHealthy() {
+    public boolean isHealthy() {
         return health.get() == Health.HEALTHY;
     }
 
-    boolean isFaulted() {
+    boolean isHealthySince(long nanos) {
+        return isHealthy() && recoveredNanos <= nanos;
+    }
+
+    public boolean isFaulted() {
         return health.get() == Health.FAULTED;
     }
 
@@ -88,7 +93,10 @@ public final class NodeObservation {
         heartbeat = value;
         serving = true;
         probeTimedOut = false;
-        health.compareAndSet(Health.RECOVERING, Health.HEALTHY);
+        if (health.get() == Health.RECOVERING) {
+            recoveredNanos = Timing.getNanos();
+            health.compareAndSet(Health.RECOVERING, Health.HEALTHY);
+        }
     }
 
     void recordProbeTimeout() {

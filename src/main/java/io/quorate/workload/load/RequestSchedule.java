@@ -16,30 +16,39 @@ import org.HdrHistogram.Histogram;
  */
 public final class RequestSchedule {
     private static final long FAILURE_LATENCY_NANOS = Duration.ofHours(1).toNanos();
+    private static final int SEND_DELAY_SAMPLING_INTERVAL = 64;
 
-    private final long startNanos = Timing.getNanos();
+    private final long startNanos;
     private final double requestsPerNano;
     private final AtomicLong nextRequest = new AtomicLong();
     private final AtomicLong maxLatencyNanos = new AtomicLong();
     private final PagedLongArray completionNanos = new PagedLongArray();
 
+    /** The time by which a request was sent late although a connection was waiting for it, for one request in 64. */
+    private final PagedLongArray sampledSendDelayNanos = new PagedLongArray();
+
+    private final int clientCount;
+
     RequestSchedule(double requestsPerSecond) {
+        this(requestsPerSecond, Timing.getNanos(), 1);
+    }
+
+    /** This process sends the requests whose numbers are multiples of {@code clientCount}. */
+    RequestSchedule(double requestsPerSecond, long startNanos, int clientCount) {
+        this.startNanos = startNanos;
+        this.clientCount = clientCount;
         this.requestsPerNano = requestsPerSecond / 1e9;
     }
 
-    /** Summarizes the requests scheduled in {@code range}. */
-    public LatencySummary summarize(TimeRange range) {
-        return summarize(range, TimeRange.EMPTY);
-    }
-
     /** Summarizes the requests scheduled in {@code range} but not in {@code excluded}. */
-    public LatencySummary summarize(TimeRange range, TimeRange excluded) {
+    public LatencySummary summarize(TimeRange range, TimeRange... excluded) {
+        TimeRange[] overlapping = Stream.of(excluded).filter(range::overlaps).toArray(TimeRange[]::new);
         Histogram latencies = new Histogram(FAILURE_LATENCY_NANOS, 3);
         long completedCount = 0;
         int end = countRequestsBefore(range.endNanos());
         for (int request = countRequestsBefore(range.startNanos()); request < end; request++) {
             long scheduled = getScheduledNanos(request);
-            if (!excluded.contains(scheduled)) {
+            if (!TimeRange.isInAny(scheduled, overlapping)) {
                 long completed = completionNanos.get(request);
                 latencies.recordValue(
                         completed == 0
@@ -55,6 +64,18 @@ public final class RequestSchedule {
                 Timing.toMillis(latencies.getValueAtPercentile(99)),
                 Timing.toMillis(latencies.getValueAtPercentile(99.9)),
                 Timing.toMillis(latencies.getMaxValue()));
+    }
+
+    /** Returns the delay that the load generator itself added to the requests scheduled in {@code range}. */
+    public double computeSendDelayP99Millis(TimeRange range, TimeRange... excluded) {
+        Histogram delays = new Histogram(3);
+        IntStream.range(
+                        countRequestsBefore(range.startNanos()) / SEND_DELAY_SAMPLING_INTERVAL,
+                        countRequestsBefore(range.endNanos()) / SEND_DELAY_SAMPLING_INTERVAL)
+                .filter(sample ->
+                        !TimeRange.isInAny(getScheduledNanos(sample * SEND_DELAY_SAMPLING_INTERVAL), excluded))
+                .forEach(sample -> delays.recordValue(sampledSendDelayNanos.get(sample)));
+        return Timing.toMillis(delays.getValueAtPercentile(99));
     }
 
     /** Returns the completion times in {@code range}, unordered. */
@@ -87,9 +108,27 @@ public final class RequestSchedule {
 
     /** Claims the next request, waits until it is due, and returns its number. */
     int waitForNextRequest() {
-        int request = Math.toIntExact(nextRequest.getAndIncrement());
-        Timing.sleepUntil(getScheduledNanos(request));
+        int request = Math.toIntExact(nextRequest.getAndAdd(clientCount));
+        long scheduledNanos = getScheduledNanos(request);
+        if (Timing.getNanos() < scheduledNanos) {
+            Timing.sleepUntil(scheduledNanos);
+            if (request % SEND_DELAY_SAMPLING_INTERVAL == 0) {
+                recordSendDelay(request, Timing.getNanos() - scheduledNanos);
+            }
+        }
         return request;
+    }
+
+    void recordSendDelay(int request, long delayNanos) {
+        sampledSendDelayNanos.updateAndGet(
+                request / SEND_DELAY_SAMPLING_INTERVAL, previous -> Math.max(previous, delayNanos));
+    }
+
+    /** Returns 0 for a request that was not sampled. */
+    long getSendDelayNanos(int request) {
+        return request % SEND_DELAY_SAMPLING_INTERVAL == 0
+                ? sampledSendDelayNanos.get(request / SEND_DELAY_SAMPLING_INTERVAL)
+                : 0;
     }
 
     void recordCompletion(int request, long nanos) {

@@ -3,6 +3,7 @@ package io.quorate.workload.load;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -27,6 +28,8 @@ final class RowChooser {
 
     private final Queue<Integer> spareRows = new ArrayBlockingQueue<>(MAX_SPARE_ROW_COUNT);
 
+    private volatile BiConsumer<Integer, Integer> replacementListener = (_, _) -> {};
+
     RowChooser(int slotCount, long seed) {
         this.slotCount = slotCount;
         this.slotOffset = Math.floorMod(seed, slotCount);
@@ -45,7 +48,18 @@ final class RowChooser {
     int chooseRowToDelete(RandomGenerator random) {
         int slot = random.nextInt(slotCount);
         Integer spareRow = spareRows.poll();
-        return Math.max(slot, spareRow == null ? replacementRows.get(slot) : replacementRows.getAndSet(slot, spareRow));
+        return Math.max(slot, spareRow == null ? replacementRows.get(slot) : replaceRow(slot, spareRow));
+    }
+
+    /** Gives {@code slot} to the inserted {@code row}, and returns the inserted row that it had, or 0. */
+    int replaceRow(int slot, int row) {
+        replacementListener.accept(slot, row);
+        return replacementRows.getAndSet(slot, row);
+    }
+
+    /** {@code listener} receives the slot and the row of each replacement. */
+    void setReplacementListener(BiConsumer<Integer, Integer> listener) {
+        replacementListener = listener;
     }
 
     /** Offers a row whose insert was acknowledged as the replacement of a deleted one. */

@@ -17,6 +17,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class TableReader {
     private final GroupMonitor monitor;
     private final GroupEndpoints.@Nullable Router router;
     private final LoadFindings findings;
+    private final Consumer<ReadAnomaly> anomalies;
     private final int readerIndex;
     private final String pointRead;
     private final List<ColumnModel> keyColumns;
@@ -48,6 +51,7 @@ final class TableReader {
             GroupMonitor monitor,
             GroupEndpoints.@Nullable Router router,
             LoadFindings findings,
+            Consumer<ReadAnomaly> anomalies,
             int readerIndex) {
         TableLayout layout = model.getSourceLayout();
         this.model = model;
@@ -55,6 +59,7 @@ final class TableReader {
         this.router = router;
         this.session = monitor.createReadSession();
         this.findings = findings;
+        this.anomalies = anomalies;
         this.readerIndex = readerIndex;
         this.pointRead = layout.formatPointRead();
         this.keyColumns = layout.getKeyColumns();
@@ -63,7 +68,12 @@ final class TableReader {
         this.targetChecker = new RowChecker(model, model.getTargetLayout());
     }
 
-    void sendReads(RequestSchedule schedule, RowChooser chooser, RandomGenerator random, Tasks tasks) {
+    void sendReads(
+            RequestSchedule schedule,
+            RowChooser chooser,
+            RandomGenerator random,
+            Tasks tasks,
+            IntConsumer completionListener) {
         try (session) {
             while (tasks.isRunning()) {
                 int request = schedule.waitForNextRequest();
@@ -72,7 +82,7 @@ final class TableReader {
                 while (!tryRead(row, isRange, tasks)) {
                     Timing.sleep(RETRY_DELAY);
                 }
-                schedule.recordCompletion(request, Timing.getNanos());
+                completionListener.accept(request);
             }
         }
     }
@@ -82,14 +92,14 @@ final class TableReader {
         SqlEndpoint endpoint = node == null ? requireNonNull(router).readEndpoint() : node.getEndpoint();
         try {
             if (!session.execute(endpoint, () -> executeRead(endpoint, node, row, isRange))) {
-                findings.wrongRows.add("%s read for row %d on %s missed the row or returned values that no client wrote"
+                findings.wrongRows.add("%s read for row %d on %s returned values that no client wrote"
                         .formatted(isRange ? "range" : "point", row, endpoint));
             }
             return true;
         } catch (SQLException e) {
-            if (tasks.isRunning() && (node == null || (node.isHealthy() && !node.hasProbeTimedOut()))) {
-                findings.failedReads.add(
-                        "read on %s failed with %s".formatted(endpoint, SqlSession.describeFailure(e)));
+            if (tasks.isRunning() && (node == null || !node.hasProbeTimedOut())) {
+                anomalies.accept(new ReadAnomaly(
+                        ReadAnomaly.Kind.FAILED, row, endpoint.getName(), 0, SqlSession.describeFailure(e)));
             }
             if (node != null) {
                 node.recordFailedRead();
@@ -118,20 +128,20 @@ final class TableReader {
                 return true;
             }
             RowChecker checker = layout == LayoutClassifier.Layout.TARGET ? targetChecker : sourceChecker;
-            return isRange ? checkRange(rows, checker, row) : checkPoint(rows, checker, row);
+            return isRange ? checkRange(endpoint, rows, checker, row) : checkPoint(endpoint, rows, checker, row);
         }
     }
 
-    private boolean checkPoint(ResultSet rows, RowChecker checker, int row) throws SQLException {
+    private boolean checkPoint(SqlEndpoint endpoint, ResultSet rows, RowChecker checker, int row) throws SQLException {
         if (!rows.next()) {
-            // A replica may not have applied a recent insert yet.
-            return !model.getLedger().isLoaded(row) || model.getLedger().wasDeleteSent(row);
+            anomalies.accept(new ReadAnomaly(ReadAnomaly.Kind.ROW_ABSENT, row, endpoint.getName(), 0, ""));
+            return true;
         }
         @Nullable Object[] values = checker.readRow(rows);
         return checker.getRowNumber(values) == row && checker.isPossibleState(values) && !rows.next();
     }
 
-    private boolean checkRange(ResultSet rows, RowChecker checker, int row) throws SQLException {
+    private boolean checkRange(SqlEndpoint endpoint, ResultSet rows, RowChecker checker, int row) throws SQLException {
         Object expectedCustomer = model.generateValue(rangeColumns.getFirst(), row, 0);
         int rowCount = 0;
         boolean containsRow = false;
@@ -142,6 +152,9 @@ final class TableReader {
             }
             containsRow |= checker.getRowNumber(values) == row;
         }
-        return containsRow || rowCount == RANGE_LIMIT || !model.getLedger().hasLoadedIndexEntries(row);
+        if (!containsRow && rowCount != RANGE_LIMIT) {
+            anomalies.accept(new ReadAnomaly(ReadAnomaly.Kind.INDEX_ENTRY_ABSENT, row, endpoint.getName(), 0, ""));
+        }
+        return true;
     }
 }

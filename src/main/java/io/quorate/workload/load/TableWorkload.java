@@ -6,28 +6,37 @@ import io.quorate.workload.client.GroupEndpoints;
 import io.quorate.workload.table.TableLoader;
 import io.quorate.workload.table.TableModel;
 import io.quorate.workload.table.TableVerifier;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The loaded benchmark table in one group, with its monitor. Starts traffic, and verifies the table afterwards. */
 public final class TableWorkload implements AutoCloseable {
     private static final int MAX_LOADER_CONNECTION_COUNT = 16;
+    private static final Duration ROUND_TRIP_MEASUREMENT_TIME = Duration.ofMillis(300);
 
     private final TableModel model;
     private final GroupMonitor monitor;
     private final GroupEndpoints endpoints;
+    private final ProbeSettings probes;
     private final RowChooser chooser;
     private final SplittableRandom random;
     private final LoadFindings findings = new LoadFindings();
+    private List<RemoteReader> remoteReaders = List.of();
 
-    private TableWorkload(TableModel model, GroupMonitor monitor, GroupEndpoints endpoints) {
+    TableWorkload(
+            GroupEndpoints group, TableModel model, LoadSettings settings, ProbeSettings probes, int clientIndex) {
         this.model = model;
-        this.monitor = monitor;
-        this.endpoints = endpoints;
+        this.probes = probes;
+        this.endpoints = settings.textProtocol() ? group.withTextProtocol() : group;
+        this.monitor = new GroupMonitor(endpoints, model, probes, settings.getProbeInterval());
         this.chooser = new RowChooser(model.getLedger().getLoadedRowCount(), model.getSeed());
-        this.random = new SplittableRandom(model.getSeed());
+        this.random = new SplittableRandom(model.getSeed() + clientIndex);
     }
 
     /** Creates and fills the table. */
@@ -39,9 +48,10 @@ public final class TableWorkload implements AutoCloseable {
 
     /** Uses a table that already has the rows and the source layout of {@code model}. */
     public static TableWorkload openTable(GroupEndpoints endpoints, TableModel model, LoadSettings settings) {
-        GroupEndpoints loadEndpoints = settings.textProtocol() ? endpoints.withTextProtocol() : endpoints;
-        return new TableWorkload(
-                model, new GroupMonitor(loadEndpoints, model, settings.getProbeInterval()), loadEndpoints);
+        TableWorkload workload =
+                new TableWorkload(endpoints, model, settings, ProbeSettings.prepareProbes(endpoints, model), 0);
+        workload.monitor.startHeartbeats(settings.getProbeInterval());
+        return workload;
     }
 
     public TableModel getModel() {
@@ -58,31 +68,86 @@ public final class TableWorkload implements AutoCloseable {
 
     /** Starts the load once every node has the loaded rows. */
     public Traffic startTraffic(LoadSettings settings) {
-        return startClients(settings, endpoints.router());
+        return startClients(settings, endpoints.router(), remoteReaders);
     }
 
     /** Like {@link #startTraffic}, but the load goes to the nodes even if the group has a router. */
     public Traffic startDirectTraffic(LoadSettings settings) {
-        return startClients(settings, null);
+        return startClients(settings, null, List.of());
     }
 
-    private Traffic startClients(LoadSettings settings, GroupEndpoints.@Nullable Router router) {
+    private Traffic startClients(
+            LoadSettings offered, GroupEndpoints.@Nullable Router router, List<RemoteReader> remotes) {
         monitor.waitForCatchUp();
+        // The first probes include the login and compilation.
+        Timing.sleep(ROUND_TRIP_MEASUREMENT_TIME);
+        LoadSettings settings = offered.sizeConnections(monitor.getRoundTripTime());
+        int clientCount = remotes.size() + 1;
         Tasks tasks = new Tasks();
         RequestSchedule writes =
                 new RequestSchedule((double) settings.writesPerSecond() / settings.writesPerTransaction());
-        RequestSchedule reads = new RequestSchedule(settings.readsPerSecond());
+        RequestSchedule reads = new RequestSchedule(settings.readsPerSecond(), Timing.getNanos(), clientCount);
         TableWriter writer = new TableWriter(model, monitor, router, chooser, findings);
         for (int index = 0; index < settings.countWriters(); index++) {
             RandomGenerator writerRandom = random.split();
             tasks.start("writer-" + index, () -> writer.sendWrites(writes, settings, writerRandom, tasks));
         }
-        for (int index = 0; index < settings.countReaders(); index++) {
-            RandomGenerator readerRandom = random.split();
-            TableReader reader = new TableReader(model, monitor, router, findings, index);
-            tasks.start("reader-" + index, () -> reader.sendReads(reads, chooser, readerRandom, tasks));
-        }
+        startReaders(
+                Math.ceilDiv(settings.countReaders(), clientCount),
+                router,
+                reads,
+                tasks,
+                new ReadListeners(request -> reads.recordCompletion(request, Timing.getNanos()), this::checkAnomaly));
+        List<RemoteReader.Run> runs = IntStream.range(0, remotes.size())
+                .mapToObj(index -> remotes.get(index).startRun(this, settings, reads, index + 1, clientCount, tasks))
+                .toList();
+        chooser.setReplacementListener((slot, row) -> runs.forEach(run -> run.queueReplacement(
+                new ReaderApi.Replacement(slot, row, model.getLedger().getId(row)))));
         return new Traffic(writes, reads, tasks);
+    }
+
+    /** The receivers of the number of each completed read, and of each outcome that needs the ledger. */
+    record ReadListeners(IntConsumer completions, Consumer<ReadAnomaly> anomalies) {}
+
+    void startReaders(
+            int count,
+            GroupEndpoints.@Nullable Router router,
+            RequestSchedule reads,
+            Tasks tasks,
+            ReadListeners listeners) {
+        for (int index = 0; index < count; index++) {
+            RandomGenerator readerRandom = random.split();
+            TableReader reader = new TableReader(model, monitor, router, findings, listeners.anomalies(), index);
+            tasks.start(
+                    "reader-" + index,
+                    () -> reader.sendReads(reads, chooser, readerRandom, tasks, listeners.completions()));
+        }
+    }
+
+    void checkAnomaly(ReadAnomaly anomaly) {
+        anomaly.check(model.getLedger(), monitor.getNodes(), findings);
+    }
+
+    void applyReplacement(ReaderApi.Replacement replacement) {
+        model.getLedger().recordGeneratedId(replacement.row(), replacement.id());
+        chooser.replaceRow(replacement.slot(), replacement.row());
+    }
+
+    LoadFindings getFindings() {
+        return findings;
+    }
+
+    ProbeSettings getProbes() {
+        return probes;
+    }
+
+    boolean hasRouter() {
+        return endpoints.router() != null;
+    }
+
+    /** Makes {@code readers} send an equal share of the reads of later traffic. */
+    public void setRemoteReaders(List<RemoteReader> readers) {
+        remoteReaders = readers;
     }
 
     /** Returns whether any node shows the new layout, once each has applied all that is committed. */

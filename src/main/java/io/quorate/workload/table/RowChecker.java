@@ -109,11 +109,12 @@ public final class RowChecker {
                 && (ledger.getId(row) == 0 || matchesVersion(values, idPositions, row, 0));
     }
 
-    /** Searches backwards from the latest version sent, which is nearly always the stored one. */
+    /** Searches backwards from the latest version sent, which is nearly always the stored one, or forwards from 0 if that is unknown. */
     private int findVersion(@Nullable Object[] values, ColumnGroup group, int row) {
         int latestVersion = ledger.getField(row, group.versionField());
+        int direction = ledger.hasRemoteWriter() ? 1 : -1;
         for (int age = 0; age <= WriteLedger.MAX_VERSION; age++) {
-            int version = Math.floorMod(latestVersion - age, WriteLedger.MAX_VERSION + 1);
+            int version = Math.floorMod(latestVersion + direction * age, WriteLedger.MAX_VERSION + 1);
             if (matchesVersion(values, group.positions(), row, version)) {
                 return version;
             }

@@ -49,6 +49,8 @@ public final class WriteLedger {
     private final PagedLongArray entries = new PagedLongArray();
     private final PagedLongArray generatedIds = new PagedLongArray();
 
+    private volatile boolean hasRemoteWriter;
+
     WriteLedger(int loadedRowCount) {
         this.loadedRowCount = loadedRowCount;
         this.rowCount = new AtomicInteger(loadedRowCount);
@@ -56,6 +58,16 @@ public final class WriteLedger {
 
     public int getLoadedRowCount() {
         return loadedRowCount;
+    }
+
+    /** Declares that another process sends the writes, so that any row number and any version may occur. */
+    public void assumeRemoteWriter() {
+        hasRemoteWriter = true;
+        rowCount.set(Integer.MAX_VALUE);
+    }
+
+    boolean hasRemoteWriter() {
+        return hasRemoteWriter;
     }
 
     /** Returns the row number for a new insert. */
@@ -123,7 +135,7 @@ public final class WriteLedger {
     }
 
     /** Returns the row's id, or 0 if no client has been told it. */
-    long getId(int row) {
+    public long getId(int row) {
         return isLoaded(row) ? row + 1L : generatedIds.get(row - loadedRowCount);
     }
 
