@@ -14,6 +14,8 @@ import io.quorate.migration.sort.StepRunner;
 import io.quorate.platform.Directories;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.codec.RowConverter;
+import io.quorate.schema.codec.ValueChange;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.bulk.KeyspaceView;
@@ -29,6 +31,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 
 /** Finds the rows of one snapshot that would not fit a target layout, without building a shadow table. */
 public final class ConflictScan {
@@ -42,11 +45,19 @@ public final class ConflictScan {
     private final BuildLimits limits;
     private final Path directory;
     private final int limit;
+    private final Consumer<ValueChange> changeListener;
     private final List<UniqueKeys> uniqueKeys;
     private final List<Conflict> conflicts = new ArrayList<>();
     private volatile boolean isLimitReached;
 
-    private ConflictScan(ReadView view, Pacer pacer, Path directory, ShadowPlan plan, int limit) {
+    private ConflictScan(
+            ReadView view,
+            Pacer pacer,
+            Path directory,
+            ShadowPlan plan,
+            int limit,
+            Consumer<ValueChange> changeListener) {
+        this.changeListener = changeListener;
         this.view = view;
         this.directory = directory;
         this.limit = limit;
@@ -61,12 +72,18 @@ public final class ConflictScan {
                 .toList();
     }
 
-    /** Returns up to {@code limit} conflicts. Blocks; {@code temporaryDirectory} is created and deleted. */
+    /** Returns up to {@code limit} conflicts, and passes each value that would change to {@code changeListener}. Blocks; {@code temporaryDirectory} is created and deleted. */
     public static List<Conflict> findConflicts(
-            Store store, Pacer pacer, Path temporaryDirectory, ShadowPlan plan, int limit) {
+            Store store,
+            Pacer pacer,
+            Path temporaryDirectory,
+            ShadowPlan plan,
+            int limit,
+            Consumer<ValueChange> changeListener) {
         try (ReadView view = store.openReadView();
                 WorkerPool workers = new WorkerPool(pacer.getWorkerCount())) {
-            return new ConflictScan(view, pacer, Files.createDirectories(temporaryDirectory), plan, limit)
+            return new ConflictScan(
+                            view, pacer, Files.createDirectories(temporaryDirectory), plan, limit, changeListener)
                     .scanTable(workers);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -97,6 +114,8 @@ public final class ConflictScan {
         RowEntries entries = new RowEntries(layout);
         List<SortBuffer> buffers =
                 uniqueKeys.stream().map(_ -> new SortBuffer()).toList();
+        ShadowPlan plan = layout.plan();
+        RowConverter changeFinder = new RowConverter(plan.source(), plan.target(), plan.zone(), changeListener);
         ByteWriter entry = new ByteWriter();
         long bufferedBytes = 0;
         try (WorkMeter meter = throttle.startTask();
@@ -108,6 +127,8 @@ public final class ConflictScan {
                     addConflict(Conflict.forUnfitRow(layout.plan(), cursor.copyValue(), error));
                     continue;
                 }
+                entry.reset();
+                changeFinder.convertRow(cursor.getArray(), cursor.getKeyLength(), cursor.getValueLength(), entry);
                 bufferedBytes += bufferUniqueKeys(entries, cursor, entry, buffers);
                 if (bufferedBytes >= limits.sortBufferBytes()) {
                     writeRuns(buffers, meter);

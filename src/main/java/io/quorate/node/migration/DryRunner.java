@@ -7,6 +7,7 @@ import io.quorate.migration.BuildEstimate;
 import io.quorate.migration.BuildSpeed;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
+import io.quorate.migration.ValueChangeCounter;
 import io.quorate.migration.shadow.ConflictScan;
 import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.schema.RowNumberColumn;
@@ -53,6 +54,8 @@ final class DryRunner {
         BuildEstimate estimate = BuildEstimate.estimateBuild(local.store(), plan, spec.zone());
         Optional<String> refusal = planner.findDiskShortage(estimate);
         boolean builds = method != MigrationPlan.Method.METADATA;
+        ValueChangeCounter changes = new ValueChangeCounter();
+        List<String> conflicts = builds && refusal.isEmpty() ? scanForConflicts(plan, spec.zone(), changes) : List.of();
         return new DryRunReport(
                 group,
                 plan.source().getQualifiedName(),
@@ -61,7 +64,13 @@ final class DryRunner {
                 estimate.rowCount(),
                 estimate.getRequiredBytes(),
                 builds ? estimateSeconds(estimate, maxRowsPerSecond) : 0,
-                builds && refusal.isEmpty() ? scanForConflicts(plan, spec.zone()) : List.of(),
+                conflicts,
+                changes.listCounts().stream()
+                        .map(column -> new DryRunReport.ChangedValues(
+                                column.example().target().name(),
+                                column.count(),
+                                column.example().describeValues()))
+                        .toList(),
                 refusal.orElse(null),
                 DefinitionFormatter.formatTable(plan.source(), 1, ZoneOffset.UTC));
     }
@@ -71,7 +80,7 @@ final class DryRunner {
         return maxRowsPerSecond == 0 ? seconds : Math.max(seconds, (double) estimate.rowCount() / maxRowsPerSecond);
     }
 
-    private List<String> scanForConflicts(MigrationPlan plan, ZoneId zone) {
+    private List<String> scanForConflicts(MigrationPlan plan, ZoneId zone, ValueChangeCounter changes) {
         if (!scanPermit.tryAcquire()) {
             throw OperationException.ofRefusal(
                     "cannot start a dry run in group " + group + ": another one is still scanning");
@@ -82,13 +91,15 @@ final class DryRunner {
                     0,
                     plan.usesRowNumbers() ? RowNumberColumn.addWithPlaceholder(plan.source()) : plan.source(),
                     plan.target(),
-                    zone);
+                    zone,
+                    plan.hasRule(MigrationPlan.Rule.EXACT_VALUES));
             return ConflictScan.findConflicts(
                             local.store(),
                             local.pacer(),
                             local.directory().resolve("dry-run"),
                             shadowPlan,
-                            MigrationDriver.MAX_LISTED_CONFLICTS)
+                            MigrationDriver.MAX_LISTED_CONFLICTS,
+                            changes)
                     .stream()
                     .map(MigrationDriver::describeConflict)
                     .toList();

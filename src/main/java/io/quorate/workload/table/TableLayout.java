@@ -9,8 +9,7 @@ import java.util.stream.Stream;
 
 /** The columns and indexes of the benchmark table, before or after a change. */
 public record TableLayout(List<ColumnModel> columns, List<String> primaryKey, List<Index> indexes) {
-    /** Clients with different suffixes can load one group together, if one host cannot offer the whole load. */
-    public static final String DATABASE = "quorate_bench" + System.getenv().getOrDefault("QUORATE_BENCH_SUFFIX", "");
+    public static final String DATABASE = "quorate_bench";
 
     public static final String TABLE = DATABASE + ".orders";
 

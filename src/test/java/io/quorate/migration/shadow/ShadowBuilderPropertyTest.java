@@ -131,8 +131,8 @@ class ShadowBuilderPropertyTest {
     private void resolveConflictsAndCompare() throws IOException {
         TestNode node = scenario.node;
         var conflictingRows = scenario.findConflictingRows();
-        List<Conflict> dryRun =
-                ConflictScan.findConflicts(node.getStore(), new Pacer(2), directory.resolve("scan"), scenario.plan, 5);
+        List<Conflict> dryRun = ConflictScan.findConflicts(
+                node.getStore(), new Pacer(2), directory.resolve("scan"), scenario.plan, 5, _ -> {});
         assertThat(dryRun.isEmpty()).isEqualTo(conflictingRows.isEmpty());
         if (!conflictingRows.isEmpty()) {
             // Leave one conflict, which the build must find even if its conflict set overflowed.

@@ -106,6 +106,25 @@ class AlterStatementIT {
         }
     }
 
+    @Test
+    void countsChangedValuesInDryRun() throws SQLException {
+        try (Connection connection = createTable("id INT PRIMARY KEY, c DECIMAL(8,3), d DATETIME")) {
+            executeSql(
+                    connection,
+                    "INSERT INTO t VALUES (1, 1.25, '2020-01-01'), (2, 1.2, NULL), (3, 0.001, '2020-01-01 1:00')");
+        }
+
+        assertThat(CLUSTER.runCommand(
+                                "migration",
+                                "start",
+                                "ALTER TABLE t MODIFY c DECIMAL(8,1), MODIFY d DATE",
+                                "--database=scratch",
+                                "--dry-run")
+                        .assertExitCode(0)
+                        .stdout())
+                .contains("would change 2 values of column c", "would change 1 values of column d");
+    }
+
     /** The expected notes are those of MySQL 8.4. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
