@@ -1,0 +1,165 @@
+package io.quorate.node;
+
+import static io.quorate.testing.ClusterFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.ClusterFile;
+import io.quorate.cluster.MemoryProfile;
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.local.LaunchOptions;
+import io.quorate.cluster.local.LocalCluster;
+import io.quorate.cluster.local.LocalTopology;
+import io.quorate.cluster.local.PortReservation;
+import io.quorate.testing.ClusterFixture;
+import io.quorate.workload.Check;
+import io.quorate.workload.bench.Correctness;
+import io.quorate.workload.group.GroupAdmin;
+import io.quorate.workload.group.RunningGroup;
+import io.quorate.workload.load.LoadSettings;
+import io.quorate.workload.load.TableWorkload;
+import io.quorate.workload.load.Traffic;
+import io.quorate.workload.table.TableChange;
+import io.quorate.workload.table.TableLayout;
+import io.quorate.workload.table.TableModel;
+import io.quorate.workload.table.TableShape;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Upgrades a cluster of the previous release one process at a time, under load and during migrations. */
+@EnabledIfEnvironmentVariable(named = RollingUpgradeIT.RELEASE_VARIABLE, matches = ".+")
+class RollingUpgradeIT {
+    static final String RELEASE_VARIABLE = "QUORATE_PREVIOUS_RELEASE";
+
+    private static final LoadSettings LOAD = LoadSettings.PEAK.withRates(300, 300);
+    private static final int ROW_COUNT = 30_000;
+
+    @TempDir
+    private Path directory;
+
+    private final PortReservation ports = PortReservation.reservePorts(1);
+    private LocalCluster cluster;
+    private GroupAdmin admin;
+
+    @AfterEach
+    void destroyCluster() {
+        try (ports) {
+            if (cluster != null) {
+                cluster.listProcesses().forEach(process -> System.err.println(process.readLogTail()));
+                cluster.destroy();
+            }
+        }
+    }
+
+    @Test
+    void keepsEveryWriteAndRaisesGroupVersionAfterLastNode() throws Exception {
+        Path clusterDirectory = Files.createDirectory(directory.resolve("cluster"));
+        ClusterConfig config =
+                new LocalTopology(1, 1, 0, MemoryProfile.SMALL, ports.getLayout()).createConfig(clusterDirectory);
+        ClusterFile.write(config);
+        runPreviousRelease("init", "--cluster=" + config.file());
+        runPreviousRelease("local", "up", "--dir=" + clusterDirectory);
+        cluster = LocalCluster.open(clusterDirectory, LaunchOptions.forTemporaryCluster());
+        RunningGroup group = new RunningGroup(config, config.getGroup("g1"), cluster.getClient(), true);
+        admin = group.getAdmin();
+        TableModel model = new TableModel(TableShape.ORDERS, TableChange.MAIN_JOB, ROW_COUNT, 1);
+        try (TableWorkload workload = TableWorkload.loadTable(group.getEndpoints(), model, LOAD)) {
+            try (Traffic _ = workload.startTraffic(LOAD)) {
+                upgradeProcesses();
+            }
+
+            assertThat(Correctness.verifyWorkload(workload, true).listSafetyChecks())
+                    .allMatch(Check::passed);
+        }
+    }
+
+    private void upgradeProcesses() {
+        String rewrite = "ALTER TABLE " + TableLayout.TABLE + " ALGORITHM=COPY, FORCE";
+        promoteNode("g1-n5");
+        admin.startPostponedMigration("old-primary", rewrite, ROW_COUNT / 10);
+        upgradeProcess("g1-n1");
+        upgradeProcess("g1-n2");
+        upgradeProcess("g1-n3");
+        completeMigration("old-primary");
+
+        promoteNode("g1-n1");
+        admin.startPostponedMigration("new-primary", rewrite, 0);
+        completeMigration("new-primary");
+        upgradeProcess(cluster.getConfig().getRouter(null).id());
+        promoteNode("g1-n5");
+
+        admin.startPostponedMigration("across-versions", TableChange.MAIN_JOB.getStatement(), 0);
+        waitUntil(
+                "a majority is ready",
+                () -> admin.readMigration("across-versions").isAwaitingCompletion());
+        upgradeProcess("g1-n4");
+        promoteNode("g1-n2");
+        assertThat(listAppliedVersions()).containsExactly(1, 1, 1, 1);
+
+        upgradeProcess("g1-n5");
+        waitUntil("every node has group version 2", () -> listAppliedVersions().equals(List.of(2, 2, 2, 2, 2)));
+        completeMigration("across-versions");
+    }
+
+    private List<Integer> listAppliedVersions() {
+        return admin.readGroup().nodes().stream()
+                .map(GroupView.NodeView::status)
+                .filter(Objects::nonNull)
+                .map(NodeStatus::groupVersion)
+                .filter(Objects::nonNull)
+                .map(NodeStatus.Versions::applied)
+                .toList();
+    }
+
+    private void upgradeProcess(String id) {
+        cluster.getProcess(id).stop();
+        cluster.startProcess(id, ClusterFixture.TIMEOUT);
+        waitUntilHealthy();
+    }
+
+    private void promoteNode(String id) {
+        waitUntilHealthy();
+        if (!admin.waitForPrimary().equals(id)) {
+            admin.switchOver(id);
+        }
+        waitUntilHealthy();
+    }
+
+    private void completeMigration(String id) {
+        admin.controlMigration(id, MigrationApi.Action.COMPLETE);
+        waitUntil(
+                "migration " + id + " has ended",
+                () -> admin.readMigration(id).state().isFinished());
+        assertThat(admin.readMigration(id).error()).isNull();
+    }
+
+    private void waitUntilHealthy() {
+        waitUntil(
+                "every node has caught up",
+                () -> admin.readGroup().nodes().stream()
+                        .allMatch(node -> node.status() != null && node.status().hasCaughtUp()));
+    }
+
+    private void runPreviousRelease(String... arguments) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.addFirst(
+                Path.of(System.getenv(RELEASE_VARIABLE), "bin", "quorate").toString());
+        Path output = directory.resolve("output");
+        int exitCode = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start()
+                .waitFor();
+        assertThat(exitCode).as(Files.readString(output)).isZero();
+    }
+}
