@@ -246,8 +246,8 @@ SELECT id FROM t WHERE b SOUNDS LIKE 'a'
 --> error 1235
 SELECT id FROM t WHERE 1 MEMBER OF ('[1]')
 --> error 1235
-SELECT id FROM t FOR UPDATE OF t
---> error 1235
+SELECT id FROM t ORDER BY id FOR UPDATE OF t
+--> (-6; 1; 2; 3; 4; 5) [INT]
 SELECT CHAR(65)
 --> error 1235
 WITH x AS (SELECT 1) SELECT * FROM x

@@ -51,6 +51,21 @@ public enum CharacterSet {
         };
     }
 
+    /** Returns the collation that the BINARY attribute of a text type selects. */
+    public Collation getBinaryCollation() {
+        return Collation.findByName(getSqlName() + "_bin").orElse(Collation.BINARY);
+    }
+
+    /** Throws error 1253 unless {@code collation} belongs to this character set. */
+    public void checkCollation(Collation collation) {
+        if (collation.getCharacterSet() != this) {
+            throw new SqlException(
+                    ErrorCode.COLLATION_CHARACTER_SET_MISMATCH,
+                    "COLLATION '%s' is not valid for CHARACTER SET '%s'"
+                            .formatted(collation.getSqlName(), getSqlName()));
+        }
+    }
+
     public boolean containsCodePoint(int codePoint) {
         return switch (this) {
             case UTF8MB4, BINARY -> true;

@@ -22,6 +22,9 @@ public record ColumnType(
 
     public static final ColumnType BOOLEAN = of(TypeKind.TINYINT, 1, 0);
     public static final ColumnType INT = of(TypeKind.INT);
+    /** The result type of the NULL literal. No other byte string is unsigned. */
+    public static final ColumnType NULL = of(TypeKind.VARBINARY, 0, 0).withUnsigned(true);
+
     public static final ColumnType BIGINT = of(TypeKind.BIGINT);
     public static final ColumnType BIGINT_UNSIGNED = BIGINT.withUnsigned(true);
     public static final ColumnType YEAR = of(TypeKind.YEAR).withUnsigned(true);

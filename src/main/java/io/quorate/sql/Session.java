@@ -28,6 +28,9 @@ public interface Session extends AutoCloseable {
     /** Has the effect of SET NAMES, for the collation in the client's handshake. */
     void setConnectionCollation(Collation collation);
 
+    /** Adds IGNORE_SPACE to {@code sql_mode}, for the capability of that name in the handshake. */
+    void enableIgnoreSpace();
+
     CharacterSet getClientCharset();
 
     /** Returns {@code character_set_results}; null means that each column keeps its own character set. */

@@ -129,7 +129,7 @@ final class DataStatementGenerator {
     }
 
     private String generateFilter() {
-        return Stream.generate(() -> expressions.generateColumnPredicate(false))
+        return Stream.generate(expressions::generateColumnPredicate)
                 .limit(random.nextInt(1, 3))
                 .collect(joining(random.nextBoolean() ? " AND " : " OR "));
     }

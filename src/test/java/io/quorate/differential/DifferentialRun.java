@@ -18,33 +18,35 @@ import org.jspecify.annotations.Nullable;
 final class DifferentialRun {
     private static final int ROUND_COUNT = 8;
     private static final int WRITES_PER_ROUND = 10;
-    private static final int QUERIES_PER_ROUND = 30;
+    private static final int QUERIES_PER_ROUND = Integer.getInteger("differential.queriesPerRound", 30);
 
     private final Connection quorate;
     private final ServerPair servers;
-    private final boolean isMysql9;
+    private final ComparisonReport report;
     private final long seed;
     private final Random random;
     private String tableStatement = "";
     private String lastChange = "";
     private boolean hasDiverged;
 
-    DifferentialRun(Connection quorate, Connection mysql, long seed) throws SQLException {
+    DifferentialRun(Connection quorate, Connection mysql, long seed, ComparisonReport report) {
+        this.report = report;
         this.quorate = quorate;
         this.seed = seed;
-        servers = new ServerPair(quorate, mysql, "seed" + seed);
-        isMysql9 = mysql.getMetaData().getDatabaseMajorVersion() >= 9;
+        servers = new ServerPair(quorate, mysql, "seed" + seed, report);
         random = Seeds.createRandom(seed);
     }
 
-    /** Ends early if MySQL drops its connection or crashes, as a few statements make it do. */
-    ServerPair.Result compareServers() throws SQLException {
+    /** Returns false if MySQL dropped its connection or crashed, as a few statements make it do. */
+    boolean compareServers() throws SQLException {
         try {
             runRounds();
+            return true;
         } catch (ServerPair.ReferenceLostException e) {
             System.err.println("seed " + seed + ": " + e.getMessage());
+            report.addExemption(Exemption.REFERENCE_LOST);
+            return false;
         }
-        return servers.getResult();
     }
 
     private void runRounds() throws SQLException {
@@ -74,11 +76,7 @@ final class DifferentialRun {
         }
         for (int i = 0; i < QUERIES_PER_ROUND && !hasDiverged; i++) {
             String query = statements.generateQuery();
-            servers.compareStatement(
-                    query,
-                    random.nextBoolean(),
-                    isMysql9 && Mysql9Changes.mayAffectQuery(query, table),
-                    describeContext());
+            servers.compareStatement(query, random.nextBoolean(), describeContext());
         }
     }
 

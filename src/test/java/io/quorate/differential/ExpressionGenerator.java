@@ -81,7 +81,7 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
                     schemas.chooseElement(List.of(NUMBER, NUMBER, STRING, STRING, DATE_TIME, TIME, PREDICATE)), depth);
         }
         if (depth <= 0) {
-            return category == PREDICATE ? "(" + generateColumnPredicate(true) + ")" : generateOperand(category);
+            return category == PREDICATE ? "(" + generateColumnPredicate() + ")" : generateOperand(category);
         }
         return OPERAND.matcher(schemas.chooseElement(TEMPLATES.get(category)))
                 .replaceAll(operand -> Matcher.quoteReplacement(
@@ -89,17 +89,13 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
     }
 
     /** Returns a comparison of a column with values of its own type, which an index can serve and which cannot fail. */
-    String generateColumnPredicate(boolean affectsResultType) {
+    String generateColumnPredicate() {
         Column column = schemas.chooseElement(
                 random.nextBoolean() ? table.columns() : table.getIndexColumns(schemas.chooseElement(table.indexes())));
         Supplier<String> literals = () -> generateLiteral(column.type());
         return column.name()
                 + switch (column.type().kind() == TypeKind.JSON ? 0 : random.nextInt(7)) {
-                    // MySQL folds IS NULL of a NOT NULL column, and then derives some result types from the constant.
-                    case 0 ->
-                        affectsResultType && !column.nullable()
-                                ? " <=> NULL"
-                                : random.nextBoolean() ? " IS NULL" : " IS NOT NULL";
+                    case 0 -> random.nextBoolean() ? " IS NULL" : " IS NOT NULL";
                     case 1 -> " BETWEEN " + literals.get() + " AND " + literals.get();
                     // In MySQL, IN with a TIME literal or parameter misses rows that = finds.
                     case 2 -> {

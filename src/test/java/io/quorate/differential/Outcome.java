@@ -32,7 +32,7 @@ sealed interface Outcome {
             if (error.getErrorCode() == 0 && !error.getMessage().startsWith("Unknown type '247'")) {
                 throw new AssertionError("driver error in " + sql, error);
             }
-            return new Failure(Mysql9Changes.translateErrorCode(error), error.getMessage());
+            return new Failure(error.getErrorCode(), error.getMessage());
         }
     }
 

@@ -5,26 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.schema.ErrorCode;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs statements on Quorate and on MySQL, and collects the differences between their outcomes. */
 final class ServerPair {
-    /**
-     * {@code versionChangeCount} is the number of queries whose rows differed as {@link Mysql9Changes} allows, and
-     * {@code uncheckedParameterCount} that of writes in which MySQL rejected a value only as a literal.
-     */
-    record Result(
-            List<String> differences,
-            int comparedCount,
-            int unsupportedCount,
-            int versionChangeCount,
-            int uncheckedParameterCount,
-            boolean lostReference) {}
 
     /** MySQL has crashed or closed its connection. */
     static final class ReferenceLostException extends RuntimeException {
@@ -43,14 +33,12 @@ final class ServerPair {
 
     private final Connection quorate;
     private final Connection mysql;
-    private final List<String> differences = new ArrayList<>();
-    private int comparedCount;
-    private int unsupportedCount;
-    private int versionChangeCount;
-    private int uncheckedParameterCount;
+    private final ComparisonReport report;
+    private int differenceCount;
 
     /** Creates and selects {@code database} on both servers. */
-    ServerPair(Connection quorate, Connection mysql, String database) {
+    ServerPair(Connection quorate, Connection mysql, String database, ComparisonReport report) {
+        this.report = report;
         this.quorate = quorate;
         this.mysql = mysql;
         // The reference uses its simplest algorithms: it copies the table in every ALTER, and reads no index ranges.
@@ -73,17 +61,7 @@ final class ServerPair {
     }
 
     int getDifferenceCount() {
-        return differences.size();
-    }
-
-    Result getResult() {
-        return new Result(
-                List.copyOf(differences),
-                comparedCount,
-                unsupportedCount,
-                versionChangeCount,
-                uncheckedParameterCount,
-                isReferenceLost());
+        return differenceCount;
     }
 
     private boolean isReferenceLost() {
@@ -100,57 +78,98 @@ final class ServerPair {
      * @param context is added to the description of a difference
      */
     Outcome compareStatement(String sql, boolean prepared, String context) {
-        return compareStatement(sql, prepared, false, context);
-    }
-
-    /** If {@code rowsDependOnVersion}, result sets that differ only in their rows are counted instead of reported. */
-    Outcome compareStatement(String sql, boolean prepared, boolean rowsDependOnVersion, String context) {
         Outcome actual = executeStatement(quorate, sql, prepared);
         if (actual.hasErrorCode(ErrorCode.NOT_SUPPORTED.getNumber())) {
-            unsupportedCount++;
+            report.addExemption(Exemption.UNSUPPORTED);
             return actual;
         }
-        comparedCount++;
+        String referenceSql = removeIndexAccess(sql);
+        boolean rejectedValue = prepared && LITERAL_ERRORS.stream().anyMatch(actual::hasErrorCode);
         Outcome expected = callReference(
                 sql,
-                () -> prepared && LITERAL_ERRORS.stream().anyMatch(actual::hasErrorCode)
-                        ? executeRejectedWrite(removeIndexAccess(sql), actual)
-                        : executeStatement(mysql, removeIndexAccess(sql), prepared));
-        if (prepared && actual instanceof Outcome.Rows && expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) {
-            return compareStatement(sql, false, rowsDependOnVersion, context);
+                () -> rejectedValue
+                        ? executeAndRollBack(mysql, referenceSql, true)
+                        : executeStatement(mysql, referenceSql, prepared));
+        Exemption exemption = null;
+        if (prepared && expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) {
+            exemption = Exemption.UNREADABLE_BINARY_RESULT;
+            actual = Outcome.executeStatement(quorate, sql);
+            expected = callReference(sql, () -> Outcome.executeStatement(mysql, referenceSql));
+        } else if (prepared
+                && !expected.matches(actual)
+                && (rejectedValue || PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode))) {
+            exemption = Exemption.PARAMETER_AS_LITERAL;
+            expected = callReference(sql, () -> new ParameterizedStatement(referenceSql, List.of()).executeOn(mysql));
+        } else if (isAlteration(sql) && expected instanceof Outcome.Update) {
+            // MySQL counts rows only because the reference copies the table. An online change affects none.
+            expected = new Outcome.Update(0);
         }
-        if (prepared && !expected.matches(actual) && PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode)) {
-            expected = callReference(
-                    sql, () -> new ParameterizedStatement(removeIndexAccess(sql), List.of()).executeOn(mysql));
-        }
-        if (rowsDependOnVersion && differOnlyInRows(expected, actual)) {
-            versionChangeCount++;
-        } else if (!expected.matches(actual)
-                && !isAcceptedConversion(expected, actual)
-                && !areEquivalentDdlOutcomes(sql, expected, actual)) {
-            differences.add("statement: %s%s%n  mysql:   %s%n  quorate: %s%n  %s"
-                    .formatted(
-                            prepared ? "(prepared) " : "",
-                            sql,
-                            expected.describeDifference(actual),
-                            actual.describeDifference(expected),
-                            context));
+        boolean matches = expected.matches(actual);
+        exemption = matches ? exemption : findErrorExemption(sql, expected, actual);
+        if (exemption != null) {
+            report.addExemption(exemption);
+        } else if (matches) {
+            report.addMatch();
+        } else {
+            addDifference((prepared ? "(prepared) " : "") + sql, expected, actual, context);
         }
         return actual;
     }
 
-    /**
-     * MySQL stores some invalid values if they are parameters. Quorate must then give MySQL's error for the literals.
-     */
-    private Outcome executeRejectedWrite(String sql, Outcome actual) {
-        Outcome.executeStatement(mysql, "BEGIN");
-        Outcome expected = executeStatement(mysql, sql, true);
-        Outcome.executeStatement(mysql, "ROLLBACK");
-        if (expected.matches(actual) || PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode)) {
-            return expected;
+    /** Compares only whether the servers accept a statement, reject its syntax, or reject it for another reason. */
+    void compareAcceptance(String sql, Outcome actual, Supplier<Outcome> reference) {
+        if (actual.hasErrorCode(ErrorCode.NOT_SUPPORTED.getNumber())) {
+            report.addExemption(Exemption.UNSUPPORTED_SYNTAX);
+            return;
         }
-        uncheckedParameterCount++;
-        return Outcome.executeStatement(mysql, sql);
+        Outcome expected = callReference(sql, reference);
+        int syntaxError = ErrorCode.PARSE_ERROR.getNumber();
+        if ((expected instanceof Outcome.Failure) != (actual instanceof Outcome.Failure)
+                || actual.hasErrorCode(ErrorCode.INTERNAL_ERROR.getNumber())) {
+            addDifference(sql, expected, actual, "compared by acceptance");
+        } else if (expected.hasErrorCode(syntaxError) != actual.hasErrorCode(syntaxError)) {
+            System.out.printf("other first error: %s%n  %s%n  %s%n", sql, expected, actual);
+            report.addExemption(Exemption.OTHER_FIRST_ERROR);
+        } else {
+            report.addMatch();
+        }
+    }
+
+    static Outcome executeAndRollBack(Connection connection, String sql, boolean prepared) {
+        Outcome.executeStatement(connection, "BEGIN");
+        Outcome outcome = executeStatement(connection, sql, prepared);
+        Outcome.executeStatement(connection, "ROLLBACK");
+        return outcome;
+    }
+
+    private void addDifference(String sql, Outcome expected, Outcome actual, String context) {
+        differenceCount++;
+        report.addDifference("statement: %s%n  mysql:   %s%n  quorate: %s%n  %s"
+                .formatted(
+                        sql,
+                        expected.describeDifference(actual),
+                        actual.describeDifference(expected),
+                        describeInputRow(sql, expected, actual) + context));
+    }
+
+    /** Returns the row of the table for which an expression has different values, if that is the difference. */
+    private String describeInputRow(String sql, Outcome expected, Outcome actual) {
+        int start = sql.lastIndexOf(" FROM t ORDER BY ");
+        return start > 0
+                        && expected instanceof Outcome.Rows first
+                        && actual instanceof Outcome.Rows second
+                        && Outcome.executeStatement(mysql, "SELECT *" + sql.substring(start))
+                                instanceof Outcome.Rows table
+                ? "input: %s%n  "
+                        .formatted(table.rows().stream()
+                                .skip(Math.max(
+                                        0,
+                                        Arrays.mismatch(
+                                                first.rows().toArray(),
+                                                second.rows().toArray())))
+                                .findFirst()
+                                .orElse(List.of()))
+                : "";
     }
 
     private Outcome callReference(String sql, Supplier<Outcome> call) {
@@ -162,13 +181,6 @@ final class ServerPair {
             }
             throw driverError;
         }
-    }
-
-    private static boolean differOnlyInRows(Outcome expected, Outcome actual) {
-        return expected instanceof Outcome.Rows first
-                && actual instanceof Outcome.Rows second
-                && first.columns().equals(second.columns())
-                && !first.equals(second);
     }
 
     /** MySQL's index lookups contradict its {@code =} operator, for example on -0 and on prefixes of "ß" and "ss". */
@@ -192,26 +204,21 @@ final class ServerPair {
                 .executeOn(connection);
     }
 
-    /** MySQL refuses to convert a computed string to a smaller character set; Quorate checks each value instead. */
-    private static boolean isAcceptedConversion(Outcome expected, Outcome actual) {
-        return expected instanceof Outcome.Failure failure
-                && failure.message().matches("Illegal mix of collations.*COERCIBLE.*")
-                && actual instanceof Outcome.Rows;
+    private static boolean isAlteration(String sql) {
+        return sql.matches("(?is)(ALTER TABLE|CREATE (UNIQUE )?INDEX|DROP INDEX) .*");
     }
 
-    /** Only MySQL counts copied rows, and either server may report any one of several invalid actions. */
-    private static boolean areEquivalentDdlOutcomes(String sql, Outcome expected, Outcome actual) {
-        if (!sql.matches("(?is)(ALTER|CREATE INDEX|DROP INDEX) .*")) {
-            return false;
+    private static @Nullable Exemption findErrorExemption(String sql, Outcome expected, Outcome actual) {
+        if (!isAlteration(sql)
+                || !(expected instanceof Outcome.Failure && actual instanceof Outcome.Failure)
+                || actual.hasErrorCode(ErrorCode.INTERNAL_ERROR.getNumber())
+                || actual.hasErrorCode(ErrorCode.PARSE_ERROR.getNumber())) {
+            return null;
         }
-        if (expected instanceof Outcome.Update || actual instanceof Outcome.Update) {
-            return expected.getClass() == actual.getClass();
+        if (isValueError(expected) && isValueError(actual)) {
+            return Exemption.OTHER_ROW_ERROR;
         }
-        // MySQL has two codes for a default that a new character set cannot hold.
-        return (expected.hasErrorCode(3854) && actual.hasErrorCode(ErrorCode.INVALID_DEFAULT.getNumber()))
-                || (isValueError(expected) && isValueError(actual))
-                || (sql.contains(DdlGenerator.ACTION_SEPARATOR)
-                        && !actual.hasErrorCode(ErrorCode.INTERNAL_ERROR.getNumber()));
+        return sql.contains(DdlGenerator.ACTION_SEPARATOR) ? Exemption.OTHER_ACTION_ERROR : null;
     }
 
     /**

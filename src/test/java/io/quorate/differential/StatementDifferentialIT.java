@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -21,11 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs random schemas, writes, queries and ALTERs on a five-node group and on a real MySQL server. */
 class StatementDifferentialIT {
-    /** Error 1235 is an accepted answer, so its frequency is bounded for the comparison to mean something. */
-    private static final double MAX_UNSUPPORTED_FRACTION = 0.05;
-
-    private static final double MAX_VERSION_CHANGE_FRACTION = 0.005;
-    private static final double MAX_UNCHECKED_PARAMETER_FRACTION = 0.0003;
 
     private static final int CONCURRENT_SEED_COUNT =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 6);
@@ -39,40 +33,26 @@ class StatementDifferentialIT {
 
     @Test
     void answersAsMysqlOrRefuses() {
-        List<ServerPair.Result> results = Seeds.listSeeds()
+        ComparisonReport report = new ComparisonReport();
+        long completedCount = Seeds.listSeeds()
                 .boxed()
-                .gather(Gatherers.mapConcurrent(CONCURRENT_SEED_COUNT, StatementDifferentialIT::runSeed))
-                .toList();
-        List<String> differences = results.stream()
-                .flatMap(result -> result.differences().stream())
-                .toList();
-        int comparedCount =
-                results.stream().mapToInt(ServerPair.Result::comparedCount).sum();
-        int unsupportedCount =
-                results.stream().mapToInt(ServerPair.Result::unsupportedCount).sum();
-        int versionChangeCount =
-                results.stream().mapToInt(ServerPair.Result::versionChangeCount).sum();
-        int uncheckedParameterCount = results.stream()
-                .mapToInt(ServerPair.Result::uncheckedParameterCount)
-                .sum();
-        long incompleteCount =
-                results.stream().filter(ServerPair.Result::lostReference).count();
-        System.out.printf(
-                "compared=%d unsupported=%d version_changes=%d unchecked_parameters=%d differences=%d incomplete_seeds=%d%n",
-                comparedCount,
-                unsupportedCount,
-                versionChangeCount,
-                uncheckedParameterCount,
-                differences.size(),
-                incompleteCount);
+                .gather(Gatherers.mapConcurrent(CONCURRENT_SEED_COUNT, seed -> runSeed(seed, report)))
+                .filter(Boolean::booleanValue)
+                .count();
 
-        assertThat(differences)
-                .withFailMessage(() -> String.join("\n", differences))
-                .isEmpty();
-        assertThat((double) unsupportedCount / comparedCount).isLessThan(MAX_UNSUPPORTED_FRACTION);
-        assertThat((double) versionChangeCount / comparedCount).isLessThan(MAX_VERSION_CHANGE_FRACTION);
-        assertThat((double) uncheckedParameterCount / comparedCount).isLessThan(MAX_UNCHECKED_PARAMETER_FRACTION);
-        assertThat(incompleteCount).isLessThanOrEqualTo(results.size() / 10);
+        report.assertAgreement();
+        assertThat(completedCount).isGreaterThanOrEqualTo(Seeds.listSeeds().count() * 9 / 10);
+    }
+
+    @Test
+    void parsesAsMysqlOrRefuses() throws IOException, SQLException {
+        ComparisonReport report = new ComparisonReport();
+        try (Connection quorate = CLUSTER.connectToPrimary("g1");
+                Connection mysql = MYSQL.openConnection()) {
+            Seeds.listSeeds().forEach(new SyntaxRun(quorate, mysql, report)::compareServers);
+        }
+
+        report.assertAgreement();
     }
 
     /** The scripts have DDL as applications and frameworks write it, so error 1235 is not accepted. */
@@ -81,7 +61,8 @@ class StatementDifferentialIT {
     void evolvesApplicationSchemaAsMysql(String name) throws IOException, SQLException {
         try (Connection quorate = CLUSTER.connectToPrimary("g1");
                 Connection mysql = MYSQL.openConnection()) {
-            ServerPair servers = new ServerPair(quorate, mysql, name);
+            ComparisonReport report = new ComparisonReport();
+            ServerPair servers = new ServerPair(quorate, mysql, name, report);
             for (String sql : Files.readString(Path.of("src/test/resources/schemas", name + ".sql"))
                     .strip()
                     .split(";\n", -1)) {
@@ -96,21 +77,18 @@ class StatementDifferentialIT {
                 servers.compareStatement("SELECT * FROM " + table, false, name);
             }
 
-            List<String> differences = servers.getResult().differences();
-            assertThat(differences)
-                    .withFailMessage(() -> String.join("\n", differences))
-                    .isEmpty();
+            report.assertAgreement();
         }
     }
 
-    private static ServerPair.Result runSeed(long seed) {
+    private static boolean runSeed(long seed, ComparisonReport report) {
         try (Connection quorate = CLUSTER.connectToPrimary("g1");
                 Connection mysql = MYSQL.openConnection()) {
-            ServerPair.Result result = new DifferentialRun(quorate, mysql, seed).compareServers();
-            if (result.lostReference()) {
+            boolean completed = new DifferentialRun(quorate, mysql, seed, report).compareServers();
+            if (!completed) {
                 MYSQL.restartAfterCrash();
             }
-            return result;
+            return completed;
         } catch (SQLException | IOException | InterruptedException | AssertionError e) {
             throw new AssertionError("seed " + seed, e);
         }

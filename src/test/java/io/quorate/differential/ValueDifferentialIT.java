@@ -24,7 +24,6 @@ import io.quorate.testing.MysqlServer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -33,18 +32,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares collations, coercion and column conversion with a real MySQL server, without a cluster. */
 class ValueDifferentialIT {
     @RegisterExtension
     static final MysqlServer MYSQL = new MysqlServer();
 
-    private final List<String> differences = new ArrayList<>();
+    private final ComparisonReport report = new ComparisonReport();
     private Connection connection;
 
     @BeforeEach
@@ -89,9 +88,14 @@ class ValueDifferentialIT {
                 .isEmpty();
     }
 
-    @ParameterizedTest
-    @MethodSource("io.quorate.differential.Seeds#listSeeds")
-    void coercesValuesAsMysql(long seed) {
+    @Test
+    void coercesValuesAsMysql() {
+        Seeds.listSeeds().forEach(this::compareCoercions);
+
+        report.assertAgreement();
+    }
+
+    private void compareCoercions(long seed) {
         Random random = Seeds.createRandom(seed);
         SqlLiterals literals = new SqlLiterals(new RandomSchemas(random), random);
         for (TypeKind kind : TypeKind.values()) {
@@ -113,12 +117,16 @@ class ValueDifferentialIT {
                 executeAll("DELETE FROM t");
             }
         }
-        assertNoDifferences(seed);
     }
 
-    @ParameterizedTest
-    @MethodSource("io.quorate.differential.Seeds#listSeeds")
-    void convertsColumnsAsMysql(long seed) {
+    @Test
+    void convertsColumnsAsMysql() {
+        Seeds.listSeeds().forEach(this::compareConversions);
+
+        report.assertAgreement();
+    }
+
+    private void compareConversions(long seed) {
         Random random = Seeds.createRandom(seed);
         RandomSchemas schemas = new RandomSchemas(random);
         for (int i = 0; i < 200; i++) {
@@ -141,7 +149,6 @@ class ValueDifferentialIT {
                     formatColumn(source) + " holding " + SqlLiterals.formatLiteral(value),
                     () -> ColumnConversion.convertValue(value, source.type(), target, ZoneOffset.UTC));
         }
-        assertNoDifferences(seed);
     }
 
     @ParameterizedTest
@@ -158,7 +165,7 @@ class ValueDifferentialIT {
                 formatColumn(source),
                 () -> ColumnConversion.convertValue(value, source.type(), target, ZoneOffset.UTC));
 
-        assertThat(differences).isEmpty();
+        report.assertAgreement();
     }
 
     private void compareStoredValue(Column column, String sql, String context, Supplier<Object> computation) {
@@ -175,19 +182,16 @@ class ValueDifferentialIT {
                             : ValueFormat.toBytes(value, column.type().scale(), ZoneOffset.UTC));
         } catch (SqlException e) {
             if (e.getCode() == ErrorCode.NOT_SUPPORTED) {
+                report.addExemption(sql.startsWith("ALTER") ? Exemption.UNSUPPORTED_CONVERSION : Exemption.UNSUPPORTED);
                 return;
             }
             actual = "error " + e.getCode().getNumber();
         }
-        if (!actual.equals(expected)) {
-            differences.add("%s: %s: mysql=%s quorate=%s".formatted(context, sql, expected, actual));
+        if (actual.equals(expected)) {
+            report.addMatch();
+        } else {
+            report.addDifference("%s: %s: mysql=%s quorate=%s".formatted(context, sql, expected, actual));
         }
-    }
-
-    private void assertNoDifferences(long seed) {
-        assertThat(differences)
-                .withFailMessage("seed %d:%n%s", seed, String.join("\n", differences))
-                .isEmpty();
     }
 
     private Column createTable(ColumnType type) {

@@ -31,7 +31,7 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     private PortReservation ports;
     private Process process;
 
-    /** Returns the first MySQL 9 server in {@code $QUORATE_MYSQL_HOME/bin} or {@code $PATH}. */
+    /** Returns the first MySQL 8.4 server in {@code $QUORATE_MYSQL_HOME/bin} or {@code $PATH}. */
     public static Optional<Path> findServerProgram() {
         Stream<String> home =
                 Stream.ofNullable(System.getenv("QUORATE_MYSQL_HOME")).map(path -> path + "/bin");
@@ -42,13 +42,13 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
                 .findFirst();
     }
 
-    /** MariaDB's server has the same name, and the tests expect the answers of MySQL 9. */
+    /** MariaDB's server has the same name, and the tests expect the answers of MySQL 8.4. */
     private static boolean isSupportedVersion(Path program) {
         try (BufferedReader output = new ProcessBuilder(program.toString(), "--version")
                 .redirectErrorStream(true)
                 .start()
                 .inputReader()) {
-            return output.readAllAsString().contains(" Ver 9.");
+            return output.readAllAsString().contains(" Ver 8.4.");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -72,7 +72,7 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
         Path program = findServerProgram().orElse(null);
         if (program == null) {
             String reason =
-                    "SKIPPED %s: no mysqld of MySQL 9 in $QUORATE_MYSQL_HOME/bin or $PATH; .ci/run shows how to install it"
+                    "SKIPPED %s: no mysqld of MySQL 8.4 in $QUORATE_MYSQL_HOME/bin or $PATH; .ci/run shows how to install it"
                             .formatted(context.getDisplayName());
             System.err.println(reason);
             abort(reason);

@@ -61,7 +61,7 @@ final class DumpChecker {
                 return DdlParser.listErrors(new String(text, UTF_8).replace(';', ','));
             }
             NormalizedStatement normalized =
-                    StatementNormalizer.extractLiterals(text, 0, text.length, new LexicalMode(false, false));
+                    StatementNormalizer.extractLiterals(text, 0, text.length, LexicalMode.DEFAULT);
             if (StatementParser.parseStatement(normalized.text()).statement() instanceof Statement.Ddl(String sql)) {
                 return DdlParser.listErrors(sql);
             }

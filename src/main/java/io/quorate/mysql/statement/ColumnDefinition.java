@@ -59,7 +59,8 @@ public record ColumnDefinition(
         out.writeByte(FIXED_FIELD_BYTES)
                 .writeShort(getCollation(resultsCharset).getId())
                 .writeInt((int) length);
-        out.writeByte(FieldType.fromKind(type.kind())).writeShort(flags | computeTypeFlags());
+        out.writeByte(type.equals(ColumnType.NULL) ? FieldType.NULL : FieldType.fromKind(type.kind()))
+                .writeShort(flags | computeTypeFlags());
         return out.writeByte(type.kind().isFloatingPoint() ? VARIABLE_SCALE : type.scale())
                 .writeShort(0);
     }

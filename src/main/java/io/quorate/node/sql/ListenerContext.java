@@ -63,6 +63,9 @@ record ListenerContext(
                 .openSession(new SessionOptions(
                         login.connectionId(), login.user(), login.host(), role, foundRows, eventLoop, closeConnection));
         Collation.findById(login.collationId()).ifPresent(session::setConnectionCollation);
+        if (Capabilities.hasFlag(login.capabilities(), Capabilities.IGNORE_SPACE)) {
+            session.enableIgnoreSpace();
+        }
         return session;
     }
 }

@@ -46,8 +46,7 @@ final class CatalogChangePlanner {
                         name,
                         collation.resolveCollation(catalog.getDatabase(name).collation()))));
             case DdlStatement.DropDatabase drop -> planDropDatabase(drop);
-            case CreateTable create ->
-                planCreateTable(buildDefinition(create), create.clauses().getAutoIncrement(), create.ifNotExists());
+            case CreateTable create -> planCreateTable(create);
             case DdlStatement.CreateTableLike(TableName table, boolean ifNotExists, TableName source) ->
                 planCreateTable(
                         RowNumberColumn.removeFrom(getTable(source)).withName(table.database(), table.name()),
@@ -86,8 +85,11 @@ final class CatalogChangePlanner {
                         "Can't drop database '" + drop.name() + "'; database doesn't exist");
     }
 
-    private TableDefinition buildDefinition(CreateTable create) {
-        create.clauses().findOtherEngine().ifPresent(engine -> substituteEngine(engine, create.table()));
+    TableDefinition buildDefinition(CreateTable create) {
+        String engine = create.clauses().findOtherEngine().orElse(null);
+        if (engine != null && context.hasSqlMode(SqlMode.NO_ENGINE_SUBSTITUTION)) {
+            throw SqlException.unsupported("ENGINE=" + engine + " while sql_mode has NO_ENGINE_SUBSTITUTION");
+        }
         try {
             return create.buildDefinition(
                     catalog.getDatabase(create.table().database()).collation(), context.getTimeZone());
@@ -98,13 +100,14 @@ final class CatalogChangePlanner {
         }
     }
 
-    /** Acts as a MySQL server that lacks {@code engine}. The sql_mode of a dump allows the substitution. */
-    private void substituteEngine(String engine, TableName table) {
-        if (context.hasSqlMode(SqlMode.NO_ENGINE_SUBSTITUTION)) {
-            throw SqlException.unsupported("ENGINE=" + engine + " while sql_mode has NO_ENGINE_SUBSTITUTION");
+    /** Acts as a MySQL server that has only InnoDB. The sql_mode of a dump allows the substitution. */
+    private List<CatalogChange> planCreateTable(CreateTable create) {
+        TableDefinition table = buildDefinition(create);
+        if (create.clauses().findOtherEngine().isPresent()) {
+            context.addWarning(new SqlException(
+                    ErrorCode.ENGINE_SUBSTITUTED, "Using storage engine InnoDB for table '" + table.name() + "'"));
         }
-        context.addWarning(new SqlException(
-                ErrorCode.ENGINE_SUBSTITUTED, "Using storage engine InnoDB for table '" + table.name() + "'"));
+        return planCreateTable(table, create.clauses().getAutoIncrement(), create.ifNotExists());
     }
 
     private List<CatalogChange> planCreateTable(TableDefinition table, long autoIncrement, boolean ifNotExists) {

@@ -1,5 +1,6 @@
 package io.quorate.sql.ddl;
 
+import io.quorate.schema.SqlException;
 import io.quorate.sql.parse.TokenCursor;
 import io.quorate.sql.syntax.Node;
 import java.util.Objects;
@@ -10,9 +11,18 @@ final class CheckParser {
 
     /** Reads {@code (column >= 0)} in one or more parentheses, or throws error 1235. */
     static TableClause.CheckNonNegative readCondition(TokenCursor cursor) {
+        TableClause.CheckNonNegative check = readParenthesized(cursor);
+        if (cursor.acceptKeywords("NOT", "ENFORCED")) {
+            throw SqlException.unsupported("CHECK constraints that are NOT ENFORCED");
+        }
+        cursor.acceptKeywords("ENFORCED");
+        return check;
+    }
+
+    private static TableClause.CheckNonNegative readParenthesized(TokenCursor cursor) {
         cursor.expectKeywords("(");
         TableClause.CheckNonNegative check =
-                cursor.peekToken(0).hasText("(") ? readCondition(cursor) : readComparison(cursor);
+                cursor.peekToken(0).hasText("(") ? readParenthesized(cursor) : readComparison(cursor);
         if (!cursor.acceptKeywords(")")) {
             throw TableClause.CheckNonNegative.createUnsupportedError();
         }

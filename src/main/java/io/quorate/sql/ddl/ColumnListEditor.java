@@ -133,7 +133,7 @@ final class ColumnListEditor {
                 kind.isString() && kind.isLargeObject() && kind != TypeKind.LONGTEXT && kind != TypeKind.LONGBLOB;
         if (isResized
                 && source.findColumnById(column.id())
-                        .filter(old -> old.type().kind() != kind)
+                        .filter(old -> !old.type().equals(column.type()))
                         .isPresent()) {
             throw SqlException.unsupported(
                     "CONVERT TO together with a change of a column to " + kind + "; use two statements");

@@ -1,18 +1,13 @@
 package io.quorate.sql.ddl;
 
-import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
-import io.quorate.schema.value.Text;
+import io.quorate.sql.parse.CollationNames;
 import io.quorate.sql.parse.ReservedWords;
-import io.quorate.sql.parse.Token;
 import io.quorate.sql.parse.TokenCursor;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,42 +16,17 @@ import org.jspecify.annotations.Nullable;
 final class ColumnParser {
     private static final int MAX_COMMENT_LENGTH = 1024;
 
-    private static final Map<String, TypeKind> TYPE_SYNONYMS = Map.ofEntries(
-            Map.entry("INTEGER", TypeKind.INT),
-            Map.entry("INT1", TypeKind.TINYINT),
-            Map.entry("INT2", TypeKind.SMALLINT),
-            Map.entry("INT3", TypeKind.MEDIUMINT),
-            Map.entry("MIDDLEINT", TypeKind.MEDIUMINT),
-            Map.entry("INT4", TypeKind.INT),
-            Map.entry("INT8", TypeKind.BIGINT),
-            Map.entry("NUMERIC", TypeKind.DECIMAL),
-            Map.entry("DEC", TypeKind.DECIMAL),
-            Map.entry("FIXED", TypeKind.DECIMAL),
-            Map.entry("REAL", TypeKind.DOUBLE),
-            Map.entry("FLOAT4", TypeKind.FLOAT),
-            Map.entry("FLOAT8", TypeKind.DOUBLE),
-            Map.entry("CHARACTER", TypeKind.CHAR),
-            Map.entry("NCHAR", TypeKind.CHAR),
-            Map.entry("VARCHARACTER", TypeKind.VARCHAR),
-            Map.entry("NVARCHAR", TypeKind.VARCHAR));
-    private static final Set<String> UNSUPPORTED_TYPES = ReservedWords.splitWords("""
-            SET LONG VECTOR GEOMETRY POINT LINESTRING POLYGON MULTIPOINT MULTILINESTRING MULTIPOLYGON
-            GEOMETRYCOLLECTION GEOMCOLLECTION""");
     private static final Set<String> UNSUPPORTED_ATTRIBUTES = ReservedWords.splitWords("""
-            ZEROFILL INVISIBLE ASCII UNICODE BYTE SERIAL SRID COLUMN_FORMAT STORAGE ENGINE_ATTRIBUTE
-            SECONDARY_ENGINE_ATTRIBUTE""");
-    private static final Map<String, String> UNSUPPORTED_FEATURES = Map.of(
-            "GENERATED",
-            "generated columns",
-            "AS",
-            "generated columns",
-            "CONSTRAINT",
-            "CHECK constraints",
-            "REFERENCES",
-            "foreign keys");
+            ZEROFILL INVISIBLE SERIAL SRID COLUMN_FORMAT STORAGE ENGINE_ATTRIBUTE SECONDARY_ENGINE_ATTRIBUTE""");
 
     private final TokenCursor cursor;
     private final String name;
+    private boolean hasType;
+
+    /** Until a type has been read, a placeholder that lets the rest of the table be checked after an unsupported one. */
+    private TypeSpecification type =
+            new TypeSpecification(TypeKind.CHAR, 1, TypeSpecification.OMITTED, false, List.of());
+
     private CollationClause collation = CollationClause.NONE;
     private @Nullable Boolean nullable;
     private @Nullable DefaultClause defaultValue;
@@ -74,22 +44,12 @@ final class ColumnParser {
     /**
      * Reads a column's name, type and attributes, and passes the constraints that they declare to {@code constraints}.
      */
-    static ColumnSpecification readColumn(TokenCursor cursor, Consumer<TableClause> constraints) {
-        return new ColumnParser(cursor).readDefinition(constraints);
+    static ColumnSpecification readColumn(ErrorRecovery recovery, Consumer<TableClause> constraints) {
+        return new ColumnParser(recovery.cursor()).readDefinition(recovery, constraints);
     }
 
-    private ColumnSpecification readDefinition(Consumer<TableClause> constraints) {
-        TypeSpecification type = readType();
-        boolean hasAttribute = true;
-        while (hasAttribute) {
-            DdlTokens.refuseKeywords(cursor, "column attribute", UNSUPPORTED_ATTRIBUTES);
-            DdlTokens.refuseFeatures(cursor, UNSUPPORTED_FEATURES);
-            hasAttribute = acceptValueAttribute()
-                    || acceptKeyAttribute()
-                    || acceptCollation()
-                    || acceptCheck(constraints)
-                    || cursor.acceptKeywords("VISIBLE");
-        }
+    private ColumnSpecification readDefinition(ErrorRecovery recovery, Consumer<TableClause> constraints) {
+        recovery.readAttributes(() -> acceptType() || acceptAttribute(constraints));
         if (primaryKey) {
             constraints.accept(TableClause.AddIndex.ofColumnAttribute(IndexDefinition.PRIMARY_NAME, name));
         }
@@ -99,74 +59,37 @@ final class ColumnParser {
         return new ColumnSpecification(name, type, collation, nullable, defaultValue, onUpdate, autoIncrement, comment);
     }
 
-    private TypeSpecification readType() {
-        DdlTokens.refuseKeywords(cursor, "data type", UNSUPPORTED_TYPES);
-        if (cursor.acceptAny("BOOL", "BOOLEAN")) {
-            return new TypeSpecification(TypeKind.TINYINT, 1, TypeSpecification.OMITTED, false, List.of());
+    private boolean acceptType() {
+        if (hasType) {
+            return false;
         }
-        if (cursor.acceptKeywords("SERIAL")) {
+        hasType = true;
+        if (cursor.isNextAnyOf("SERIAL")) {
             nullable = false;
             autoIncrement = true;
             uniqueKey = true;
-            return new TypeSpecification(
-                    TypeKind.BIGINT, TypeSpecification.OMITTED, TypeSpecification.OMITTED, true, List.of());
         }
-        TypeKind kind = readKind();
-        if (kind != TypeKind.ENUM) {
-            return readTypeArguments(kind);
-        }
-        List<String> labels = DdlTokens.readParenthesizedList(
-                cursor,
-                () -> Text.of(DdlTokens.readString(cursor))
-                        .stripTrailingSpaces()
-                        .toString());
-        return new TypeSpecification(kind, TypeSpecification.OMITTED, TypeSpecification.OMITTED, false, labels);
+        TypeParser typeParser = new TypeParser(cursor);
+        type = typeParser.readType();
+        collation = typeParser.getCollation();
+        return true;
     }
 
-    private TypeKind readKind() {
-        boolean national = cursor.acceptKeywords("NATIONAL");
-        Token token = cursor.readToken();
-        TypeKind kind = Arrays.stream(TypeKind.values())
-                .filter(candidate -> token.hasText(candidate.name()))
-                .findFirst()
-                .or(() -> Optional.ofNullable(TYPE_SYNONYMS.get(token.text())))
-                .orElseThrow(() -> cursor.createSyntaxError(token));
-        if (national || token.hasText("NCHAR") || token.hasText("NVARCHAR")) {
-            collation = CollationClause.of(CharacterSet.UTF8MB3);
+    private boolean acceptAttribute(Consumer<TableClause> constraints) {
+        cursor.refuseKeywords("column attribute", UNSUPPORTED_ATTRIBUTES);
+        cursor.refuseAny("generated columns", "GENERATED", "AS");
+        if (cursor.acceptKeywords("NOT", "SECONDARY")) {
+            throw SqlException.unsupported("column attribute NOT SECONDARY");
         }
-        if (token.hasText("DOUBLE")) {
-            cursor.acceptKeywords("PRECISION");
+        if (cursor.acceptKeywords("REFERENCES")) {
+            TableName.readFrom(cursor, "");
+            throw SqlException.unsupported("foreign keys");
         }
-        return kind == TypeKind.CHAR && cursor.acceptAny("VARYING", "VARCHAR") ? TypeKind.VARCHAR : kind;
-    }
-
-    private TypeSpecification readTypeArguments(TypeKind kind) {
-        Token first = cursor.peekToken(0);
-        List<Long> arguments = first.hasText("(")
-                ? DdlTokens.readParenthesizedList(cursor, () -> DdlTokens.readUnsignedInteger(cursor))
-                : List.of();
-        if (kind.isFloatingPoint() && arguments.size() == 2) {
-            throw SqlException.unsupported("data type %s(M,D); use DECIMAL(M,D) or %1$s".formatted(kind));
-        }
-        boolean hasValidCount = switch (kind) {
-            case DECIMAL -> arguments.size() <= 2;
-            case VARCHAR, VARBINARY -> arguments.size() == 1;
-            case FLOAT, CHAR, BINARY, TEXT, BLOB, TIME, DATETIME, TIMESTAMP -> arguments.size() <= 1;
-            default -> arguments.size() <= (kind.isInteger() ? 1 : 0);
-        };
-        if (!hasValidCount || arguments.stream().anyMatch(argument -> argument >>> Integer.SIZE != 0)) {
-            throw cursor.createSyntaxError(first);
-        }
-        boolean unsigned = kind.isNumeric()
-                && kind != TypeKind.BIT
-                && !cursor.acceptKeywords("SIGNED")
-                && cursor.acceptKeywords("UNSIGNED");
-        return new TypeSpecification(
-                kind,
-                arguments.isEmpty() ? TypeSpecification.OMITTED : arguments.getFirst(),
-                arguments.size() < 2 ? TypeSpecification.OMITTED : arguments.getLast(),
-                unsigned,
-                List.of());
+        return acceptValueAttribute()
+                || acceptKeyAttribute()
+                || acceptCollation()
+                || acceptCheck(constraints)
+                || cursor.acceptKeywords("VISIBLE");
     }
 
     private boolean acceptValueAttribute() {
@@ -202,19 +125,23 @@ final class ColumnParser {
     }
 
     private boolean acceptCheck(Consumer<TableClause> constraints) {
-        boolean accepted = cursor.acceptKeywords("CHECK");
+        boolean accepted = cursor.isNextAnyOf("CONSTRAINT", "CHECK");
         if (accepted) {
+            if (cursor.acceptKeywords("CONSTRAINT") && !cursor.isNextAnyOf("CHECK")) {
+                cursor.readIdentifier();
+            }
+            cursor.expectKeywords("CHECK");
             constraints.accept(CheckParser.readCondition(cursor));
         }
         return accepted;
     }
 
     private boolean acceptCollation() {
-        CollationClause clause =
-                cursor.acceptKeywords("BINARY") ? CollationClause.BINARY_ATTRIBUTE : CollationClause.acceptFrom(cursor);
-        if (clause != null) {
-            collation = collation.mergeWith(clause);
+        boolean accepted = collation.collation() == null && cursor.acceptKeywords("COLLATE");
+        if (accepted) {
+            collation = new CollationClause(
+                    collation.characterSet(), CollationNames.readCollation(cursor), collation.binary());
         }
-        return clause != null;
+        return accepted;
     }
 }

@@ -5,6 +5,7 @@ import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,5 +31,21 @@ public record CreateTable(TableName table, boolean ifNotExists, TableClauses cla
                         collation,
                         clauses.resolveComment("")),
                 clauses);
+    }
+
+    /** Returns the steps of {@link #buildDefinition} that can fail independently, followed by the whole of it. */
+    List<Runnable> listValidations() {
+        List<Runnable> validations = new ArrayList<>();
+        List<Column> columns = new ArrayList<>();
+        for (TableClause.AddColumn clause : clauses.listAll(TableClause.AddColumn.class)) {
+            validations.add(() -> columns.add(clause.column()
+                    .buildColumn(columns.size(), clauses.resolveCollation(Collation.DEFAULT), ZoneOffset.UTC)));
+        }
+        clauses.listAll(TableClause.CheckNonNegative.class)
+                .forEach(check -> validations.add(() -> TableValidator.validateCheck(columns, check)));
+        validations.add(() -> TableValidator.requirePrimaryKey(clauses.listAll(TableClause.AddIndex.class).stream()
+                .anyMatch(index -> IndexDefinition.PRIMARY_NAME.equals(index.name()))));
+        validations.add(() -> buildDefinition(Collation.DEFAULT, ZoneOffset.UTC));
+        return validations;
     }
 }

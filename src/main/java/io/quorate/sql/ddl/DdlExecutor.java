@@ -1,5 +1,8 @@
 package io.quorate.sql.ddl;
 
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.RowNumberColumn;
+import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitTag;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.StatementContext;
@@ -10,15 +13,47 @@ import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.SessionResult;
 import java.util.List;
+import java.util.Set;
 
 /** Runs DDL statements. Thread-safe; each call blocks until its change is applied or its migration has ended. */
 public final class DdlExecutor {
+    private static final Set<ErrorCode> ERRORS_BEFORE_COMMIT = Set.of(
+            ErrorCode.NOT_SUPPORTED,
+            ErrorCode.PRECISION_TOO_BIG,
+            ErrorCode.SCALE_TOO_BIG,
+            ErrorCode.SCALE_EXCEEDS_PRECISION,
+            ErrorCode.DISPLAY_WIDTH_TOO_BIG,
+            ErrorCode.INVALID_COLUMN_SPECIFIER,
+            ErrorCode.INVALID_ON_UPDATE);
+
     private final Store store;
     private final DdlService service;
 
     public DdlExecutor(Store store, DdlService service) {
         this.store = store;
         this.service = service;
+    }
+
+    /** Throws the errors that must precede the implicit commit: those of MySQL's parser, and error 1235. */
+    public void checkSupported(String statementText, StatementContext context) {
+        DdlStatement statement = DdlParser.parseStatement(
+                TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode()), context.getDatabase());
+        CatalogChangePlanner planner = new CatalogChangePlanner(store.getCatalog(), context);
+        try {
+            if (statement instanceof CreateTable create) {
+                planner.buildDefinition(create);
+            } else if (statement instanceof AlterTable alter) {
+                alter.planChange(
+                        RowNumberColumn.removeFrom(planner.getTable(alter.table())),
+                        context.getStartTime(),
+                        context.getTimeZone());
+            }
+        } catch (SqlException e) {
+            // As in MySQL, any other error follows the commit; execute() then throws it.
+            if (ERRORS_BEFORE_COMMIT.contains(e.getCode())) {
+                throw e;
+            }
+        }
     }
 
     public UpdateResult execute(String statementText, StatementContext context) {

@@ -6,7 +6,6 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.parse.Token;
 import io.quorate.sql.parse.TokenCursor;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,20 +51,26 @@ public final class DdlParser {
         });
     }
 
-    /** Returns the errors of a statement that do not depend on the catalog: up to one for each column and index. */
+    /** Returns the errors of a statement that do not depend on the catalog: every unsupported feature, or else the first other error. */
     public static List<SqlException> listErrors(String sql) {
         List<SqlException> errors = new ArrayList<>();
-        try {
+        collectError(errors, () -> {
             if (parseStatement(sql, "", errors::add) instanceof CreateTable create) {
-                create.buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
+                create.listValidations().forEach(validation -> collectError(errors, validation));
             }
+        });
+        return errors;
+    }
+
+    private static void collectError(List<SqlException> errors, Runnable validation) {
+        try {
+            validation.run();
         } catch (SqlException e) {
             // Any other error can be a consequence of a skipped definition.
             if (errors.isEmpty() || e.getCode() == ErrorCode.NOT_SUPPORTED) {
                 errors.add(e);
             }
         }
-        return errors;
     }
 
     private static DdlStatement parseStatement(
@@ -93,8 +98,8 @@ public final class DdlParser {
             case "ALTER" -> cursor.acceptAny("DATABASE", "SCHEMA") ? readAlterDatabase() : readAlterTable();
             case "DROP" -> readDrop();
             case "RENAME" -> {
-                expectTableKeyword();
-                yield new DdlStatement.RenameTables(DdlTokens.readList(cursor, this::readRename));
+                expectObjectType("TABLE", "TABLES");
+                yield new DdlStatement.RenameTables(cursor.readList(this::readRename));
             }
             case "TRUNCATE" -> {
                 cursor.acceptKeywords("TABLE");
@@ -104,9 +109,9 @@ public final class DdlParser {
         };
     }
 
-    private void expectTableKeyword() {
+    private void expectObjectType(String... keywords) {
         Token first = cursor.peekToken(0);
-        if (!cursor.acceptAny("TABLE", "TABLES")) {
+        if (!cursor.acceptAny(keywords)) {
             // Clauses such as DEFINER can precede the object type.
             cursor.readUntil(UNSUPPORTED_OBJECTS.keySet().toArray(String[]::new));
             DdlTokens.refuseFeatures(cursor, UNSUPPORTED_OBJECTS);
@@ -136,7 +141,7 @@ public final class DdlParser {
     }
 
     private DdlStatement readCreateTable() {
-        expectTableKeyword();
+        expectObjectType("TABLE");
         boolean ifNotExists = cursor.acceptKeywords("IF", "NOT", "EXISTS");
         TableName table = readNewTableName();
         boolean parenthesized = cursor.acceptKeywords("(", "LIKE");
@@ -147,18 +152,14 @@ public final class DdlParser {
             }
             return new DdlStatement.CreateTableLike(table, ifNotExists, source);
         }
-        if (cursor.peekToken(0).hasText("(")) {
-            clauseParser.readElements();
-        }
-        readUntilEnd(clauseParser::readOptions);
+        clauseParser.readTableDefinition();
         return new CreateTable(table, ifNotExists, clauseParser.getClauses());
     }
 
     private DdlStatement readAlterTable() {
-        expectTableKeyword();
+        expectObjectType("TABLE");
         TableName table = readTableName();
-        readUntilEnd(() -> clauseParser.readAction(this::readNewTableName));
-        DdlTokens.refuseFeatures(cursor, Map.of("PARTITION", "partitioning"));
+        clauseParser.readActions(this::readNewTableName);
         TableClauses clauses = clauseParser.getClauses();
         List<TableClause.RenameTable> renames = clauses.listAll(TableClause.RenameTable.class);
         if (renames.isEmpty()
@@ -171,17 +172,13 @@ public final class DdlParser {
                 List.of(new DdlStatement.Rename(table, renames.getLast().target())));
     }
 
-    /** Calls {@code elementReader} for each element of a comma-separated list, which may be empty. */
-    private void readUntilEnd(Runnable elementReader) {
-        for (boolean hasElement = !cursor.isAtEnd(); hasElement; hasElement = cursor.acceptKeywords(",")) {
-            elementReader.run();
-        }
-    }
-
     private DdlStatement readAlterDatabase() {
         Token next = cursor.peekToken(0);
-        boolean hasName = TokenCursor.isIdentifier(next) && !next.hasText("CHARSET") && !next.hasText("ENCRYPTION");
+        boolean hasName = TokenCursor.isIdentifier(next) && !next.hasText("CHARSET");
         String name = hasName ? cursor.readIdentifier() : TableName.requireDatabase(defaultDatabase);
+        if (cursor.isAtEnd()) {
+            throw cursor.createSyntaxError(cursor.peekToken(0));
+        }
         return new DdlStatement.AlterDatabase(checkUserDatabase(name), readDatabaseOptions());
     }
 
@@ -205,9 +202,9 @@ public final class DdlParser {
             clauseParser.readDropIndex(name);
             return new AlterTable(table, clauseParser.getClauses());
         }
-        expectTableKeyword();
+        expectObjectType("TABLE", "TABLES");
         boolean ifExists = cursor.acceptKeywords("IF", "EXISTS");
-        List<TableName> tables = DdlTokens.readList(cursor, this::readTableName);
+        List<TableName> tables = cursor.readList(this::readTableName);
         cursor.acceptAny("RESTRICT", "CASCADE");
         return new DdlStatement.DropTables(tables, ifExists);
     }

@@ -2,28 +2,15 @@ package io.quorate.sql.ddl;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
-import io.quorate.sql.parse.ReservedWords;
 import io.quorate.sql.parse.Token;
 import io.quorate.sql.parse.TokenCursor;
-import io.quorate.sql.parse.TokenType;
-import io.quorate.sql.syntax.Node;
-import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Supplier;
 
 /** Reads the literals, lists and names that several DDL statements share. */
 final class DdlTokens {
     private static final int MAX_NAME_LENGTH = 64;
-
-    /** Options that tune MySQL's physical storage and have no effect on any result. */
-    private static final Set<String> STORAGE_HINTS = ReservedWords.splitWords("""
-            ROW_FORMAT KEY_BLOCK_SIZE COMPRESSION AVG_ROW_LENGTH MAX_ROWS MIN_ROWS PACK_KEYS CHECKSUM DELAY_KEY_WRITE
-            STATS_PERSISTENT STATS_AUTO_RECALC STATS_SAMPLE_PAGES TABLESPACE""");
+    private static final int MAX_SAMPLE_PAGE_COUNT = 65_535;
 
     private DdlTokens() {}
 
@@ -32,17 +19,33 @@ final class DdlTokens {
         return cursor.acceptKeywords(keyword, "=") || cursor.acceptKeywords(keyword);
     }
 
+    /** Reads a table option that tunes MySQL's physical storage and has no effect on any result. */
     static boolean acceptStorageHint(TokenCursor cursor) {
         String keyword = cursor.peekToken(0).text();
-        if (!STORAGE_HINTS.contains(keyword)) {
-            return false;
+        Runnable valueReader = switch (keyword) {
+            case "KEY_BLOCK_SIZE", "AVG_ROW_LENGTH", "MAX_ROWS", "MIN_ROWS" -> cursor::readUnsignedInteger;
+            case "CHECKSUM", "TABLE_CHECKSUM", "DELAY_KEY_WRITE" -> cursor::readUnsignedInteger;
+            case "PACK_KEYS", "STATS_PERSISTENT", "STATS_AUTO_RECALC" -> () -> readIntegerOrDefault(cursor, 0, 1);
+            case "STATS_SAMPLE_PAGES" -> () -> readIntegerOrDefault(cursor, 1, MAX_SAMPLE_PAGE_COUNT);
+            case "ROW_FORMAT" ->
+                () -> cursor.readKeyword("DEFAULT", "DYNAMIC", "FIXED", "COMPRESSED", "REDUNDANT", "COMPACT");
+            case "COMPRESSION" -> cursor::readString;
+            case "TABLESPACE" -> cursor::readIdentifier;
+            default -> null;
+        };
+        if (valueReader != null) {
+            acceptOption(cursor, keyword);
+            valueReader.run();
         }
-        acceptOption(cursor, keyword);
-        Token value = cursor.readToken();
-        if (value.type() == TokenType.END || value.type() == TokenType.SYMBOL) {
-            throw cursor.createSyntaxError(value);
+        return valueReader != null;
+    }
+
+    private static void readIntegerOrDefault(TokenCursor cursor, long minimum, long maximum) {
+        Token token = cursor.peekToken(0);
+        long value = cursor.acceptKeywords("DEFAULT") ? minimum : cursor.readUnsignedInteger();
+        if (value < minimum || value > maximum) {
+            throw cursor.createSyntaxError(token);
         }
-        return true;
     }
 
     /** Throws error 1235 if the next token is a key of {@code featuresByKeyword}. */
@@ -53,50 +56,8 @@ final class DdlTokens {
         }
     }
 
-    /** Throws error 1235, naming {@code category} and the keyword, if the next token is one of {@code keywords}. */
-    static void refuseKeywords(TokenCursor cursor, String category, Set<String> keywords) {
-        String keyword = cursor.peekToken(0).text();
-        if (keywords.contains(keyword)) {
-            throw SqlException.unsupported(category + " " + keyword);
-        }
-    }
-
-    static <T> List<T> readList(TokenCursor cursor, Supplier<T> elementReader) {
-        List<T> elements = new ArrayList<>();
-        do {
-            elements.add(elementReader.get());
-        } while (cursor.acceptKeywords(","));
-        return elements;
-    }
-
-    static <T> List<T> readParenthesizedList(TokenCursor cursor, Supplier<T> elementReader) {
-        cursor.expectKeywords("(");
-        List<T> elements = readList(cursor, elementReader);
-        cursor.expectKeywords(")");
-        return elements;
-    }
-
-    static String readString(TokenCursor cursor) {
-        Token token = cursor.readToken();
-        if (token.value() instanceof Node.Literal literal && literal.value() instanceof Text text) {
-            return text.toString();
-        }
-        throw cursor.createSyntaxError(token);
-    }
-
-    /** Reads an integer literal of up to 64 bits, which is returned as an unsigned value. */
-    static long readUnsignedInteger(TokenCursor cursor) {
-        Token token = cursor.readToken();
-        if (token.value() instanceof Node.Literal literal
-                && literal.value() instanceof Number number
-                && (number instanceof Long || number instanceof BigInteger)) {
-            return number.longValue();
-        }
-        throw cursor.createSyntaxError(token);
-    }
-
     static String readComment(TokenCursor cursor, int maxLength, ErrorCode tooLongCode) {
-        String comment = readString(cursor);
+        String comment = cursor.readString();
         if (comment.codePoints().count() > maxLength) {
             throw new SqlException(tooLongCode, "Comment is too long (max = " + maxLength + ")");
         }

@@ -46,13 +46,20 @@ final class DefaultParser {
     private DefaultParser() {}
 
     static DefaultClause readDefault(TokenCursor cursor) {
+        return acceptCurrentTimestamp(cursor)
+                .map(DefaultClause.class::cast)
+                .orElseGet(() -> readLiteralOrExpression(cursor));
+    }
+
+    /** Reads the operand of SET DEFAULT, which cannot be CURRENT_TIMESTAMP without parentheses. */
+    static DefaultClause readLiteralOrExpression(TokenCursor cursor) {
         if (cursor.acceptKeywords("(")) {
             return readExpression(cursor)
                     .orElseThrow(
                             () -> SqlException.unsupported(
                                     "default expressions other than a literal, NOW(), CURDATE(), UTC_TIMESTAMP(), UNIX_TIMESTAMP(), UUID(), UUID_TO_BIN(UUID()), JSON_OBJECT() and JSON_ARRAY()"));
         }
-        return acceptCurrentTimestamp(cursor).map(DefaultClause.class::cast).orElseGet(() -> readLiteral(cursor));
+        return readLiteral(cursor);
     }
 
     /** Reads a supported expression and the parenthesis that closes it. */
@@ -104,13 +111,16 @@ final class DefaultParser {
     }
 
     private static DefaultClause readLiteral(TokenCursor cursor) {
-        DdlTokens.refuseKeywords(cursor, "default literal of type", Set.of("DATE", "TIME", "TIMESTAMP"));
-        boolean negative = !cursor.acceptKeywords("+") && cursor.acceptKeywords("-");
-        Token token = cursor.readToken();
-        if (negative && token.type() != TokenType.NUMBER) {
+        cursor.refuseKeywords("default literal of type", Set.of("DATE", "TIME", "TIMESTAMP"));
+        boolean negative = cursor.isNextAnyOf("-");
+        boolean signed = cursor.acceptAny("+", "-");
+        Token token = cursor.peekToken(0);
+        if (signed && token.type() != TokenType.NUMBER) {
             throw cursor.createSyntaxError(token);
         }
-        return switch (token.value()) {
+        return switch (token.value() instanceof Node
+                ? cursor.readValue()
+                : cursor.readToken().value()) {
             case Node.Literal literal
             when negative && literal.value() instanceof Number number ->
                 new DefaultClause.Literal(Numbers.negateNumber(number));
@@ -124,12 +134,13 @@ final class DefaultParser {
     }
 
     static Optional<DefaultClause.CurrentTimestamp> acceptCurrentTimestamp(TokenCursor cursor) {
-        if (!cursor.acceptAny("CURRENT_TIMESTAMP", "NOW", "LOCALTIME", "LOCALTIMESTAMP")) {
+        if (!cursor.acceptAny("CURRENT_TIMESTAMP", "LOCALTIME", "LOCALTIMESTAMP")
+                && !(cursor.peekToken(1).hasText("(") && cursor.acceptKeywords("NOW"))) {
             return Optional.empty();
         }
         int scale = 0;
         if (!cursor.acceptKeywords("(", ")") && cursor.acceptKeywords("(")) {
-            scale = Math.clamp(DdlTokens.readUnsignedInteger(cursor), -1, Integer.MAX_VALUE);
+            scale = Math.clamp(cursor.readUnsignedInteger(), -1, Integer.MAX_VALUE);
             cursor.expectKeywords(")");
         }
         return Optional.of(new DefaultClause.CurrentTimestamp(scale));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses index definitions. */
@@ -38,26 +39,34 @@ final class IndexParser {
         DdlTokens.refuseFeatures(cursor, TableClauseParser.UNSUPPORTED_ELEMENTS);
         if (cursor.acceptKeywords("PRIMARY", "KEY")) {
             acceptIdentifier();
-            return Optional.of(readBody(IndexDefinition.PRIMARY_NAME, true));
+            return Optional.of(readTypeAndBody(IndexDefinition.PRIMARY_NAME, true));
         }
         boolean unique = cursor.acceptKeywords("UNIQUE");
         if (isConstraint && !unique) {
             throw cursor.createSyntaxError(cursor.peekToken(0));
         }
         return cursor.acceptAny("KEY", "INDEX") || unique
-                ? Optional.of(readBody(acceptName(name), unique))
+                ? Optional.of(readTypeAndBody(acceptName(name), unique))
                 : Optional.empty();
     }
 
     /** Reads USING BTREE or USING HASH; InnoDB builds an ordered index for both. */
     boolean acceptIndexType() {
-        return cursor.acceptKeywords("USING", "BTREE") || cursor.acceptKeywords("USING", "HASH");
+        if (cursor.acceptKeywords("USING", "RTREE")) {
+            throw SqlException.unsupported("SPATIAL indexes");
+        }
+        return Stream.of("USING", "TYPE")
+                .anyMatch(keyword -> cursor.acceptKeywords(keyword, "BTREE") || cursor.acceptKeywords(keyword, "HASH"));
+    }
+
+    private TableClause.AddIndex readTypeAndBody(@Nullable String name, boolean unique) {
+        acceptIndexType();
+        return readBody(name, unique);
     }
 
     /** Reads the columns and options of an index. */
     TableClause.AddIndex readBody(@Nullable String name, boolean unique) {
-        acceptIndexType();
-        List<TableClause.KeyColumn> columns = DdlTokens.readParenthesizedList(cursor, this::readKeyColumn);
+        List<TableClause.KeyColumn> columns = cursor.readParenthesizedList(this::readKeyColumn);
         String comment = "";
         boolean visible = true;
         while (true) {
@@ -67,8 +76,10 @@ final class IndexParser {
                 visible = true;
             } else if (cursor.acceptKeywords("INVISIBLE")) {
                 visible = false;
-            } else if (!acceptIndexType() && !DdlTokens.acceptStorageHint(cursor)) {
-                DdlTokens.refuseKeywords(cursor, "index option", Set.of("ENGINE_ATTRIBUTE"));
+            } else if (DdlTokens.acceptOption(cursor, "KEY_BLOCK_SIZE")) {
+                cursor.readUnsignedInteger();
+            } else if (!acceptIndexType()) {
+                cursor.refuseKeywords("index option", Set.of("ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE"));
                 return new TableClause.AddIndex(name, unique, columns, visible, comment);
             }
         }
@@ -88,7 +99,7 @@ final class IndexParser {
         String name = cursor.readIdentifier();
         int prefixLength = 0;
         if (cursor.acceptKeywords("(")) {
-            prefixLength = Math.clamp(DdlTokens.readUnsignedInteger(cursor), 0, Integer.MAX_VALUE);
+            prefixLength = Math.clamp(cursor.readUnsignedInteger(), 0, Integer.MAX_VALUE);
             cursor.expectKeywords(")");
             if (prefixLength == 0) {
                 throw new SqlException(ErrorCode.ZERO_LENGTH_KEY_PART, "Key part '" + name + "' length cannot be 0");

@@ -3,6 +3,7 @@ package io.quorate.sql.ddl;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
+import io.quorate.sql.parse.CollationNames;
 import io.quorate.sql.parse.ReservedWords;
 import io.quorate.sql.parse.TokenCursor;
 import java.util.ArrayList;
@@ -30,17 +31,15 @@ final class TableClauseParser {
             "SPATIAL",
             "SPATIAL indexes",
             "PARTITION",
-            "partitioning",
-            "AS",
-            "CREATE TABLE ... SELECT",
-            "SELECT",
-            "CREATE TABLE ... SELECT");
+            "partitioning");
+    private static final Set<String> QUERY_KEYWORDS =
+            ReservedWords.splitWords("AS SELECT IGNORE REPLACE WITH TABLE VALUES (");
     private static final Set<String> UNSUPPORTED_ACTIONS = ReservedWords.splitWords("""
             ORDER DISCARD IMPORT COALESCE REORGANIZE EXCHANGE ANALYZE OPTIMIZE REBUILD REPAIR REMOVE TRUNCATE WITH
             WITHOUT SECONDARY_LOAD SECONDARY_UNLOAD""");
     private static final Set<String> UNSUPPORTED_OPTIONS = ReservedWords.splitWords("""
             DATA INDEX CONNECTION UNION INSERT_METHOD PASSWORD STORAGE ENGINE_ATTRIBUTE SECONDARY_ENGINE
-            SECONDARY_ENGINE_ATTRIBUTE AUTOEXTEND_SIZE""");
+            SECONDARY_ENGINE_ATTRIBUTE AUTOEXTEND_SIZE START""");
 
     /** The engines that store their own rows, so that a table can keep its meaning under another of them. */
     private static final Set<String> ROW_STORE_ENGINES =
@@ -50,13 +49,13 @@ final class TableClauseParser {
     private final IndexParser indexParser;
     private final List<TableClause> clauses = new ArrayList<>();
 
-    private final Consumer<SqlException> errorHandler;
+    private final ErrorRecovery recovery;
 
-    /** If {@code errorHandler} returns, parsing continues after the column or index definition that has the error. */
+    /** If {@code errorHandler} returns, parsing continues after the clause that has the error. */
     TableClauseParser(TokenCursor cursor, Consumer<SqlException> errorHandler) {
         this.cursor = cursor;
         this.indexParser = new IndexParser(cursor);
-        this.errorHandler = errorHandler;
+        this.recovery = new ErrorRecovery(cursor, errorHandler);
     }
 
     TableClauses getClauses() {
@@ -65,36 +64,52 @@ final class TableClauseParser {
 
     /** Reads a column or index definition. */
     private void readElement() {
-        int start = cursor.getPosition();
-        try {
-            if (!acceptIndexOrConstraint()) {
-                clauses.add(new TableClause.AddColumn(readColumn(), null));
-            }
-        } catch (SqlException e) {
-            errorHandler.accept(e);
-            cursor.setPosition(start);
-            cursor.readUntil(",", ")");
+        if (!acceptIndexOrConstraint()) {
+            clauses.add(new TableClause.AddColumn(readColumn(), null));
         }
     }
 
-    void readElements() {
+    private void readElements() {
         cursor.expectKeywords("(");
         do {
-            readElement();
+            recovery.readElement(this::readElement);
         } while (cursor.acceptKeywords(","));
         cursor.expectKeywords(")");
     }
 
-    /** Reads table options up to the next comma or the end of the statement. */
-    void readOptions() {
-        do {
+    /** Reads what follows the table name in CREATE TABLE. */
+    void readTableDefinition() {
+        if (cursor.isNextAnyOf("(")
+                && !QUERY_KEYWORDS.contains(cursor.peekToken(1).text())) {
+            readElements();
+        }
+        int optionsStart = cursor.getPosition();
+        recovery.readAttributes(() -> {
+            if (cursor.isAtEnd()) {
+                return false;
+            }
+            if (QUERY_KEYWORDS.contains(cursor.peekToken(0).text()) || cursor.isNextAnyOf("PARTITION")) {
+                boolean partitioned = cursor.readUntil().getFirst().hasText("PARTITION");
+                throw SqlException.unsupported(partitioned ? "partitioning" : "CREATE TABLE ... SELECT");
+            }
+            if (cursor.getPosition() > optionsStart) {
+                cursor.acceptKeywords(",");
+            }
             readOption();
-        } while (!cursor.isAtEnd() && !cursor.peekToken(0).hasText(","));
+            return true;
+        });
     }
 
-    /** Reads one action of ALTER TABLE; {@code tableNameReader} reads the operand of RENAME TO. */
-    void readAction(Supplier<TableName> tableNameReader) {
-        DdlTokens.refuseKeywords(cursor, "ALTER TABLE ...", UNSUPPORTED_ACTIONS);
+    /** Reads the actions of ALTER TABLE; {@code tableNameReader} reads the operand of RENAME TO. */
+    void readActions(Supplier<TableName> tableNameReader) {
+        for (boolean hasAction = !cursor.isAtEnd(); hasAction; hasAction = cursor.acceptKeywords(",")) {
+            recovery.readElement(() -> readAction(tableNameReader));
+        }
+        cursor.refuseAny("partitioning", "PARTITION", "REMOVE");
+    }
+
+    private void readAction(Supplier<TableName> tableNameReader) {
+        cursor.refuseKeywords("ALTER TABLE ...", UNSUPPORTED_ACTIONS);
         if (cursor.acceptKeywords("ADD")) {
             readAdd();
         } else if (cursor.acceptKeywords("DROP")) {
@@ -111,15 +126,28 @@ final class TableClauseParser {
         } else if (cursor.acceptKeywords("RENAME")) {
             clauses.add(readRename(tableNameReader));
         } else if (cursor.acceptKeywords("CONVERT", "TO")) {
-            clauses.add(new TableClause.ConvertColumns());
-            readOptions();
+            readConversion();
         } else if (cursor.acceptKeywords("FORCE")) {
             clauses.add(new TableClause.ForceRewrite());
         } else if (!acceptAlgorithmOrLock()
                 && !cursor.acceptKeywords("DISABLE", "KEYS")
                 && !cursor.acceptKeywords("ENABLE", "KEYS")) {
-            readOptions();
+            do {
+                readOption();
+            } while (!cursor.isAtEnd() && !cursor.isNextAnyOf(",", "REMOVE"));
         }
+    }
+
+    private void readConversion() {
+        if (!CollationNames.acceptCharacterSetKeyword(cursor)) {
+            throw cursor.createSyntaxError(cursor.peekToken(0));
+        }
+        cursor.refuseAny("DEFAULT as a character set", "DEFAULT");
+        clauses.add(new TableClause.ConvertColumns());
+        clauses.add(new TableClause.SetCollation(new CollationClause(
+                CollationNames.readCharacterSet(cursor),
+                cursor.acceptKeywords("COLLATE") ? CollationNames.readCollation(cursor) : null,
+                false)));
     }
 
     /** Reads what follows the table name in CREATE INDEX. */
@@ -135,7 +163,7 @@ final class TableClauseParser {
     }
 
     private ColumnSpecification readColumn() {
-        return ColumnParser.readColumn(cursor, clauses::add);
+        return ColumnParser.readColumn(recovery, clauses::add);
     }
 
     private void readAdd() {
@@ -184,22 +212,22 @@ final class TableClauseParser {
     }
 
     private TableClause readAlterColumn() {
-        DdlTokens.refuseKeywords(cursor, "ALTER TABLE ... ALTER", Set.of("CHECK", "CONSTRAINT"));
+        cursor.refuseKeywords("ALTER TABLE ... ALTER", Set.of("CHECK", "CONSTRAINT"));
         cursor.acceptKeywords("COLUMN");
         String name = cursor.readIdentifier();
         if (cursor.acceptKeywords("DROP", "DEFAULT")) {
             return new TableClause.AlterDefault(name, null);
         }
         cursor.expectKeywords("SET");
-        DdlTokens.refuseKeywords(cursor, "ALTER COLUMN ... SET", Set.of("VISIBLE", "INVISIBLE"));
+        cursor.refuseKeywords("ALTER COLUMN ... SET", Set.of("VISIBLE", "INVISIBLE"));
         cursor.expectKeywords("DEFAULT");
-        return new TableClause.AlterDefault(name, DefaultParser.readDefault(cursor));
+        return new TableClause.AlterDefault(name, DefaultParser.readLiteralOrExpression(cursor));
     }
 
     private TableClause readRename(Supplier<TableName> tableNameReader) {
         boolean isColumn = cursor.acceptKeywords("COLUMN");
         if (!isColumn && !cursor.acceptAny("INDEX", "KEY")) {
-            cursor.acceptAny("TO", "AS");
+            cursor.acceptAny("TO", "AS", "=");
             return new TableClause.RenameTable(tableNameReader.get());
         }
         String name = cursor.readIdentifier();
@@ -225,7 +253,7 @@ final class TableClauseParser {
 
     private boolean acceptAlgorithmOrLock() {
         if (DdlTokens.acceptOption(cursor, "LOCK")) {
-            String lock = cursor.readName().toUpperCase(Locale.ROOT);
+            String lock = readIdentifierOrDefault().toUpperCase(Locale.ROOT);
             return switch (lock) {
                 // Other sessions see the change as one that was made at the cut-over, as they would under any lock.
                 case "NONE", "DEFAULT", "SHARED", "EXCLUSIVE" -> true;
@@ -235,7 +263,7 @@ final class TableClauseParser {
         if (!DdlTokens.acceptOption(cursor, "ALGORITHM")) {
             return false;
         }
-        String algorithm = cursor.readName();
+        String algorithm = readIdentifierOrDefault();
         switch (algorithm.toUpperCase(Locale.ROOT)) {
             case "COPY" -> clauses.add(new TableClause.ForceRewrite());
             case "INSTANT" -> clauses.add(new TableClause.RequireInstant());
@@ -246,9 +274,13 @@ final class TableClauseParser {
         return true;
     }
 
+    private String readIdentifierOrDefault() {
+        return cursor.acceptKeywords("DEFAULT") ? "DEFAULT" : cursor.readIdentifier();
+    }
+
     private void readOption() {
         DdlTokens.refuseFeatures(cursor, UNSUPPORTED_ELEMENTS);
-        DdlTokens.refuseKeywords(cursor, "table option", UNSUPPORTED_OPTIONS);
+        cursor.refuseKeywords("table option", UNSUPPORTED_OPTIONS);
         if (DdlTokens.acceptOption(cursor, "ENGINE")) {
             String engine = cursor.readName();
             if (!ROW_STORE_ENGINES.contains(engine.toUpperCase(Locale.ROOT))) {
@@ -256,10 +288,12 @@ final class TableClauseParser {
             }
             clauses.add(new TableClause.SetEngine(engine));
         } else if (DdlTokens.acceptOption(cursor, "AUTO_INCREMENT")) {
-            clauses.add(new TableClause.SetAutoIncrement(DdlTokens.readUnsignedInteger(cursor)));
+            clauses.add(new TableClause.SetAutoIncrement(cursor.readUnsignedInteger()));
         } else if (DdlTokens.acceptOption(cursor, "COMMENT")) {
             clauses.add(new TableClause.SetComment(
                     DdlTokens.readComment(cursor, MAX_TABLE_COMMENT_LENGTH, ErrorCode.TABLE_COMMENT_TOO_LONG)));
+        } else if (cursor.isNextAnyOf("DEFAULT") && cursor.peekToken(1).hasText("ENCRYPTION")) {
+            throw cursor.createSyntaxError(cursor.peekToken(1));
         } else if (!DdlTokens.acceptStorageHint(cursor)) {
             clauses.add(new TableClause.SetCollation(readDatabaseOption()));
         }
@@ -269,7 +303,7 @@ final class TableClauseParser {
     CollationClause readDatabaseOption() {
         cursor.acceptKeywords("DEFAULT");
         if (DdlTokens.acceptOption(cursor, "ENCRYPTION")) {
-            if (!DdlTokens.readString(cursor).equalsIgnoreCase("N")) {
+            if (!cursor.readString().equalsIgnoreCase("N")) {
                 throw SqlException.unsupported("ENCRYPTION");
             }
             return CollationClause.NONE;

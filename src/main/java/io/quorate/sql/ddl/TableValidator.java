@@ -41,7 +41,11 @@ final class TableValidator {
                         : new SqlException(ErrorCode.DUPLICATE_KEY_NAME, "Duplicate key name '" + index.name() + "'");
             }
         }
-        if (!names.contains(IndexDefinition.PRIMARY_NAME)) {
+        requirePrimaryKey(names.contains(IndexDefinition.PRIMARY_NAME));
+    }
+
+    static void requirePrimaryKey(boolean hasPrimaryKey) {
+        if (!hasPrimaryKey) {
             throw SqlException.unsupported("tables without a primary key; declare or add one in the same statement");
         }
     }
@@ -65,7 +69,7 @@ final class TableValidator {
                 .toList());
 
         validateAutoIncrement(table);
-        clauses.listAll(TableClause.CheckNonNegative.class).forEach(check -> validateCheck(table, check));
+        clauses.listAll(TableClause.CheckNonNegative.class).forEach(check -> validateCheck(table.columns(), check));
         long nullBitmapSize =
                 Math.ceilDiv(table.columns().stream().filter(Column::nullable).count(), Byte.SIZE);
         long rowSize = nullBitmapSize
@@ -80,9 +84,10 @@ final class TableValidator {
         return table;
     }
 
-    private static void validateCheck(TableDefinition table, TableClause.CheckNonNegative check) {
-        int position = table.findColumnPosition(check.columnName());
-        if (position < 0 || !table.columns().get(position).type().unsigned()) {
+    static void validateCheck(List<Column> columns, TableClause.CheckNonNegative check) {
+        if (columns.stream()
+                .noneMatch(column -> column.name().equalsIgnoreCase(check.columnName())
+                        && column.type().unsigned())) {
             throw TableClause.CheckNonNegative.createUnsupportedError();
         }
     }

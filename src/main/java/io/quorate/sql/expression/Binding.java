@@ -5,8 +5,12 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
+import io.quorate.sql.syntax.Node;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,8 @@ public final class Binding {
     private final EvaluationContext context;
     private final List<TypeGuard> guards = new ArrayList<>();
 
+    private final Set<Node> foldedTests = Collections.newSetFromMap(new IdentityHashMap<>(1));
+
     public Binding(EvaluationContext context) {
         this.context = context;
     }
@@ -44,6 +50,15 @@ public final class Binding {
     /** Returns the value that a constant has in the execution for which the plan is bound. */
     public @Nullable Object evaluateConstant(Expression constant) {
         return constant.evaluate(context);
+    }
+
+    /** Records that MySQL treats {@code test} as a constant. */
+    public void addFoldedTest(Node test) {
+        foldedTests.add(test);
+    }
+
+    public boolean isFoldedTest(Node node) {
+        return foldedTests.contains(node);
     }
 
     public Expression bindInput(Coercibility stringCoercibility, Function<EvaluationContext, @Nullable Object> source) {

@@ -32,10 +32,15 @@ public final class Casts {
             case DECIMAL ->
                 Conversions.toDecimal(operand)
                         .mapValue(type, (value, context) -> fitDecimal((BigDecimal) value, type, context));
-            case DOUBLE -> Conversions.toDouble(operand).mapValue(type, (value, _) -> value);
+            case DOUBLE ->
+                Conversions.toDouble(operand)
+                        .mapValue(type, (value, _) -> value)
+                        .mapEvaluator(Evaluator.Truncated::new);
             case FLOAT ->
-                Conversions.toDouble(operand).mapValue(type, (value, _) ->
-                        (float) ResultLimits.checkFinite(((Double) value).floatValue(), "CAST"));
+                Conversions.toDouble(operand)
+                        .mapValue(type, (value, _) ->
+                                (float) ResultLimits.checkFinite(((Double) value).floatValue(), "CAST"))
+                        .mapEvaluator(Evaluator.Truncated::new);
             case DATE ->
                 Conversions.toDateTime(operand).mapValue(type, (value, _) -> ((LocalDateTime) value).toLocalDate());
             case DATETIME ->
@@ -53,12 +58,8 @@ public final class Casts {
     }
 
     public static Expression bindCollate(Expression operand, Collation collation) {
-        CharacterSet characterSet = operand.type().collation().getCharacterSet();
-        if (Types.isStringLike(operand.type()) && characterSet != collation.getCharacterSet()) {
-            throw new SqlException(
-                    ErrorCode.COLLATION_CHARACTER_SET_MISMATCH,
-                    "COLLATION '%s' is not valid for CHARACTER SET '%s'"
-                            .formatted(collation.getSqlName(), characterSet.getSqlName()));
+        if (Types.isStringLike(operand.type())) {
+            operand.type().collation().getCharacterSet().checkCollation(collation);
         }
         return Conversions.toStringOf(operand, collation).withCoercibility(Coercibility.EXPLICIT);
     }

@@ -98,7 +98,9 @@ public final class CollationRules {
                         first.coercibility(),
                         second.type().collation().getSqlName(),
                         second.coercibility());
-        if (NON_COMPARING_OPERATIONS.contains(operation) && first.coercibility() != Coercibility.EXPLICIT) {
+        if ((NON_COMPARING_OPERATIONS.contains(operation)
+                        || List.of("GREATEST", "LEAST").contains(operation))
+                && first.coercibility() != Coercibility.EXPLICIT) {
             return SqlException.unsupported(operation + " of the collations " + collations + " without COLLATE");
         }
         ErrorCode code = switch (operandCount) {

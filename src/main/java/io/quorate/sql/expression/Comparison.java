@@ -98,8 +98,9 @@ public record Comparison(Domain domain, Collation collation, String operation) {
         if (operands.size() > 2
                 && operands.getFirst().getKind().isTemporal()
                 && operands.getFirst().isColumn()
-                && numbers.stream().anyMatch(Expression::constant)) {
-            throw SqlException.unsupported("comparing a date or time with both constant and other numbers");
+                && operands.stream().anyMatch(Expression::constant)) {
+            throw SqlException.unsupported(
+                    "comparing a date or time with both a constant and a number that is not one");
         }
         // Likewise, it reads a string constant exactly if the number is a column.
         boolean convertsStrings = !numbers.stream().allMatch(Expression::constant);

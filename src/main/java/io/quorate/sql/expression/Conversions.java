@@ -134,6 +134,15 @@ public final class Conversions {
                     ColumnType.BIGINT,
                     selected.converter().apply(alternative -> Casts.bindCast(alternative, ColumnType.BIGINT)));
         }
+        if (operand.evaluator() instanceof Evaluator.VariableScale) {
+            return toInteger(operand.mapValue(operand.type(), (value, _) -> {
+                // MySQL saturates the selected value if it is a decimal, but not if it is an unsigned integer.
+                if (clampInteger((BigDecimal) value) instanceof BigInteger) {
+                    throw SqlException.unsupported("converting the result " + value + " of IF or CASE to an integer");
+                }
+                return value;
+            }));
+        }
         boolean hasFractionalSeconds =
                 operand.getKind().isTemporal() && operand.type().scale() > 0;
         if (hasFractionalSeconds && !operand.isColumn()) {
@@ -141,7 +150,7 @@ public final class Conversions {
             throw SqlException.unsupported("converting a computed time with fractional seconds to an integer");
         }
         RoundingMode roundingMode =
-                operand.evaluator() instanceof Evaluator.UnixTime ? RoundingMode.DOWN : RoundingMode.HALF_UP;
+                operand.evaluator() instanceof Evaluator.Truncated ? RoundingMode.DOWN : RoundingMode.HALF_UP;
         Expression number = toNumber(hasFractionalSeconds ? roundToSeconds(operand) : operand);
         return number.getKind().isInteger()
                 ? number
@@ -149,7 +158,7 @@ public final class Conversions {
                         ColumnType.BIGINT,
                         (value, _) -> value instanceof BigDecimal decimal
                                 ? clampInteger(decimal.setScale(0, roundingMode))
-                                : (Object) roundToLong(((Number) value).doubleValue()));
+                                : (Object) roundToLong(((Number) value).doubleValue(), roundingMode));
     }
 
     private static Expression roundToSeconds(Expression temporal) {
@@ -165,12 +174,12 @@ public final class Conversions {
         });
     }
 
-    private static long roundToLong(double value) {
+    private static long roundToLong(double value, RoundingMode mode) {
         if (Math.abs(value) >= 0x1p63) {
             // MySQL either saturates or fails, depending on the kind of expression.
             throw SqlException.unsupported("converting " + ValueFormat.formatDouble(value) + " to an integer");
         }
-        return (long) Math.rint(value);
+        return (long) (mode == RoundingMode.DOWN ? value : Math.rint(value));
     }
 
     /** Converts to {@code Text}, or to {@code Binary} in the binary collation. */
@@ -223,7 +232,10 @@ public final class Conversions {
                     selected.converter().apply(alternative -> toStringOf(alternative, collation)));
         }
         if (operand.getKind().getFamily() == type.kind().getFamily()) {
-            return Expression.deriveFrom(List.of(operand), type, operand.evaluator())
+            return Expression.deriveFrom(
+                            List.of(operand),
+                            type,
+                            ClientText.guardOperand(operand).evaluator())
                     .withNullable(operand.nullable());
         }
         if (operand.getKind() == TypeKind.FLOAT && !operand.constant() && !operand.isColumn()) {
@@ -232,9 +244,9 @@ public final class Conversions {
         }
         int scale = operand.type().scale();
         CharacterSet characterSet = operand.type().collation().getCharacterSet();
-        return toOutput(operand).mapValue(type, (value, context) -> {
+        return (operand.getKind().isText() ? operand : toOutput(operand)).mapValue(type, (value, context) -> {
             Text text = ValueFormat.toText(value, scale, context.getTimeZone(), operand.isColumn());
-            return collation == Collation.BINARY ? new Binary(characterSet.encodeText(text)) : text;
+            return collation == Collation.BINARY ? new Binary(ClientText.encodeText(text, characterSet)) : text;
         });
     }
 
@@ -324,7 +336,7 @@ public final class Conversions {
         if (operand.evaluator() instanceof Evaluator.VariableScale variableScale) {
             return operand.withEvaluator(new Evaluator.VariableScale(variableScale.output(), variableScale.output()));
         }
-        return toDeclaredScale(operand);
+        return toDeclaredScale(ClientText.guardOperand(operand));
     }
 
     /** Gives a decimal exactly the scale of its type, as storing it in a column does. */
@@ -340,6 +352,9 @@ public final class Conversions {
     public static Expression toVariableValue(Expression operand) {
         if (operand.getKind().isNumeric()) {
             return operand.getKind().isFloatingPoint() ? toDouble(operand) : operand;
+        }
+        if (operand.coercibility() == Coercibility.EXPLICIT && operand.getKind().isText()) {
+            throw SqlException.unsupported("COLLATE in the value of a variable; apply it where the variable is used");
         }
         return toStringOf(operand, operand.getKind().isBinary() ? Collation.BINARY : Collation.DEFAULT);
     }

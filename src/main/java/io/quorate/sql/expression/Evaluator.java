@@ -58,6 +58,6 @@ public interface Evaluator {
         public static final int MAX_SCALE = 31;
     }
 
-    /** Returns decimal seconds, which are truncated instead of rounded to an integer. */
-    record UnixTime(@Override Evaluator delegate) implements Delegating {}
+    /** Returns numbers that are truncated instead of rounded to an integer. */
+    record Truncated(@Override Evaluator delegate) implements Delegating {}
 }

@@ -2,6 +2,7 @@ package io.quorate.sql.expression;
 
 import io.quorate.schema.Collation;
 import io.quorate.sql.SessionOptions;
+import io.quorate.sql.syntax.Node;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,10 @@ public interface SessionAccess {
 
     @Nullable
     Object getSystemVariable(String name, boolean global);
+
+    /** Throws error 1238 if {@code variable} does not exist in the scope that it names. */
+    @Nullable
+    Object getSystemVariable(Node.SystemVariable variable);
 
     @Nullable
     Object getUserVariable(String name);

@@ -54,8 +54,10 @@ public final class Arithmetic {
                 "DIV",
                 2,
                 call -> bindOperator(
-                        call.mapArguments(
-                                operand -> operand.getKind().isText() ? Conversions.toDecimal(operand) : operand),
+                        call.mapArguments(operand ->
+                                operand.getKind().isText() || operand.evaluator() instanceof Evaluator.SelectedNumber
+                                        ? Conversions.toDecimal(operand)
+                                        : operand),
                         Math::divideExact,
                         BigDecimal::divideToIntegralValue,
                         (left, right) -> left / right));

@@ -1,5 +1,7 @@
 package io.quorate.sql.function;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
@@ -40,13 +42,8 @@ final class ClockFunctions {
     }
 
     private static Expression bindClock(FunctionCall call, TypeKind kind, Function<EvaluationContext, Instant> clock) {
-        if (!((call.arguments().isEmpty() ? (Object) 0L : call.findLiteral(0)) instanceof Long scale) || scale < 0) {
-            throw new SqlException(
-                    ErrorCode.PARSE_ERROR,
-                    "You have an error in your SQL syntax: the precision of " + call.getName()
-                            + " must be an integer literal");
-        }
-        if (scale > ColumnType.MAX_TEMPORAL_SCALE) {
+        Long scale = call.arguments().isEmpty() ? Long.valueOf(0) : (Long) requireNonNull(call.findLiteral(0));
+        if (scale < 0 || scale > ColumnType.MAX_TEMPORAL_SCALE) {
             throw new SqlException(
                     ErrorCode.PRECISION_TOO_BIG,
                     "Too-big precision " + scale + " specified for '" + call.getName() + "'. Maximum is 6.");

@@ -61,10 +61,10 @@ public final class ExpressionBinder {
                         (_, _) -> value);
             case Node.Parameter(int index) ->
                 binding.bindInput(Coercibility.COERCIBLE, context -> context.getParameter(index));
-            case Node.SystemVariable(String name, boolean global) ->
+            case Node.SystemVariable variable ->
                 binding.bindInput(
                         Coercibility.SYSCONST,
-                        context -> context.getSessionAccess().getSystemVariable(name, global));
+                        context -> context.getSessionAccess().getSystemVariable(variable));
             case Node.UserVariable(String name) -> {
                 Expression variable = binding.bindInput(
                         Coercibility.COERCIBLE,
@@ -74,18 +74,22 @@ public final class ExpressionBinder {
             case Node.Cast cast ->
                 Casts.bindCast(
                         bindNode(cast.operand()),
-                        cast.usesConnectionCollation()
-                                ? cast.type().withCollation(binding.getConnectionCollation())
-                                : cast.type());
+                        cast.usesConnectionCollation() ? applyConnectionCollation(cast.type()) : cast.type());
             case Node.Collate collate -> Casts.bindCollate(bindNode(collate.operand()), collate.collation());
             case Node.Call call -> bindCall(call);
             case Node.Default _, Node.AllColumns _ ->
-                throw new SqlException(
-                        ErrorCode.PARSE_ERROR,
-                        "You have an error in your SQL syntax: * and DEFAULT are not expressions");
+                throw SqlException.unsupported("* or DEFAULT in place of an expression");
             case Node.ColumnName _, Node.Aggregate _, Node.ScalarSubquery _, Node.Exists _, Node.InSubquery _ ->
                 resolver.resolveNode(node, this);
         };
+    }
+
+    private ColumnType applyConnectionCollation(ColumnType type) {
+        Collation collation = binding.getConnectionCollation();
+        return type.withCollation(
+                type.collation().isCaseInsensitive()
+                        ? collation
+                        : collation.getCharacterSet().getBinaryCollation());
     }
 
     private Expression bindLiteral(Node.Literal literal) {
@@ -104,16 +108,14 @@ public final class ExpressionBinder {
             case "ROW" -> throw new SqlException(ErrorCode.OPERAND_COLUMN_COUNT, "Operand should contain 1 column(s)");
             case ":=" ->
                 bindAssignment(
-                        call.arguments().getFirst(),
+                        ((Node.UserVariable) call.arguments().getFirst()).name(),
                         Conversions.toVariableValue(bindNode(call.arguments().getLast())));
             default -> FunctionRegistry.bindCall(new FunctionCall(call, bindAll(call.arguments()), binding));
         };
     }
 
-    private static Expression bindAssignment(Node target, Expression source) {
-        if (!(target instanceof Node.UserVariable(String name))) {
-            throw new SqlException(ErrorCode.PARSE_ERROR, "You have an error in your SQL syntax near ':='");
-        }
+    private static Expression bindAssignment(String name, Expression source) {
+
         return source.markVolatile().withEvaluator((row, context) -> {
             Object value = source.evaluate(row, context);
             context.getSessionAccess().setUserVariable(name, value);

@@ -8,6 +8,7 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.Binding;
+import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.CollationRules;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
@@ -19,6 +20,7 @@ import io.quorate.sql.syntax.Node;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,11 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
     /** Returns the value of an argument that is computed from literals alone, and otherwise null. */
     @Nullable
     Object findConstant(int index) {
+        Node argument = syntax.arguments().get(index);
+        if (argument.containsNode(binding::isFoldedTest)
+                && hasOnlyLeaves(argument, node -> node instanceof Node.Literal || binding.isFoldedTest(node))) {
+            throw SqlException.unsupported(getName() + " of a value that depends only on IS NULL of a NOT NULL column");
+        }
         return getArgument(index).constant()
                         && hasOnlyLiterals(syntax.arguments().get(index))
                 ? binding.evaluateConstant(getArgument(index))
@@ -90,9 +97,36 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
     }
 
     private static boolean hasOnlyLiterals(Node node) {
-        return node instanceof Node.Literal
+        return hasOnlyLeaves(node, Node.Literal.class::isInstance);
+    }
+
+    private static boolean hasOnlyLeaves(Node node, Predicate<Node> isLeaf) {
+        return isLeaf.test(node)
                 || (!node.getChildren().isEmpty()
-                        && node.getChildren().stream().allMatch(FunctionCall::hasOnlyLiterals));
+                        && node.getChildren().stream().allMatch(child -> hasOnlyLeaves(child, isLeaf)));
+    }
+
+    /** MySQL converts a computed string to a smaller character set only if it knows the string to be ASCII. */
+    void checkCharacterSets() {
+        boolean hasSingleByteText =
+                arguments.stream().anyMatch(argument -> argument.type().hasCollation() && !isMultiByte(argument));
+        for (int index = 0; hasSingleByteText && index < arguments.size(); index++) {
+            Expression argument = getArgument(index);
+            Node node = syntax.arguments().get(index);
+            if (isMultiByte(argument)
+                    && !argument.constant()
+                    && argument.coercibility() == Coercibility.COERCIBLE
+                    && (hasNonAsciiLiteral(node)
+                            || node.containsNode(child -> child instanceof Node.Call call
+                                    && List.of("DAYNAME", "MONTHNAME").contains(call.name())))) {
+                throw SqlException.unsupported(
+                        getName() + " of a computed string and one of a smaller character set without CONVERT");
+            }
+        }
+    }
+
+    private static boolean isMultiByte(Expression argument) {
+        return argument.type().collation().getCharacterSet().getMaxBytesPerCharacter() > 1;
     }
 
     /** Returns the fractional second digits of an argument after its conversion to a time. */

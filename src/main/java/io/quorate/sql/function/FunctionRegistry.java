@@ -42,6 +42,7 @@ final class FunctionRegistry {
                     ErrorCode.INCORRECT_PARAMETER_COUNT,
                     "Incorrect parameter count in the call to native function '" + call.getName() + "'");
         }
+        call.checkCharacterSets();
         return call.markConstantString(
                 ResultDigits.narrowType(call.getName(), definition.binder().apply(call)));
     }

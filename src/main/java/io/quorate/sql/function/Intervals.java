@@ -7,8 +7,6 @@ import static io.quorate.sql.function.ArgumentType.INTEGER;
 import static io.quorate.sql.function.ArgumentType.TIME;
 
 import io.quorate.schema.ColumnType;
-import io.quorate.schema.ErrorCode;
-import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Temporals;
@@ -73,7 +71,8 @@ final class Intervals {
         registry.define("DATE_ADD", 3, call -> bindAddition(call, 1));
         registry.define("DATE_SUB", 3, call -> bindAddition(call, -1));
         registry.define("TIMESTAMPDIFF", 3, call -> {
-            TemporalUnit unit = parseUnit(String.valueOf(call.findLiteral(0))).toTemporalUnit();
+            TemporalUnit unit =
+                    Unit.valueOf(String.valueOf(call.findLiteral(0))).toTemporalUnit();
             return call.bindFunction(
                     ColumnType.BIGINT,
                     arguments -> unit.between(arguments.getDateTime(1), arguments.getDateTime(2)),
@@ -84,22 +83,14 @@ final class Intervals {
         registry.define(
                 "YEAR,QUARTER,MONTH,DAY,HOUR,MINUTE,SECOND,MICROSECOND",
                 1,
-                call -> bindExtraction(call.getArgument(0), List.of(parseUnit(call.getName())))
+                call -> bindExtraction(call.getArgument(0), List.of(Unit.valueOf(call.getName())))
                         .mapValue(ColumnType.BIGINT, (value, _) -> Math.abs((Long) value)));
-    }
-
-    private static Unit parseUnit(String name) {
-        return Arrays.stream(Unit.values())
-                .filter(unit -> unit.name().equals(name))
-                .findFirst()
-                .orElseThrow(() -> new SqlException(
-                        ErrorCode.PARSE_ERROR, "You have an error in your SQL syntax near '" + name + "'"));
     }
 
     private static List<Unit> parseFields(FunctionCall call, int argumentIndex) {
         List<Unit> bounds = Arrays.stream(
                         String.valueOf(call.findLiteral(argumentIndex)).split("_"))
-                .map(Intervals::parseUnit)
+                .map(Unit::valueOf)
                 .toList();
         return bounds.size() == 1
                 ? bounds

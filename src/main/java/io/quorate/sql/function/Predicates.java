@@ -2,6 +2,7 @@ package io.quorate.sql.function;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.expression.Comparison;
 import io.quorate.sql.expression.Conversions;
@@ -49,7 +50,7 @@ final class Predicates {
                         .mapValue(
                                 ColumnType.BIGINT,
                                 (value, _) -> Conversions.fromBoolean(!Conversions.isNonZero(value))));
-        registry.define("ISNULL", 1, call -> bindTest(call.getArgument(0), Objects::isNull));
+        registry.define("ISNULL", 1, Predicates::bindNullTest);
         registry.define(
                 "IS TRUE",
                 1,
@@ -184,6 +185,25 @@ final class Predicates {
             }
             return unknown ? null : Conversions.fromBoolean(!decisiveValue);
         });
+    }
+
+    /** MySQL replaces the test with a constant if, by its own rules, the operand cannot be NULL. */
+    private static Expression bindNullTest(FunctionCall call) {
+        Expression operand = call.getArgument(0);
+        if (!operand.nullable() && !operand.constant()) {
+            call.binding().addFoldedTest(call.syntax());
+        }
+        return bindTest(
+                operand.withEvaluator((row, context) -> {
+                    try {
+                        return operand.evaluate(row, context);
+                    } catch (SqlException e) {
+                        throw e.getCode() == ErrorCode.EXPRESSION_OUT_OF_RANGE
+                                ? SqlException.unsupported("IS NULL of an expression that overflows: " + e.getMessage())
+                                : e;
+                    }
+                }),
+                Objects::isNull);
     }
 
     private static Expression bindTest(Expression operand, Predicate<@Nullable Object> test) {

@@ -6,12 +6,16 @@ import static io.quorate.sql.function.ArgumentType.STRING;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.Types;
+import io.quorate.sql.syntax.Node;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -58,14 +62,8 @@ final class StringFunctions {
                 1,
                 call -> call.bindStringFunction(
                         arguments -> repeatString(" ", arguments.getInt(0), arguments), INTEGER));
-        registry.define(
-                "LPAD",
-                3,
-                call -> call.bindStringFunction(arguments -> padString(arguments, true), STRING, INTEGER, STRING));
-        registry.define(
-                "RPAD",
-                3,
-                call -> call.bindStringFunction(arguments -> padString(arguments, false), STRING, INTEGER, STRING));
+        registry.define("LPAD", 3, call -> bindPadding(call, true));
+        registry.define("RPAD", 3, call -> bindPadding(call, false));
         registerSubstrings(registry);
         registry.define(
                 "CHAR_LENGTH,CHARACTER_LENGTH",
@@ -234,6 +232,23 @@ final class StringFunctions {
         return ResultLimits.checkResultLength((long) text.length() * repetitions, arguments.context())
                 ? text.repeat(repetitions)
                 : null;
+    }
+
+    private static Expression bindPadding(FunctionCall call, boolean onLeft) {
+        // If the subject is part of the text of a number, MySQL reads the bytes of the padding as latin1.
+        boolean mayBeNumber = call.getArgument(0).coercibility() == Coercibility.COERCIBLE
+                && call.syntax().arguments().getFirst() instanceof Node.Call;
+        return call.bindStringFunction(
+                arguments -> {
+                    if (mayBeNumber && arguments.values()[2] instanceof Text padding && !padding.isAscii()) {
+                        throw SqlException.unsupported(
+                                call.getName() + " of a computed string with non-ASCII padding without CAST");
+                    }
+                    return padString(arguments, onLeft);
+                },
+                STRING,
+                INTEGER,
+                STRING);
     }
 
     private static @Nullable Object padString(Arguments arguments, boolean onLeft) {

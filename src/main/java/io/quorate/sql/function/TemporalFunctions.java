@@ -232,7 +232,7 @@ public final class TemporalFunctions {
                     return ResultLimits.fitExactResult(
                             isUnixTime(seconds) ? seconds : BigDecimal.ZERO, type, call.getName());
                 })
-                .mapEvaluator(Evaluator.UnixTime::new);
+                .mapEvaluator(Evaluator.Truncated::new);
     }
 
     private static boolean isUnixTime(BigDecimal seconds) {

@@ -6,6 +6,7 @@ import io.quorate.sql.ResultColumn;
 import io.quorate.sql.RowSet;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.parse.TokenCursor;
+import io.quorate.sql.syntax.Statement;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import java.util.List;
@@ -21,11 +22,12 @@ public final class MetadataService {
         this.ddlService = ddlService;
     }
 
-    /** Runs a SHOW or DESCRIBE statement that has no WHERE clause. */
-    public RowSet executeShow(String statementText, StatementContext context) {
-        String sql = TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode());
+    /** Runs a SHOW or DESCRIBE statement without applying its WHERE clause. */
+    public RowSet executeShow(Statement.Show statement, StatementContext context) {
+        String sql = TokenCursor.convertToDefaultMode(statement.text(), context.getLexicalMode());
         try (ReadView view = store.openReadView()) {
-            return new ShowExecutor(sql, new SystemRows(store, view, context), ddlService).executeStatement();
+            return new ShowExecutor(sql, new SystemRows(store, view, context), ddlService)
+                    .executeStatement(statement.where() != null);
         }
     }
 

@@ -3,6 +3,7 @@ package io.quorate.sql.metadata;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.TableDefinition;
@@ -13,28 +14,50 @@ import io.quorate.sql.RowSet;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.ddl.TableName;
 import io.quorate.sql.function.LikePattern;
+import io.quorate.sql.parse.CollationNames;
+import io.quorate.sql.parse.ReservedWords;
 import io.quorate.sql.parse.Token;
 import io.quorate.sql.parse.TokenCursor;
-import io.quorate.sql.parse.TokenType;
-import io.quorate.sql.syntax.Node;
 import io.quorate.store.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and runs one SHOW or DESCRIBE statement. Most are projections of a system table. */
 final class ShowExecutor {
     private static final ColumnType STATEMENT_TYPE = ColumnType.ofVarchar(1024, Collation.DEFAULT);
 
+    private static final Set<String> SCOPED_SUBJECTS = Set.of("VARIABLES", "STATUS");
+    private static final Map<String, Set<String>> SUBJECTS_BY_MODIFIER = Map.of(
+            "FULL",
+            Set.of("TABLES", "COLUMNS", "FIELDS", "TRIGGERS", "PROCESSLIST"),
+            "STORAGE",
+            Set.of("ENGINES"),
+            "GLOBAL",
+            SCOPED_SUBJECTS,
+            "SESSION",
+            SCOPED_SUBJECTS,
+            "LOCAL",
+            SCOPED_SUBJECTS);
+    private static final Set<String> UNFILTERED_SUBJECTS = Set.of("CREATE", "ENGINES", "GRANTS", "PROCESSLIST");
+    private static final Set<String> UNSUPPORTED_SUBJECTS = ReservedWords.splitWords("""
+            BINARY BINLOG COUNT ENGINE EXTENDED OPEN PARSE_TREE PLUGINS PRIVILEGES PROFILE PROFILES RELAYLOG REPLICA
+            REPLICAS""");
+
     private final TokenCursor cursor;
     private final SystemRows systemRows;
     private final DdlService ddlService;
     private final StatementContext context;
     private final Catalog catalog;
+    private @Nullable String pattern;
 
     ShowExecutor(String sql, SystemRows systemRows, DdlService ddlService) {
         this.cursor = TokenCursor.of(sql);
@@ -44,79 +67,115 @@ final class ShowExecutor {
         catalog = systemRows.view().getCatalog();
     }
 
-    RowSet executeStatement() {
-        RowSet result = cursor.readToken().hasText("SHOW") ? executeShow() : executeDescribe();
+    /** {@code hasCondition} says whether a WHERE clause follows the text. */
+    RowSet executeStatement(boolean hasCondition) {
+        boolean describes = !cursor.readToken().hasText("SHOW");
+        Supplier<RowSet> query = describes ? readDescribe() : readShow(hasCondition);
         cursor.expectEnd();
-        return result;
+        return pattern == null ? query.get() : filterRows(query.get(), pattern);
     }
 
-    private RowSet executeDescribe() {
-        RowSet columns = projectRows("columns", List.of(getTable(TableName.readFrom(cursor, context.getDatabase()))));
-        return cursor.isAtEnd() ? columns : filterRows(columns, cursor.readName());
+    private Supplier<RowSet> readDescribe() {
+        TableName table = TableName.readFrom(cursor, context.getDatabase());
+        if (!cursor.isAtEnd()) {
+            pattern = TokenCursor.isIdentifier(cursor.peekToken(0))
+                    ? cursor.readIdentifier()
+                    : cursor.readStringOrBytes();
+        }
+        return () -> projectRows("columns", List.of(getTable(table)));
     }
 
-    private RowSet executeShow() {
-        String variant = cursor.acceptKeywords("FULL") ? "full_" : "";
-        boolean global = !cursor.acceptAny("SESSION", "LOCAL") && cursor.acceptKeywords("GLOBAL");
+    private Supplier<RowSet> readShow(boolean hasCondition) {
+        String modifier = SUBJECTS_BY_MODIFIER.containsKey(cursor.peekToken(0).text())
+                ? cursor.readToken().text()
+                : "";
+        Token subject = cursor.peekToken(0);
+        if (!modifier.isEmpty()
+                && !SUBJECTS_BY_MODIFIER.getOrDefault(modifier, Set.of()).contains(subject.text())) {
+            throw cursor.createSyntaxError(subject);
+        }
+        Supplier<RowSet> query = readSubject(modifier);
+        boolean filterable = !UNFILTERED_SUBJECTS.contains(subject.text());
+        if (filterable
+                && !List.of("INDEX", "INDEXES", "KEYS").contains(subject.text())
+                && cursor.acceptKeywords("LIKE")) {
+            pattern = cursor.readString();
+        }
+        if (hasCondition && (!filterable || pattern != null)) {
+            throw new SqlException(ErrorCode.PARSE_ERROR, "You have an error in your SQL syntax near 'WHERE'");
+        }
+        return query;
+    }
+
+    private Supplier<RowSet> readSubject(String modifier) {
+        cursor.refuseKeywords("SHOW", UNSUPPORTED_SUBJECTS);
+        if (CollationNames.acceptCharacterSetKeyword(cursor)) {
+            return () -> projectRows("charset", List.of());
+        }
+        String variant = modifier.equals("FULL") ? "full_" : "";
         Token subject = cursor.readToken();
-        RowSet result = switch (subject.text()) {
-            case "DATABASES", "SCHEMAS" -> appendPatternToLabel(projectRows("databases", List.of()), "Database");
-            case "TABLES" -> showTables(variant + "tables");
+        String name = subject.text().toLowerCase(Locale.ROOT);
+        return switch (subject.text()) {
+            case "DATABASES", "SCHEMAS" -> () -> appendPatternToLabel(projectRows("databases", List.of()), "Database");
+            case "TABLES" ->
+                readDatabase(database ->
+                        appendPatternToLabel(projectTables(variant + name, database), "Tables_in_" + database));
             case "TABLE" -> {
                 cursor.expectKeywords("STATUS");
-                yield projectTables("table_status", readDatabase());
+                yield readDatabase(database -> projectTables("table_status", database));
             }
-            case "COLUMNS", "FIELDS" -> projectRows(variant + "columns", List.of(readSourceTable()));
-            case "INDEX", "INDEXES", "KEYS" -> projectRows("index", List.of(readSourceTable()));
-            case "TRIGGERS", "EVENTS" -> projectTables(subject.text().toLowerCase(Locale.ROOT), readDatabase());
-            case "VARIABLES" -> projectRows(global ? "global_variables" : "session_variables", List.of());
-            case "STATUS", "COLLATION", "CHARSET", "ENGINES", "PROCESSLIST" ->
-                projectRows(subject.text().toLowerCase(Locale.ROOT), List.of());
-            case "CHARACTER" -> projectAfterKeyword("SET", "charset");
-            case "STORAGE" -> projectAfterKeyword("ENGINES", "engines");
-            case "PROCEDURE", "FUNCTION" -> projectAfterKeyword("STATUS", "routine_status");
-            case "CREATE" -> cursor.acceptAny("DATABASE", "SCHEMA") ? showCreateDatabase() : showCreateTable();
-            case "GRANTS" -> showGrants();
-            case "MIGRATIONS" -> ddlService.listMigrations();
-            default ->
-                throw subject.type() == TokenType.WORD
-                        ? SqlException.unsupported("SHOW " + subject.text())
-                        : cursor.createSyntaxError(subject);
+            case "COLUMNS", "FIELDS" -> readSourceTable(variant + "columns");
+            case "INDEX", "INDEXES", "KEYS" -> readSourceTable("index");
+            case "TRIGGERS", "EVENTS" -> readDatabase(database -> projectTables(name, database));
+            case "VARIABLES" ->
+                () -> projectRows(modifier.equals("GLOBAL") ? "global_variables" : "session_variables", List.of());
+            case "STATUS", "COLLATION", "ENGINES", "PROCESSLIST" -> () -> projectRows(name, List.of());
+            case "PROCEDURE", "FUNCTION" -> {
+                cursor.refuseAny("stored programs", "CODE");
+                cursor.expectKeywords("STATUS");
+                yield () -> projectRows("routine_status", List.of());
+            }
+            case "CREATE" -> cursor.acceptAny("DATABASE", "SCHEMA") ? readCreateDatabase() : readCreateTable();
+            case "GRANTS" -> readGrants();
+            case "MIGRATIONS" -> ddlService::listMigrations;
+            default -> throw cursor.createSyntaxError(subject);
         };
-        return cursor.acceptKeywords("LIKE") ? filterRows(result, cursor.readName()) : result;
     }
 
-    private RowSet showTables(String statementName) {
-        String database = readDatabase();
-        return appendPatternToLabel(projectTables(statementName, database), "Tables_in_" + database);
-    }
-
-    private RowSet showCreateDatabase() {
+    private Supplier<RowSet> readCreateDatabase() {
         boolean ifNotExists = cursor.acceptKeywords("IF", "NOT", "EXISTS");
-        DatabaseDefinition database = getDatabase(cursor.readIdentifier());
-        return createSingleRow(
-                List.of("Database", "Create Database"),
-                database.name(),
-                DefinitionFormatter.formatDatabase(database, ifNotExists));
+        String name = cursor.readIdentifier();
+        return () -> {
+            DatabaseDefinition database = getDatabase(name);
+            return createSingleRow(
+                    List.of("Database", "Create Database"),
+                    database.name(),
+                    DefinitionFormatter.formatDatabase(database, ifNotExists));
+        };
     }
 
-    private RowSet showCreateTable() {
-        if (!cursor.acceptKeywords("TABLE")) {
-            throw SqlException.unsupported("SHOW CREATE " + cursor.peekToken(0).text());
-        }
-        TableDefinition table = getTable(TableName.readFrom(cursor, context.getDatabase()));
+    private Supplier<RowSet> readCreateTable() {
+        cursor.refuseKeywords("SHOW CREATE", Set.of("EVENT", "FUNCTION", "PROCEDURE", "TRIGGER", "USER", "VIEW"));
+        cursor.expectKeywords("TABLE");
+        TableName table = TableName.readFrom(cursor, context.getDatabase());
+        return () -> showCreateTable(getTable(table));
+    }
+
+    private RowSet showCreateTable(TableDefinition table) {
         String statement = DefinitionFormatter.formatTable(
                 table, systemRows.store().getNextAutoIncrement(table.id()), context.getTimeZone());
         return createSingleRow(List.of("Table", "Create Table"), table.name(), statement);
     }
 
-    private RowSet showGrants() {
+    private Supplier<RowSet> readGrants() {
         if (cursor.acceptKeywords("FOR", "CURRENT_USER")) {
             cursor.acceptKeywords("(", ")");
         }
-        if (!cursor.isAtEnd()) {
-            throw SqlException.unsupported("SHOW GRANTS for another account");
-        }
+        cursor.refuseAny("SHOW GRANTS for another account", "FOR", "USING");
+        return this::showGrants;
+    }
+
+    private RowSet showGrants() {
         String privileges = switch (context.getOptions().role()) {
             case READER -> "SELECT";
             case WRITER -> "SELECT, INSERT, UPDATE, DELETE, LOCK TABLES";
@@ -128,27 +187,24 @@ final class ShowExecutor {
                 "GRANT " + privileges + " ON *.* TO " + SqlQuoting.quoteIdentifier(user) + "@`%`");
     }
 
-    private String readDatabase() {
-        return getDatabase(
-                        cursor.acceptAny("FROM", "IN")
-                                ? cursor.readIdentifier()
-                                : TableName.requireDatabase(context.getDatabase()))
-                .name();
+    /** Reads {@code [FROM database]}. */
+    private Supplier<RowSet> readDatabase(Function<String, RowSet> query) {
+        String name = cursor.acceptAny("FROM", "IN") ? cursor.readIdentifier() : context.getDatabase();
+        return () -> query.apply(getDatabase(TableName.requireDatabase(name)).name());
     }
 
     /** Reads {@code FROM table [FROM database]}. */
-    private TableDefinition readSourceTable() {
-        if (!cursor.acceptKeywords("IN")) {
-            cursor.expectKeywords("FROM");
-        }
+    private Supplier<RowSet> readSourceTable(String statementName) {
+        cursor.readKeyword("FROM", "IN");
         String database = context.getDatabase();
         String name = cursor.readIdentifier();
         if (cursor.acceptKeywords(".")) {
             database = name;
             name = cursor.readIdentifier();
         }
-        return getTable(new TableName(
-                cursor.acceptAny("FROM", "IN") ? cursor.readIdentifier() : TableName.requireDatabase(database), name));
+        TableName table = new TableName(
+                cursor.acceptAny("FROM", "IN") ? cursor.readIdentifier() : TableName.requireDatabase(database), name);
+        return () -> projectRows(statementName, List.of(getTable(table)));
     }
 
     private DatabaseDefinition getDatabase(String name) {
@@ -164,11 +220,6 @@ final class ShowExecutor {
             throw SqlException.unsupported("describing system tables");
         }
         return catalog.getTable(getDatabase(table.database()).name(), table.name());
-    }
-
-    private RowSet projectAfterKeyword(String keyword, String statementName) {
-        cursor.expectKeywords(keyword);
-        return projectRows(statementName, List.of());
     }
 
     private RowSet projectTables(String statementName, String database) {
@@ -189,16 +240,18 @@ final class ShowExecutor {
 
     /** Names the first column {@code label}, followed by the statement's LIKE pattern if it has one. */
     private RowSet appendPatternToLabel(RowSet result, String label) {
-        String suffix = cursor.peekToken(1).value() instanceof Node.Literal pattern ? " (" + pattern.value() + ")" : "";
+        String suffix = pattern == null ? "" : " (" + pattern + ")";
         List<ResultColumn> columns = new ArrayList<>(result.columns());
         columns.set(0, ResultColumn.of(label + suffix, columns.getFirst().type()));
         return new RowSet(columns, result.rows());
     }
 
     /** Keeps the rows whose first column is LIKE {@code pattern}. */
-    private static RowSet filterRows(RowSet result, String pattern) {
+    private RowSet filterRows(RowSet result, String pattern) {
         LikePattern matcher = new LikePattern(
-                pattern, '\\', result.columns().getFirst().type().collation());
+                pattern,
+                context.getLexicalMode().noBackslashEscapes() ? -1 : '\\',
+                result.columns().getFirst().type().collation());
         List<@Nullable Object[]> rows = new ArrayList<>(result.rows());
         rows.removeIf(row -> !matcher.matches(String.valueOf(row[0])));
         return new RowSet(result.columns(), rows);

@@ -101,11 +101,59 @@ final class Lexer {
         return true;
     }
 
+    /** Returns whether a parenthesis follows the token: directly, or under IGNORE_SPACE also after white space. */
+    boolean isBeforeParenthesis() {
+        int end = position;
+        if (mode.ignoreSpace()) {
+            skipSpace();
+        }
+        boolean found = peekByte(0) == '(';
+        position = end;
+        return found;
+    }
+
+    /** Extends the current string token over the strings that follow it. */
+    void joinAdjacentStrings() {
+        int tokenStart = start;
+        if (value instanceof Text first && skipToAdjacentString()) {
+            ByteWriter joined = new ByteWriter();
+            joined.writeBytes(first.bytes());
+            do {
+                joined.writeBytes(scanQuoted(!mode.noBackslashEscapes()));
+            } while (skipToAdjacentString());
+            value = new Text(joined.toByteArray());
+        }
+        start = tokenStart;
+    }
+
     TokenType readToken() {
-        skipSpaceAndComments();
+        int previousEnd = position;
+        afterComment = skipSpaceAndComments();
         start = position;
-        type = position == limit ? TokenType.END : scanToken();
+        if (position == limit && inVersionedComment) {
+            throw createSyntaxError(text, position, limit);
+        }
+        boolean adjacent = position == previousEnd;
+        if (adjacent && type == TokenType.NAME_PART && peekByte(0) == '.') {
+            position++;
+            type = TokenType.SYMBOL;
+        } else if (adjacent && type == TokenType.SYMBOL && text[position - 1] == '.' && isWordByte(peekByte(0))) {
+            skipWord();
+            type = TokenType.NAME_PART;
+        } else {
+            type = position == limit ? TokenType.END : scanToken();
+        }
+        if (type == TokenType.WORD && peekByte(0) == '.' && isWordByte(peekByte(1))) {
+            type = TokenType.NAME_PART;
+        }
         return type;
+    }
+
+    /** Returns an independent lexer that continues after the current token. */
+    Lexer copyState() {
+        Lexer copy = new Lexer(text, position, limit, mode);
+        copy.inVersionedComment = inVersionedComment;
+        return copy;
     }
 
     private TokenType scanToken() {
@@ -117,7 +165,7 @@ final class Lexer {
             return scanWord();
         }
         if (isStringQuote(first)) {
-            value = new Text(scanAdjacentStrings());
+            value = new Text(scanQuoted(!mode.noBackslashEscapes()));
             return TokenType.STRING;
         }
         return switch (first) {
@@ -143,6 +191,10 @@ final class Lexer {
 
     private TokenType scanWord() {
         skipWord();
+        if (text[start] == '$' && getText().indexOf('$', 1) > 0) {
+            // MySQL reads this as the start of a dollar-quoted string, which only stored programs can contain.
+            throw createSyntaxError(text, start, limit);
+        }
         int prefix = text[start] | 0x20;
         if (position == start + 1 && peekByte(0) == '\'') {
             if (prefix == 'x' || prefix == 'b') {
@@ -165,11 +217,12 @@ final class Lexer {
 
     private TokenType scanIntroducedLiteral(CharacterSet characterSet) {
         int introducerStart = start;
-        skipSpace();
+        skipSpaceAndComments();
         start = position;
         value = null;
-        if (position < limit && peekByte(0) != '_') {
+        if (position < limit && peekByte(0) != '_' && (peekByte(0) | 0x20) != 'n') {
             scanToken();
+            joinAdjacentStrings();
         }
         start = introducerStart;
         byte[] bytes = switch (value) {
@@ -233,9 +286,18 @@ final class Lexer {
         boolean system = peekByte(1) == '@';
         position += system ? 2 : 1;
         String name = scanVariableName().toLowerCase(Locale.ROOT);
+        if (system && name.endsWith(".") && peekByte(0) == '`') {
+            name += scanVariableName().toLowerCase(Locale.ROOT);
+        }
+        if (system && (name.isEmpty() || name.endsWith("."))) {
+            throw createSyntaxError(text, start, limit);
+        }
         value = system
                 ? new Node.SystemVariable(
-                        name.replaceFirst("^(global|session|local)\\.", ""), name.startsWith("global."))
+                        name.replaceFirst("^(global|session|local)\\.", ""),
+                        name.startsWith("global.")
+                                ? Node.VariableScope.GLOBAL
+                                : name.contains(".") ? Node.VariableScope.SESSION : Node.VariableScope.UNSPECIFIED)
                 : new Node.UserVariable(name);
         return TokenType.VARIABLE;
     }
@@ -251,26 +313,15 @@ final class Lexer {
         return new String(text, nameStart, position - nameStart, UTF_8);
     }
 
-    private byte[] scanAdjacentStrings() {
-        byte[] first = scanQuoted(!mode.noBackslashEscapes());
-        if (!skipToAdjacentString()) {
-            return first;
-        }
-        ByteWriter joined = new ByteWriter();
-        joined.writeBytes(first);
-        do {
-            joined.writeBytes(scanQuoted(!mode.noBackslashEscapes()));
-        } while (skipToAdjacentString());
-        return joined.toByteArray();
-    }
-
     private boolean skipToAdjacentString() {
         int end = position;
-        skipSpace();
+        boolean wasInVersionedComment = inVersionedComment;
+        skipSpaceAndComments();
         if (isStringQuote(peekByte(0))) {
             return true;
         }
         position = end;
+        inVersionedComment = wasInVersionedComment;
         return false;
     }
 
@@ -295,13 +346,15 @@ final class Lexer {
         throw createSyntaxError(text, position, limit);
     }
 
-    private void skipSpaceAndComments() {
-        afterComment = false;
+    /** Returns whether there was a comment. */
+    private boolean skipSpaceAndComments() {
+        boolean found = false;
         skipSpace();
         while (skipComment()) {
-            afterComment = true;
+            found = true;
             skipSpace();
         }
+        return found;
     }
 
     private boolean skipComment() {

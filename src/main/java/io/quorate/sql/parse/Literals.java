@@ -3,12 +3,18 @@ package io.quorate.sql.parse;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.quorate.schema.ByteWriter;
+import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;
+import java.time.LocalDateTime;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /** Converts the text of literals to values. */
 final class Literals {
@@ -16,6 +22,8 @@ final class Literals {
 
     /** MySQL reads a longer number as DOUBLE. */
     private static final int MAX_DECIMAL_LENGTH = 82;
+
+    private static final Pattern DATE_WITHOUT_TIME = Pattern.compile("\\d{1,8}|\\d++\\D++\\d++\\D++\\d++");
 
     private Literals() {}
 
@@ -103,5 +111,23 @@ final class Literals {
                     case 'Z' -> 0x1A;
                     default -> escaped;
                 });
+    }
+
+    static Node parseTemporal(TypeKind kind, String literal) {
+        String text = literal.strip();
+        Object value = kind == TypeKind.TIME ? Temporals.parseTime(text) : Temporals.parseDateTime(text);
+        if (value == null
+                || (kind != TypeKind.TIME
+                        && (kind == TypeKind.DATE)
+                                != DATE_WITHOUT_TIME.matcher(text).matches())) {
+            throw new SqlException(ErrorCode.INCORRECT_VALUE, "Incorrect " + kind + " value: '" + text + "'");
+        }
+        if (kind == TypeKind.DATE) {
+            return Node.Literal.of(((LocalDateTime) value).toLocalDate());
+        }
+        int scale = text.contains(".")
+                ? Math.min(text.length() - 1 - text.lastIndexOf('.'), ColumnType.MAX_TEMPORAL_SCALE)
+                : 0;
+        return new Node.Literal(value, ColumnType.of(kind, 0, scale));
     }
 }

@@ -3,22 +3,39 @@ package io.quorate.sql.parse;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.syntax.Node;
+import io.quorate.sql.syntax.Statement;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Rewrites comparisons of row constructors to comparisons of their elements. */
-final class RowComparisons {
+record RowComparisons(TokenCursor cursor) {
     static final String ROW = "ROW";
     private static final int MAX_ROW_WIDTH = 64;
 
-    private RowComparisons() {}
+    private static boolean isRowSubquery(Node node) {
+        return node instanceof Node.ScalarSubquery subquery
+                && subquery.query().items().size() > 1;
+    }
 
-    static Node createMembership(Node operand, List<Node> candidates) {
-        if (listElements(operand).size() > 1) {
+    private static boolean isRow(Node node) {
+        return node instanceof Node.Call call && call.name().equals(ROW);
+    }
+
+    Node createMembership(Node operand, Statement.Select query) {
+        if (isRow(operand) || isRowSubquery(operand)) {
+            throw createSubqueryError();
+        }
+        return new Node.InSubquery(operand, query);
+    }
+
+    Node createMembership(Node operand, List<Node> candidates) {
+        if (isRow(operand)) {
+            List<Node> elements = listElements(operand);
             return new Node.Call(
                     "OR",
                     candidates.stream()
-                            .map(candidate -> createComparison("=", operand, candidate))
+                            .map(candidate -> compareElements("=", elements, listElements(candidate)))
                             .toList());
         }
         return candidates.size() == 1
@@ -28,12 +45,26 @@ final class RowComparisons {
                         Stream.concat(Stream.of(operand), candidates.stream()).toList());
     }
 
-    static Node createComparison(String operator, Node left, Node right) {
-        List<Node> leftElements = listElements(left);
-        List<Node> rightElements = listElements(right);
+    Node createComparison(String operator, Node left, Node right) {
+        return compareElements(operator, listElements(left), listElements(right));
+    }
+
+    private static SqlException createSubqueryError() {
+        return SqlException.unsupported("comparing a row with a subquery");
+    }
+
+    private Node compareElements(String operator, List<Node> leftElements, List<Node> rightElements) {
+        if (Stream.concat(leftElements.stream(), rightElements.stream()).anyMatch(RowComparisons::isRowSubquery)) {
+            throw createSubqueryError();
+        }
         if (leftElements.size() != rightElements.size()) {
-            throw new SqlException(
-                    ErrorCode.OPERAND_COLUMN_COUNT, "Operand should contain " + leftElements.size() + " column(s)");
+            if (leftElements.getFirst() instanceof Node.ScalarSubquery
+                    || rightElements.getFirst() instanceof Node.ScalarSubquery) {
+                throw createSubqueryError();
+            }
+            cursor.deferError(new SqlException(
+                    ErrorCode.OPERAND_COLUMN_COUNT, "Operand should contain " + leftElements.size() + " column(s)"));
+            return Node.Literal.NULL;
         }
         if (leftElements.size() > MAX_ROW_WIDTH) {
             throw SqlException.unsupported("row constructors with more than " + MAX_ROW_WIDTH + " values");
@@ -58,14 +89,18 @@ final class RowComparisons {
     }
 
     private static List<Node> listElements(Node node) {
-        if (!(node instanceof Node.Call row && row.name().equals(ROW))) {
+        if (!isRow(node)) {
             return List.of(node);
         }
-        // The rewrite repeats elements, so nested rewrites would grow exponentially.
-        if (row.containsNode(
-                element -> element instanceof Node.Call call && call.name().equals("OR"))) {
-            throw SqlException.unsupported("OR and row comparisons inside a row constructor");
+        // The rewrite repeats elements and adds a level for each, so nested rewrites would grow without bound.
+        Predicate<Node> mayBeRewritten = element -> element instanceof Node.Call call
+                ? List.of("OR", "AND", ROW).contains(call.name())
+                : element instanceof Node.ScalarSubquery
+                        || element instanceof Node.Exists
+                        || element instanceof Node.InSubquery;
+        if (node.getChildren().stream().anyMatch(element -> element.containsNode(mayBeRewritten))) {
+            throw SqlException.unsupported("AND, OR, rows and subqueries inside a row constructor");
         }
-        return row.arguments();
+        return node.getChildren();
     }
 }

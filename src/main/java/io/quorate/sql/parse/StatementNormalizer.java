@@ -21,17 +21,22 @@ public final class StatementNormalizer {
         START_QUERY("SELECT"),
         START_WRITE("INSERT", "REPLACE", "UPDATE", "DELETE"),
         START_ROWS("VALUES"),
-        EXTRACT("WHERE", "SET", "LIMIT"),
+        EXTRACT("WHERE", "SET"),
+        EXTRACT_INTEGERS("LIMIT"),
         KEEP_CLAUSE("GROUP", "ORDER", "HAVING"),
         KEEP_OPERANDS(
                 "AS",
                 "COLLATE",
+                "USING",
+                "CHARSET",
+                "SEPARATOR",
                 "ESCAPE",
                 "DATE",
                 "TIME",
                 "TIMESTAMP",
                 "DATETIME",
                 "CHAR",
+                "CHARACTER",
                 "NCHAR",
                 "BINARY",
                 "DECIMAL",
@@ -80,7 +85,10 @@ public final class StatementNormalizer {
 
     private int depth;
     private boolean extractionAllowed;
-    private boolean inExtractedClause;
+
+    /** The action of the last keyword outside parentheses that started a statement or a clause. */
+    private Action clause = Action.NONE;
+
     private boolean inFirstRow;
 
     /** Literals at or above this parenthesis depth stay in the text. */
@@ -115,6 +123,7 @@ public final class StatementNormalizer {
         pendingStart = lexer.getStart();
         pendingEnd = lexer.getEnd();
         Action previous = findAction();
+        clause = previous;
         extractionAllowed = !prepared && (previous == Action.START_QUERY || previous == Action.START_WRITE);
         while (lexer.readToken() != TokenType.END && !lexer.isSymbol(';')) {
             if (lexer.getType() == TokenType.PARAMETER && !prepared) {
@@ -137,7 +146,8 @@ public final class StatementNormalizer {
     }
 
     private Action handleToken(boolean keepOperands) {
-        if (isValue(lexer) && extractionAllowed && inExtractedClause && depth < keptDepth && !keepOperands) {
+        if (isValue(lexer) && extractionAllowed && isExtractedInClause() && depth < keptDepth && !keepOperands) {
+            lexer.joinAdjacentStrings();
             pendingEnd = lexer.getStart();
             flushPendingText(lexer.getEnd());
             output.writeByte('?');
@@ -154,12 +164,24 @@ public final class StatementNormalizer {
             closeParenthesis();
         } else if (action == Action.START_QUERY) {
             extractionAllowed = false;
-        } else if (depth == 0
-                && (action == Action.START_ROWS || action == Action.EXTRACT || action == Action.KEEP_CLAUSE)) {
-            inFirstRow = action == Action.START_ROWS && !inExtractedClause;
-            inExtractedClause = action != Action.KEEP_CLAUSE;
+        } else if (depth > 0) {
+            // Inside parentheses, SET precedes the name of a character set.
+            return action == Action.EXTRACT ? Action.KEEP_OPERANDS : action;
+        } else if (action == Action.START_ROWS && clause == Action.START_WRITE) {
+            inFirstRow = true;
+            clause = Action.EXTRACT;
+        } else if (action == Action.EXTRACT || action == Action.EXTRACT_INTEGERS || action == Action.KEEP_CLAUSE) {
+            clause = action;
+        } else if (action == Action.START_WRITE && clause == Action.START_WRITE) {
+            // After ON DUPLICATE KEY UPDATE, VALUES is a function.
+            clause = Action.EXTRACT;
         }
         return action;
+    }
+
+    /** LIMIT accepts more types as parameters than as literals, so the parser must see any literal but an integer. */
+    private boolean isExtractedInClause() {
+        return clause == Action.EXTRACT || (clause == Action.EXTRACT_INTEGERS && lexer.getValue() instanceof Long);
     }
 
     private void closeParenthesis() {
@@ -174,10 +196,10 @@ public final class StatementNormalizer {
 
     /** Consumes the remaining rows of an INSERT if all their values are literals, and otherwise nothing. */
     private void extractAdditionalRows() {
-        Lexer rowLexer = new Lexer(text, pendingEnd, limit, mode);
+        Lexer rowLexer = lexer.copyState();
         List<@Nullable Object[]> rows = new ArrayList<>();
         List<@Nullable Object> values = new ArrayList<>();
-        int rowsEnd = pendingEnd;
+        Lexer afterRows = lexer;
         int valueCount = 0;
         while (readSymbol(rowLexer, ',')) {
             if (!readLiteralRow(rowLexer, values)) {
@@ -187,12 +209,12 @@ public final class StatementNormalizer {
             Lexer.checkCount(valueCount, SqlLimits.MAX_LITERAL_COUNT, "literals");
             rows.add(values.toArray());
             values.clear();
-            rowsEnd = rowLexer.getEnd();
+            afterRows = rowLexer.copyState();
         }
         if (!rows.isEmpty() && (rowLexer.getType() != TokenType.SYMBOL || rowLexer.isSymbol(';'))) {
             additionalRows = rows;
-            flushPendingText(rowsEnd);
-            lexer = new Lexer(text, rowsEnd, limit, mode);
+            flushPendingText(afterRows.getEnd());
+            lexer = afterRows;
         }
     }
 

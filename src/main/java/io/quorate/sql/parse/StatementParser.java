@@ -1,7 +1,6 @@
 package io.quorate.sql.parse;
 
 import io.quorate.schema.SqlException;
-import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
 import java.util.ArrayList;
@@ -26,9 +25,7 @@ public final class StatementParser {
         TokenCursor cursor = new TokenCursor(text);
         Statement statement =
                 cursor.isAtEnd() ? new Statement.Do(List.of()) : new StatementParser(cursor).readStatement();
-        if (!cursor.isAtEnd()) {
-            throw cursor.createSyntaxError(cursor.peekToken(0));
-        }
+        cursor.expectEnd();
         return new ParsedStatement(
                 statement, cursor.getPosition(), cursor.getParameterCount(), cursor.containsSymbol(":="));
     }
@@ -36,7 +33,7 @@ public final class StatementParser {
     private Statement readStatement() {
         String keyword = cursor.peekToken(0).text();
         if (DATA_KEYWORDS.contains(keyword)) {
-            return DataStatementParser.parseStatement(cursor);
+            return readDataStatement();
         }
         return switch (keyword) {
             case "CREATE", "ALTER", "DROP", "TRUNCATE", "RENAME" ->
@@ -62,12 +59,17 @@ public final class StatementParser {
                 yield new Statement.ReleaseSavepoint(cursor.readIdentifier());
             }
             case "USE" -> new Statement.Use(cursor.readIdentifier());
-            case "DO" -> readDo();
+            case "DO" ->
+                new Statement.Do(new SelectListParser(cursor)
+                        .readItems().stream()
+                                .map(Statement.SelectItem::expression)
+                                .toList());
             case "KILL" -> {
                 boolean queryOnly = !cursor.acceptKeywords("CONNECTION") && cursor.acceptKeywords("QUERY");
-                yield new Statement.Kill(DataStatementParser.parseExpression(cursor), queryOnly);
+                yield new Statement.Kill(new ExpressionParser(cursor).readExpression(), queryOnly);
             }
-            case "LOCK", "UNLOCK", "FLUSH" -> readTablesStatement(first);
+            case "FLUSH" -> readFlush();
+            case "LOCK", "UNLOCK" -> readTablesStatement(first);
             default ->
                 throw UNSUPPORTED_KEYWORDS.contains(first.text())
                         ? SqlException.unsupported(first.text() + " statements")
@@ -78,19 +80,18 @@ public final class StatementParser {
     private Statement readShow() {
         boolean errorsOnly = cursor.acceptKeywords("SHOW", "ERRORS");
         if (errorsOnly || cursor.acceptKeywords("SHOW", "WARNINGS")) {
-            refuseKeywords("SHOW WARNINGS with LIMIT", "LIMIT");
+            cursor.refuseAny("SHOW WARNINGS with LIMIT", "LIMIT");
             return new Statement.ShowWarnings(errorsOnly);
         }
         String text = cursor.getText(cursor.readUntil("WHERE"));
-        return new Statement.Show(
-                text, cursor.acceptKeywords("WHERE") ? DataStatementParser.parseExpression(cursor) : null);
+        return new Statement.Show(text, new ExpressionParser(cursor).acceptClause("WHERE"));
     }
 
     private Statement readExplain() {
         Token second = cursor.peekToken(1);
         if (DATA_KEYWORDS.contains(second.text())) {
             cursor.readToken();
-            return new Statement.Explain(DataStatementParser.parseStatement(cursor));
+            return new Statement.Explain(readDataStatement());
         }
         if (ReservedWords.isReserved(second.text()) || cursor.peekToken(2).hasText("=")) {
             throw SqlException.unsupported("EXPLAIN " + second.text());
@@ -98,16 +99,17 @@ public final class StatementParser {
         return new Statement.Show(cursor.getText(cursor.readUntil()), null);
     }
 
-    private Statement readDo() {
-        List<Node> expressions = new ArrayList<>();
-        do {
-            expressions.add(DataStatementParser.parseExpression(cursor));
-        } while (cursor.acceptKeywords(","));
-        return new Statement.Do(expressions);
+    private Statement.DataStatement readDataStatement() {
+        return switch (cursor.peekToken(0).text()) {
+            case "INSERT", "REPLACE" -> new WriteParser(cursor).readInsert();
+            case "UPDATE" -> new WriteParser(cursor).readUpdate();
+            case "DELETE" -> new WriteParser(cursor).readDelete();
+            default -> new QueryParser(cursor).readQuery();
+        };
     }
 
     private Statement readStartTransaction() {
-        refuseKeywords("START REPLICA", "REPLICA", "GROUP_REPLICATION");
+        cursor.refuseAny("START REPLICA", "REPLICA", "GROUP_REPLICATION");
         cursor.expectKeywords("TRANSACTION");
         Boolean readOnly = null;
         boolean consistentSnapshot = false;
@@ -115,7 +117,12 @@ public final class StatementParser {
             if (cursor.acceptKeywords("WITH", "CONSISTENT", "SNAPSHOT")) {
                 consistentSnapshot = true;
             } else {
+                Token first = cursor.peekToken(0);
+                Boolean previous = readOnly;
                 readOnly = new SetParser(cursor).readAccessMode();
+                if (previous != null && !previous.equals(readOnly)) {
+                    throw cursor.createSyntaxError(first);
+                }
             }
         }
         return new Statement.Begin(readOnly, consistentSnapshot);
@@ -129,37 +136,36 @@ public final class StatementParser {
         }
         cursor.acceptKeywords("AND", "NO", "CHAIN");
         cursor.acceptKeywords("NO", "RELEASE");
-        refuseKeywords("AND CHAIN and RELEASE", "AND", "RELEASE");
+        cursor.refuseAny("AND CHAIN and RELEASE", "AND", "RELEASE");
         return new Statement.EndTransaction(commit);
     }
 
-    private Statement readTablesStatement(Token first) {
+    private Statement readFlush() {
         cursor.acceptAny("LOCAL", "NO_WRITE_TO_BINLOG");
         if (!cursor.acceptAny("TABLES", "TABLE")) {
-            throw SqlException.unsupported(
-                    first.text() + " " + cursor.peekToken(0).text());
+            Token subject = cursor.peekToken(0);
+            throw subject.type() == TokenType.WORD
+                    ? SqlException.unsupported("FLUSH " + subject.text())
+                    : cursor.createSyntaxError(subject);
         }
-        if (first.hasText("FLUSH")) {
-            boolean readLock = cursor.acceptKeywords("WITH", "READ", "LOCK");
-            if (!cursor.isAtEnd()) {
-                throw SqlException.unsupported("FLUSH TABLES with table names");
-            }
-            return new Statement.FlushTables(readLock);
+        if (TokenCursor.isIdentifier(cursor.peekToken(0))) {
+            throw SqlException.unsupported("FLUSH TABLES with table names");
         }
+        return new Statement.FlushTables(cursor.acceptKeywords("WITH", "READ", "LOCK"));
+    }
+
+    private Statement readTablesStatement(Token first) {
+        cursor.refuseAny(first.text() + " INSTANCE", "INSTANCE");
+        cursor.readKeyword("TABLES", "TABLE");
         return first.hasText("LOCK") ? readLockTables() : new Statement.UnlockTables();
     }
 
     private Statement readLockTables() {
+        TableParser tables = new TableParser(cursor);
         List<TableSource.Named> readTables = new ArrayList<>();
         List<TableSource.Named> writeTables = new ArrayList<>();
         do {
-            String first = cursor.readIdentifier();
-            boolean qualified = cursor.acceptKeywords(".");
-            String name = qualified ? cursor.readIdentifier() : first;
-            String alias = cursor.acceptKeywords("AS") || TokenCursor.isIdentifier(cursor.peekToken(0))
-                    ? cursor.readIdentifier()
-                    : name;
-            TableSource.Named table = new TableSource.Named(qualified ? first : null, name, alias, List.of());
+            TableSource.Named table = tables.readAlias(tables.readName());
             if (cursor.acceptKeywords("WRITE")) {
                 writeTables.add(table);
             } else {
@@ -169,11 +175,5 @@ public final class StatementParser {
             }
         } while (cursor.acceptKeywords(","));
         return new Statement.LockTables(readTables, writeTables);
-    }
-
-    private void refuseKeywords(String feature, String... keywords) {
-        if (cursor.acceptAny(keywords)) {
-            throw SqlException.unsupported(feature);
-        }
     }
 }

@@ -1,5 +1,8 @@
 package io.quorate.sql.parse;
 
+import io.quorate.schema.value.Text;
+import io.quorate.sql.syntax.Node;
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,5 +24,16 @@ public record Token(
     /** Returns the change in parenthesis depth that this token causes. */
     public int getDepthChange() {
         return hasText("(") ? 1 : hasText(")") ? -1 : 0;
+    }
+
+    /** Returns whether this is a quoted string without a character set introducer. */
+    public boolean isPlainString() {
+        return type == TokenType.STRING && value instanceof Node.Literal literal && literal.value() instanceof Text;
+    }
+
+    /** Returns whether this is an integer literal of at most 64 bits. */
+    public boolean isInteger() {
+        return value instanceof Node.Literal literal
+                && (literal.value() instanceof Long || literal.value() instanceof BigInteger);
     }
 }

@@ -1,4 +1,4 @@
-/** Tokenization, literal extraction for the statement cache, and translation of Druid's syntax trees. */
+/** Tokenization, literal extraction for the statement cache, and the grammar of all statements but DDL and SHOW. */
 @NullMarked
 package io.quorate.sql.parse;
 

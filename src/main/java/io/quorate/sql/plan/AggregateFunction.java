@@ -60,6 +60,13 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
                         binder,
                         CollationRules.mergeCollations(arguments, connectionCollation, call.name()));
         };
+        if (call.distinct()
+                && arguments.stream()
+                        .anyMatch(operand -> operand.getKind() == TypeKind.BIT
+                                && operand.type().length() == Long.SIZE)) {
+            // MySQL treats all values with the highest bit set as one.
+            throw SqlException.unsupported(call.name() + "(DISTINCT) of a BIT(64) value; add 0 to make it a number");
+        }
         return call.distinct() ? function.skipDuplicates(arguments) : function;
     }
 

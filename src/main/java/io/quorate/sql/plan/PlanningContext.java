@@ -4,6 +4,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.metadata.MetadataService;
+import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.store.catalog.Catalog;
@@ -40,5 +41,21 @@ public record PlanningContext(
             throw SqlException.unknownDatabase(databaseName);
         }
         return new TableLayout(catalog, catalog.getTable(databaseName, table.name()));
+    }
+
+    /** Returns the table of {@code statement}, or throws error 1109 if its target names another one. */
+    public TableLayout resolveDeleteTarget(Statement.Delete statement) {
+        TableSource.Named table = statement.table();
+        TableSource.Named target = statement.target();
+
+        if (target != null
+                && (!target.name().equals(table.alias())
+                        || (table.aliased()
+                                ? target.database() != null
+                                : !resolveDatabase(target).equals(resolveDatabase(table))))) {
+            throw new SqlException(
+                    ErrorCode.UNKNOWN_TABLE_REFERENCE, "Unknown table '" + target.name() + "' in MULTI DELETE");
+        }
+        return resolveUserTable(table);
     }
 }

@@ -1,11 +1,13 @@
 package io.quorate.sql.plan;
 
+import io.quorate.schema.ColumnType;
 import io.quorate.sql.ResultColumn;
 import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.AccessPlanner;
 import io.quorate.sql.access.AccessRequest;
 import io.quorate.sql.access.IndexScan;
 import io.quorate.sql.access.LockingScan;
+import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.syntax.Node;
@@ -88,7 +90,7 @@ public final class QueryPlanner {
 
     /** Plans the query of an INSERT, whose decimals keep all their digits until they are stored. */
     public static QueryPlan planInsertSource(Statement.Select query, PlanningContext planning) {
-        return planQuery(query, planning, UnaryOperator.identity());
+        return planQuery(query, planning, ClientText::guardOperand);
     }
 
     /** Plans a query that must not read a user table. */
@@ -278,7 +280,9 @@ public final class QueryPlanner {
         int position = scope.findPosition(item.expression());
         return new ResultColumn(
                 item.name(),
-                outputs.get(index).type(),
+                Node.Literal.NULL.equals(item.expression())
+                        ? ColumnType.NULL
+                        : outputs.get(index).type(),
                 outputs.get(index).nullable(),
                 position < 0 ? null : scope.getEntries().get(position).column().origin());
     }

@@ -12,6 +12,9 @@ import io.quorate.sql.syntax.TableSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,13 @@ record Relation(List<Scope.Entry> entries, RowSource rows) {
                     ErrorCode.UNION_COLUMN_COUNT_MISMATCH,
                     "The used SELECT statements have a different number of columns");
         }
+        Set<String> distinctNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        for (ResultColumn column : names) {
+            if (!derived.alias().isEmpty() && !distinctNames.add(column.name())) {
+                throw new SqlException(
+                        ErrorCode.DUPLICATE_COLUMN_NAME, "Duplicate column name '" + column.name() + "'");
+            }
+        }
         List<ResultColumn> columns = IntStream.range(0, names.size())
                 .mapToObj(position -> ResultColumn.of(
                         names.get(position).name(),
@@ -89,6 +99,12 @@ record Relation(List<Scope.Entry> entries, RowSource rows) {
         Relation right = planSource(join.right(), planning, outerScope);
         List<Scope.Entry> entries = new ArrayList<>(left.entries);
         for (Scope.Entry entry : right.entries) {
+            if (left.entries.stream()
+                    .anyMatch(other -> other.tableAlias().equals(entry.tableAlias())
+                            && Objects.equals(other.database(), entry.database()))) {
+                throw new SqlException(
+                        ErrorCode.DUPLICATE_TABLE_ALIAS, "Not unique table/alias: '" + entry.tableAlias() + "'");
+            }
             boolean merged =
                     join.usingColumns().stream().anyMatch(entry.column().name()::equalsIgnoreCase);
             entries.add(new Scope.Entry(

@@ -1,6 +1,7 @@
 package io.quorate.sql.plan;
 
 import io.quorate.schema.Column;
+import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
@@ -25,8 +26,14 @@ public final class Scope {
     public record Entry(@Nullable String database, String tableAlias, ResultColumn column, boolean needsQualifier) {
         boolean matchesName(Node.ColumnName name) {
             return column.name().equalsIgnoreCase(name.name())
-                    && (name.table() == null ? !needsQualifier : tableAlias.equalsIgnoreCase(name.table()))
-                    && (name.database() == null || name.database().equalsIgnoreCase(database));
+                    && (name.table() == null ? !needsQualifier : matchesQualifier(name.table(), tableAlias))
+                    && (name.database() == null || matchesQualifier(name.database(), database));
+        }
+
+        private boolean matchesQualifier(String qualifier, @Nullable String expected) {
+            return DatabaseDefinition.INFORMATION_SCHEMA.equalsIgnoreCase(database)
+                    ? qualifier.equalsIgnoreCase(expected)
+                    : qualifier.equals(expected);
         }
     }
 
@@ -109,6 +116,10 @@ public final class Scope {
             throw createUnknownColumnError(name.getQualifiedName(), clause);
         }
         return position;
+    }
+
+    public ResultColumn getColumn(int position) {
+        return entries.get(position).column();
     }
 
     public Expression bindColumn(int position) {

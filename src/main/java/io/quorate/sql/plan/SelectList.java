@@ -5,6 +5,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -36,8 +37,8 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
 
     private static List<Statement.SelectItem> listColumns(Node.AllColumns all, Scope scope) {
         List<Statement.SelectItem> columns = scope.getEntries().stream()
-                .filter(entry -> entry.matchesName(
-                        new Node.ColumnName(null, all.table(), entry.column().name())))
+                .filter(entry -> entry.matchesName(new Node.ColumnName(
+                        all.database(), all.table(), entry.column().name())))
                 .map(entry -> new Statement.SelectItem(
                         new Node.ColumnName(
                                 null, entry.tableAlias(), entry.column().name()),
@@ -66,8 +67,11 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
 
     /** Resolves an item of ORDER BY or GROUP BY. Only in the former does an alias hide a column of the same name. */
     Node resolveKey(Node key, boolean aliasFirst, String clause) {
-        if (key instanceof Node.Literal literal && literal.value() instanceof Long position) {
-            if (position < 1 || position > items.size()) {
+        if (key instanceof Node.Literal literal
+                && literal.type() == null
+                && literal.value() instanceof Number position
+                && (position instanceof Long || position instanceof BigInteger)) {
+            if (position.longValue() < 1 || position.longValue() > items.size()) {
                 throw Scope.createUnknownColumnError(position.toString(), clause);
             }
             return items.get(position.intValue() - 1).expression();

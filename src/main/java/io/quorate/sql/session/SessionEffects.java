@@ -10,6 +10,7 @@ import io.quorate.sql.SessionOptions;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.SessionAccess;
 import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.sql.syntax.Node;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,12 @@ final class SessionEffects implements SessionAccess {
                 Text.of(getDatabaseCollation().getCharacterSet().getSqlName());
             default -> (global ? SessionSettings.DEFAULTS : session.state.getSettings()).getValue(name);
         };
+    }
+
+    @Override
+    public @Nullable Object getSystemVariable(Node.SystemVariable variable) {
+        SystemVariables.checkScope(variable);
+        return getSystemVariable(variable.name(), variable.scope() == Node.VariableScope.GLOBAL);
     }
 
     private Collation getDatabaseCollation() {

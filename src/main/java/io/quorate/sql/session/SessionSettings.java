@@ -40,7 +40,9 @@ final class SessionSettings {
         repeatableRead = getText("transaction_isolation").equals("REPEATABLE-READ");
         sqlModes = SystemVariables.parseSqlModes(getText("sql_mode"));
         lexicalMode = new LexicalMode(
-                sqlModes.contains(SqlMode.NO_BACKSLASH_ESCAPES), sqlModes.contains(SqlMode.ANSI_QUOTES));
+                sqlModes.contains(SqlMode.NO_BACKSLASH_ESCAPES),
+                sqlModes.contains(SqlMode.ANSI_QUOTES),
+                sqlModes.contains(SqlMode.IGNORE_SPACE));
         timeZone = TemporalFunctions.findTimeZone(getText("time_zone")).orElseThrow();
         connectionCollation =
                 Collation.findByName(getText("collation_connection")).orElseThrow();

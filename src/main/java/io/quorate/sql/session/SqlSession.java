@@ -264,6 +264,13 @@ final class SqlSession implements Session {
     }
 
     @Override
+    public void enableIgnoreSpace() {
+        SessionSettings settings = state.getSettings();
+        initialSettings = settings.withValue("sql_mode", Text.of(settings.getValue("sql_mode") + ",IGNORE_SPACE"));
+        state.setSettings(initialSettings);
+    }
+
+    @Override
     public CharacterSet getClientCharset() {
         return state.getSettings().getClientCharset();
     }

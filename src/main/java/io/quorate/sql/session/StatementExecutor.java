@@ -1,10 +1,13 @@
 package io.quorate.sql.session;
 
+import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Text;
 import io.quorate.sql.Role;
 import io.quorate.sql.RowSet;
 import io.quorate.sql.UpdateResult;
+import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.plan.Explanation;
@@ -13,6 +16,7 @@ import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.transaction.Transaction;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +38,7 @@ final class StatementExecutor {
     }
 
     Outcome executeStatement() {
+        checkConvertible();
         return switch (execution.getStatement()) {
             case Statement.DataStatement statement ->
                 new DataStatementExecutor(runner, execution).executeStatement(statement);
@@ -60,6 +65,26 @@ final class StatementExecutor {
                 yield runner.results.writeRowSet(Explanation.explainPlan(statement, execution.getPlan(statement)));
             }
         };
+    }
+
+    /** MySQL converts literals to the connection's character set, and replaces the characters that do not survive. */
+    private void checkConvertible() {
+        SessionSettings settings = session.state.getSettings();
+        CharacterSet source = settings.getClientCharset();
+        CharacterSet target = settings.getConnectionCollation().getCharacterSet();
+        if (source == target) {
+            return;
+        }
+        CharacterSet narrower = source.containsAll(target) ? target : source;
+        Invocation invocation = execution.invocation;
+        if (ClientText.isInvalid(new Text(invocation.statement().getText().bytes()), narrower)
+                || Stream.concat(
+                                Stream.<@Nullable Object[]>of(invocation.parameters()),
+                                invocation.additionalRows().stream())
+                        .flatMap(Arrays::stream)
+                        .anyMatch(value -> ClientText.isInvalid(value, narrower))) {
+            throw ClientText.createUnsupportedError(narrower);
+        }
     }
 
     private static Outcome runCommand(Runnable command) {
@@ -96,9 +121,9 @@ final class StatementExecutor {
         SessionSettings settings = session.state.getSettings();
         Map<String, @Nullable Object> userVariables = new HashMap<>();
         for (Statement.Assignment assignment : assignments) {
-            if (!(assignment.target() instanceof Node.SystemVariable(String name, boolean global))) {
+            if (!(assignment.target() instanceof Node.SystemVariable(String name, Node.VariableScope scope))) {
                 userVariables.put(((Node.UserVariable) assignment.target()).name(), evaluateNode(assignment.value()));
-            } else if (!global) {
+            } else if (scope != Node.VariableScope.GLOBAL) {
                 settings = settings.withValue(
                         name,
                         assignment.value() instanceof Node.Default
@@ -176,8 +201,12 @@ final class StatementExecutor {
         execution.control.requireWorker();
         session.checkRole(Role.ADMIN, "DDL");
         transactions.checkWritable();
-        execution.commitImplicitly();
+        if (session.isInTransaction()) {
+            transactions.checkEpoch();
+            session.services.ddl.checkSupported(text, execution);
+        }
         session.requireWritableEpoch();
+        execution.commitImplicitly();
         // A reply such as "table exists" has no log entry, and must not come from a deposed primary.
         runner.confirmRead();
         boolean databaseExisted = hasCurrentDatabase();
@@ -196,7 +225,7 @@ final class StatementExecutor {
     private RowSet executeShow(Statement.Show show) {
         execution.control.requireWorker();
         runner.confirmRead();
-        RowSet all = session.services.metadata.executeShow(show.text(), execution);
+        RowSet all = session.services.metadata.executeShow(show, execution);
         Expression condition = execution.createBinder(all.columns()).bindCondition(show.where());
         return new RowSet(
                 all.columns(),

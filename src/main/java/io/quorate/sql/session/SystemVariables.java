@@ -15,6 +15,7 @@ import io.quorate.sql.SqlMode;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.function.Arithmetic;
 import io.quorate.sql.function.TemporalFunctions;
+import io.quorate.sql.syntax.Node;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -35,6 +36,14 @@ final class SystemVariables {
     private static final long MAX_TIMEOUT_SECONDS = 31_536_000;
     private static final int MAX_NAME_LIST_LENGTH = 16 << 10;
     private static final Map<String, Definition> DEFINITIONS = new HashMap<>();
+
+    private static final Parser READ_ONLY = (name, _) -> {
+        throw new SqlException(ErrorCode.READ_ONLY_VARIABLE, "Variable '" + name + "' is a read only variable");
+    };
+    private static final Set<String> SESSION_ONLY_NAMES =
+            Set.of("warning_count", "identity", "last_insert_id", "sql_log_bin");
+    private static final Set<String> READ_ONLY_SESSION_NAMES =
+            Set.of("warning_count", "max_allowed_packet", "net_buffer_length");
 
     /** The names that SHOW VARIABLES lists on MySQL 8.4. */
     private static final Set<String> MYSQL_NAMES =
@@ -117,9 +126,7 @@ final class SystemVariables {
     }
 
     private static void defineServerProperties() {
-        Parser readOnly = (name, _) -> {
-            throw new SqlException(ErrorCode.READ_ONLY_VARIABLE, "Variable '" + name + "' is a read only variable");
-        };
+        Parser readOnly = READ_ONLY;
         defineVariables(ServerProperties.VERSION, readOnly, "version");
         defineVariables("Quorate", readOnly, "version_comment");
         defineVariables("", readOnly, "license", "init_connect", "gtid_executed", "gtid_purged");
@@ -137,6 +144,21 @@ final class SystemVariables {
 
     static Set<String> listNames() {
         return Collections.unmodifiableSet(DEFINITIONS.keySet());
+    }
+
+    static void checkScope(Node.SystemVariable variable) {
+        String name = variable.name();
+        boolean exists = switch (variable.scope()) {
+            case GLOBAL -> !SESSION_ONLY_NAMES.contains(name);
+            case SESSION -> !getDefinition(name).parser().equals(READ_ONLY) || READ_ONLY_SESSION_NAMES.contains(name);
+            case UNSPECIFIED -> true;
+        };
+        if (!exists) {
+            throw new SqlException(
+                    ErrorCode.READ_ONLY_VARIABLE,
+                    "Variable '%s' is a %s variable"
+                            .formatted(name, variable.scope() == Node.VariableScope.GLOBAL ? "SESSION" : "GLOBAL"));
+        }
     }
 
     static Object getDefaultValue(String name) {

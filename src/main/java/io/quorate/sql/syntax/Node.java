@@ -43,6 +43,10 @@ public sealed interface Node {
         public static Literal of(Object value) {
             return new Literal(value, null);
         }
+
+        public static Literal ofText(String text) {
+            return of(Text.of(text));
+        }
     }
 
     /** A hexadecimal or bit literal: a number in a numeric context, and a byte string elsewhere. */
@@ -57,7 +61,7 @@ public sealed interface Node {
     }
 
     /** {@code *} or {@code table.*} in a select list. */
-    record AllColumns(@Nullable String table) implements Node {}
+    record AllColumns(@Nullable String database, @Nullable String table) implements Node {}
 
     /** A function or an operator, by its upper-case name. */
     record Call(String name, List<Node> arguments) implements Node {
@@ -81,7 +85,7 @@ public sealed interface Node {
         }
     }
 
-    /** CAST or CONVERT. A string type has length -1 if none is given. */
+    /** CAST or CONVERT. A string type has length -1 if none is given. If {@code usesConnectionCollation}, the collation of {@code type} says only whether the BINARY attribute is present. */
     record Cast(Node operand, ColumnType type, boolean usesConnectionCollation) implements Node {
         @Override
         public List<Node> getChildren() {
@@ -98,7 +102,16 @@ public sealed interface Node {
 
     record UserVariable(String name) implements Node {}
 
-    record SystemVariable(String name, boolean global) implements Node {}
+    record SystemVariable(String name, VariableScope scope) implements Node {}
+
+    /** The scope that a statement names for a system variable. */
+    enum VariableScope {
+        GLOBAL,
+        /** SESSION or LOCAL, or an assignment without {@code @@}. */
+        SESSION,
+        /** {@code @@name}. */
+        UNSPECIFIED
+    }
 
     /** The keyword DEFAULT as the value of an assignment. */
     record Default() implements Node {}

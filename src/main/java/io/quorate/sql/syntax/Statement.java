@@ -16,7 +16,15 @@ public sealed interface Statement {
             List<Node> groupBy,
             @Nullable Node having,
             @Nullable Locking locking)
-            implements DataStatement {}
+            implements DataStatement {
+        public Select withSelection(Selection newSelection) {
+            return new Select(distinct, items, from, newSelection, groupBy, having, locking);
+        }
+
+        public Select withLocking(Locking newLocking) {
+            return new Select(distinct, items, from, selection, groupBy, having, newLocking);
+        }
+    }
 
     /**
      * INSERT or REPLACE.
@@ -39,7 +47,9 @@ public sealed interface Statement {
     record Update(TableSource.Named table, List<Assignment> assignments, Selection selection, boolean ignore)
             implements DataStatement {}
 
-    record Delete(TableSource.Named table, Selection selection, boolean ignore) implements DataStatement {}
+    /** {@code target} is the name before FROM in {@code DELETE target FROM table}, which must denote {@code table}. */
+    record Delete(TableSource.Named table, TableSource.@Nullable Named target, Selection selection, boolean ignore)
+            implements DataStatement {}
 
     record Explain(DataStatement statement) implements Statement {}
 
@@ -93,7 +103,11 @@ public sealed interface Statement {
             @Nullable Node where,
             List<OrderItem> orderBy,
             @Nullable Node limit,
-            @Nullable Node offset) {}
+            @Nullable Node offset) {
+        public static Selection of(@Nullable Node where) {
+            return new Selection(where, List.of(), null, null);
+        }
+    }
 
     /** FOR UPDATE or FOR SHARE. */
     record Locking(boolean exclusive, LockWait lockWait) {

@@ -5,8 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An operand of FROM. */
 public sealed interface TableSource {
-    /** A table; {@code alias} equals {@code name} if none is given. */
-    record Named(@Nullable String database, String name, String alias, List<IndexHint> hints) implements TableSource {}
+    /** A table; {@code alias} equals {@code name} unless {@code aliased}. */
+    record Named(@Nullable String database, String name, String alias, boolean aliased, List<IndexHint> hints)
+            implements TableSource {}
 
     /** An inner or left outer join. */
     record Join(

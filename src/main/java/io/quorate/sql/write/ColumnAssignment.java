@@ -8,6 +8,8 @@ import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.Utf8;
 import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.ResultColumn;
+import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Evaluator;
@@ -59,21 +61,29 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
     }
 
     static ColumnAssignment bindValue(Scope targets, int position, Node value, ExpressionBinder binder) {
+        Evaluator source = switch (value) {
+            case Node.Default _ -> null;
+            case Node.Parameter(int index)
+            when targets.bindColumn(position).getKind().isString() ->
+                bindStringParameter(index, targets.bindColumn(position).type());
+            // Coercion accepts any value, so the plan does not depend on the type of this parameter.
+            case Node.Parameter(int index) -> (_, context) -> context.getParameter(index);
+            default ->
+                convertSource(
+                                binder.bindNode(value),
+                                targets.bindColumn(position).type())
+                        .evaluator();
+        };
+        ResultColumn column = targets.getColumn(position);
+        boolean isClientText =
+                (value instanceof Node.Parameter || (value instanceof Node.Literal literal && literal.type() == null))
+                        && column.type().hasCollation();
         return new ColumnAssignment(
                 position,
-                switch (value) {
-                    case Node.Default _ -> null;
-                    case Node.Parameter(int index)
-                    when targets.bindColumn(position).getKind().isString() ->
-                        bindStringParameter(index, targets.bindColumn(position).type());
-                    // Coercion accepts any value, so the plan does not depend on the type of this parameter.
-                    case Node.Parameter(int index) -> (_, context) -> context.getParameter(index);
-                    default ->
-                        convertSource(
-                                        binder.bindNode(value),
-                                        targets.bindColumn(position).type())
-                                .evaluator();
-                });
+                source != null && isClientText
+                        ? (row, context) -> ClientText.convertForColumn(
+                                source.evaluate(row, context), column.name(), column.type(), context)
+                        : source);
     }
 
     /** MySQL stores a temporal parameter in a string column without its fraction. */

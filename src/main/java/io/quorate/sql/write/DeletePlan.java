@@ -16,7 +16,7 @@ public final class DeletePlan implements WritePlan {
     private final RowSelector selector;
 
     public DeletePlan(Statement.Delete statement, PlanningContext planning) {
-        table = planning.resolveUserTable(statement.table());
+        table = planning.resolveDeleteTarget(statement);
         Scope scope = Scope.ofTable(planning, table, statement.table().alias());
         selector = new RowSelector(table, statement.table(), statement.selection(), scope);
     }

@@ -10,6 +10,7 @@ import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.Numbers;
 import io.quorate.sql.SqlMode;
 import io.quorate.sql.UpdateResult;
+import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.transaction.LockedRow;
@@ -74,7 +75,11 @@ final class Insertion {
         for (@Nullable Object[] values : valueRows) {
             @Nullable Object[] row = defaults.clone();
             for (int i = 0; i < values.length; i++) {
-                row[plan.positions()[i]] = coerceValue(values[i], plan.positions()[i]);
+                Column column = table.getColumn(plan.positions()[i]);
+                Object value = plan.query() == null
+                        ? ClientText.convertForColumn(values[i], column.name(), column.type(), context)
+                        : values[i];
+                row[plan.positions()[i]] = coerceValue(value, plan.positions()[i]);
             }
             insertRow(row, rowIndex++);
         }

@@ -53,6 +53,10 @@ final class RowEditor {
         return switch (column.defaultValue()) {
             case ColumnDefault.Constant(Object value) -> value;
             case ColumnDefault.CurrentTimestamp _ -> getCurrentTimestamp(column.type(), context);
+            // A primary key makes its columns NOT NULL even if their default is (NULL).
+            case ColumnDefault.ConstantExpression expression
+            when expression.value() == null ->
+                Coercion.coerceIgnoringErrors(null, column, context.getTimeZone(), 0, context::reportInvalidData);
             case ColumnDefault.ConstantExpression expression -> expression.value();
             case ColumnDefault.Call call ->
                 Coercion.coerceIgnoringErrors(

@@ -56,6 +56,30 @@ class DumpCheckerTest {
                         "15 'views'");
     }
 
+    @Test
+    void listsUnsupportedFeaturesThatShareADefinition() throws IOException {
+        DumpChecker.Report report = checkDump("""
+                CREATE TABLE t (
+                  price int ZEROFILL INVISIBLE REFERENCES storage (id) ON UPDATE CASCADE,
+                  total int GENERATED ALWAYS AS (price * 2) STORED, year year(2),
+                  KEY (total), CONSTRAINT positive CHECK (price >= 0)
+                ) ENGINE=CSV DATA DIRECTORY='/data' PARTITION BY HASH (price)""");
+
+        assertThat(report.problems())
+                .extracting(problem -> problem.message().replaceFirst(".*support ", ""))
+                .containsExactly(
+                        "'column attribute ZEROFILL'",
+                        "'column attribute INVISIBLE'",
+                        "'foreign keys'",
+                        "'generated columns'",
+                        "'ENGINE=CSV'",
+                        "'table option DATA'",
+                        "'partitioning'",
+                        "'data type YEAR(2)'",
+                        "'CHECK constraints'",
+                        "'tables without a primary key; declare or add one in the same statement'");
+    }
+
     private static DumpChecker.Report checkDump(String dump) throws IOException {
         return DumpChecker.checkDump(new ByteArrayInputStream(dump.getBytes(UTF_8)));
     }

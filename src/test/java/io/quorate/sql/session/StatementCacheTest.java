@@ -25,6 +25,6 @@ class StatementCacheTest {
     }
 
     private static CachedStatement parseStatement(String sql) {
-        return new CachedStatement(new StatementText(sql.getBytes(UTF_8), new LexicalMode(false, false)));
+        return new CachedStatement(new StatementText(sql.getBytes(UTF_8), LexicalMode.DEFAULT));
     }
 }

@@ -1,0 +1,47 @@
+package io.quorate.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** The counts and differences of one differential test. Thread-safe. */
+final class ComparisonReport {
+    private final List<String> differences = new ArrayList<>();
+    private final Map<Exemption, Integer> exemptionCounts = new EnumMap<>(Exemption.class);
+    private int matchCount;
+
+    synchronized void addMatch() {
+        matchCount++;
+    }
+
+    synchronized void addExemption(Exemption exemption) {
+        exemptionCounts.merge(exemption, 1, Integer::sum);
+    }
+
+    /** Also prints {@code description}, so that a long run shows it at once. */
+    synchronized void addDifference(String description) {
+        differences.add(description);
+        System.out.println(description);
+    }
+
+    /** Prints the counts, and fails if there is a difference or an exemption is too frequent. */
+    synchronized void assertAgreement() {
+        int statementCount = matchCount
+                + differences.size()
+                + exemptionCounts.values().stream().mapToInt(Integer::intValue).sum();
+        System.out.printf(
+                "compared=%d matches=%d differences=%d exemptions=%s%n",
+                statementCount, matchCount, differences.size(), exemptionCounts);
+        assertThat(differences)
+                .withFailMessage(
+                        () -> differences.size() + " differences, of which the first is " + differences.getFirst())
+                .isEmpty();
+        assertThat(matchCount).isPositive();
+        exemptionCounts.forEach((exemption, count) -> assertThat((double) count / statementCount)
+                .as("fraction of %s", exemption)
+                .isLessThanOrEqualTo(exemption.maxFraction));
+    }
+}

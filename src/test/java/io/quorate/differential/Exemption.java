@@ -1,0 +1,30 @@
+package io.quorate.differential;
+
+/** The reasons for which a statement is not compared exactly as it was sent. Each is counted and bounded. */
+enum Exemption {
+    /** Quorate answered with error 1235. */
+    UNSUPPORTED(0.05),
+    /** Quorate answered a mutated statement, or one that was generated for its rare syntax, with error 1235. */
+    UNSUPPORTED_SYNTAX(0.15),
+    /** Quorate answered a conversion between two random column types with error 1235. */
+    UNSUPPORTED_CONVERSION(0.15),
+    /** MySQL rejects a value only as a parameter or only as a literal, so Quorate must give its answer for literals. */
+    PARAMETER_AS_LITERAL(0.002),
+    /** The driver cannot read MySQL's binary result, so the statement was compared as text. */
+    UNREADABLE_BINARY_RESULT(0.001),
+    /** Both servers rejected an ALTER TABLE for a row that does not fit, but with different codes. */
+    OTHER_ROW_ERROR(0.001),
+    /** Both servers rejected an ALTER TABLE with several actions, but with different codes. */
+    OTHER_ACTION_ERROR(0.001),
+    /** Both servers rejected a mutated statement, but only one of them for its syntax. */
+    OTHER_FIRST_ERROR(0.001),
+    /** MySQL crashed or closed the connection, which ends the seed. */
+    REFERENCE_LOST(0.0002);
+
+    /** The limit, as a fraction of all statements of a test. */
+    final double maxFraction;
+
+    Exemption(double maxFraction) {
+        this.maxFraction = maxFraction;
+    }
+}
