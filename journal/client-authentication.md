@@ -42,22 +42,16 @@ any challenge. Such clients already answer the greeting's random nonce in their 
 too, so a captured login is useless on another connection, at no further round trip and with the same stored hashes. A client
 that sends no such answer, and every `COM_CHANGE_USER`, is switched to `caching_sha2_password`, whose hash is a different one.
 
-The `caching_sha2_password` answer can still be replayed. A client that prefers it does not answer a greeting that names the other
-plugin, and the greeting must name that one for MariaDB's connectors. A second challenge was not built, because it would protect
-nothing: an impersonator can ask such a client for the password itself, as MySQL's full authentication does.
+Release 0.1.0 left the `caching_sha2_password` answer replayable, on the argument that an impersonator can ask such a client for the
+password anyway. That missed two things. A mock server can switch a `mysql_native_password` client to the other plugin, so the nonce
+protected no one. And a client that refuses to send its password to an unverified server still sends this answer.
 
-## Iteration count
+| Option | Result |
+|---|---|
+| A second challenge | Not built: MySQL's client library takes one authentication switch, and does not answer a greeting that names another plugin |
+| Only `mysql_native_password` | Not built: MySQL 9 clients may lack that plugin |
+| A random challenge against a cached verifier, and the password on a miss | Not built: a router would need a node's answer in mid-login, and a moved session could miss on its next node |
+| **Always MySQL's full authentication** | **Chosen** |
 
-One hash of 20,000 iterations took 26 to 35 ms once compiled, 88 ms the first time, and 82 to 96 ms with the small
-profile's compiler. The 210,000 iterations that are commonly recommended took 291 ms. A new primary computes one hash for
-each account that it has not seen, inside a failover whose target is 150 ms. We chose 10,000, twice the rounds of MySQL's
-default, and kept the minimum of 16 characters. The count is stored with each hash, so it can be raised.
-
-Concurrent logins share one computation, on a thread of its own. On an 8-core VM, with 500 idle connections of a new account
-through a router and TLS on every link, the first write completed 0.11 s after the primary was killed.
-
-## Rate limit
-
-Counting every failure would let one instance with an outdated password block the other instances on its host. Wrong
-answers are therefore cached like right ones, and only a new one takes a token. The token is taken before the hash, so
-parallel guesses do not escape the limit. Sessions that a router moves are exempt, or a guesser could end them at a failover.
+The listener computes both `mysql_native_password` answers from the password and forgets it. Stored hashes and relay messages are
+unchanged, so it works beside nodes of 0.1.0. It costs those clients one more round trip, and without TLS the RSA key.

@@ -14,6 +14,7 @@ import io.quorate.cli.recovery.BackupCommand;
 import io.quorate.cli.schema.SchemaCommand;
 import io.quorate.cli.setup.CertificateCommand;
 import io.quorate.cli.setup.CoordinatorCommand;
+import io.quorate.cli.setup.CredentialsCommand;
 import io.quorate.cli.setup.GroupCommand;
 import io.quorate.cli.setup.InitCommand;
 import io.quorate.cli.setup.LocalCommand;
@@ -56,6 +57,7 @@ public final class Main implements IVersionProvider {
             BackupCommand.class,
             SchemaCommand.class,
             CertificateCommand.class,
+            CredentialsCommand.class,
             FaultCommand.class,
             BenchCommand.class,
             HelpCommand.class);

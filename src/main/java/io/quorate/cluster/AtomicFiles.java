@@ -1,5 +1,7 @@
 package io.quorate.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.quorate.platform.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,27 +11,40 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 
-/** Replaces small text files durably, so that a reader sees the old or the new content. */
+/** Replaces small files durably, so that a reader sees the old or the new content. */
 public final class AtomicFiles {
     private AtomicFiles() {}
 
     /** Writes {@code file} with mode 0600. */
     public static void writePrivateFile(Path file, String content) {
-        writeFile(file, content, "rw-------");
+        writeFile(file, content.getBytes(UTF_8), "rw-------");
     }
 
     /** Writes {@code file} with mode 0644. */
     public static void writePublicFile(Path file, String content) {
+        writePublicFile(file, content.getBytes(UTF_8));
+    }
+
+    /** Writes {@code file} with mode 0644. */
+    public static void writePublicFile(Path file, byte[] content) {
         writeFile(file, content, "rw-r--r--");
     }
 
-    private static void writeFile(Path file, String content, String permissions) {
+    /** Writes {@code target} with the content and mode of {@code source}. */
+    public static void copyFile(Path source, Path target) throws IOException {
+        writeFile(
+                target,
+                Files.readAllBytes(source),
+                PosixFilePermissions.toString(Files.getPosixFilePermissions(source)));
+    }
+
+    private static void writeFile(Path file, byte[] content, String permissions) {
         try {
             Path directory = Files.createDirectories(
                     Objects.requireNonNull(file.toAbsolutePath().getParent()));
             // createTempFile uses mode 0600, so a secret is never readable by other users.
             Path temporaryFile = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");
-            Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
             Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             Directories.syncDirectory(directory);

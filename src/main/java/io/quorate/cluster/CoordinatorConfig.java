@@ -5,7 +5,7 @@ import java.util.List;
 /** A coordinator in the cluster file. {@code httpAddress} serves its admin API and the dashboard. */
 public record CoordinatorConfig(String id, Address httpAddress) implements ProcessConfig {
     public String getDashboardUrl() {
-        return (httpAddress.isLoopback() ? "http://" : "https://") + httpAddress + "/";
+        return "https://" + httpAddress + "/";
     }
 
     @Override

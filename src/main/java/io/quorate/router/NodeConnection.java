@@ -25,14 +25,13 @@ import io.quorate.mysql.multiplex.Multiplexer;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.server.ConnectionInitializer;
 import java.io.EOFException;
-import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connection from one event loop of the router to one node. It logs in, over TLS unless on loopback, and then
+ * The connection from one event loop of the router to one node. It logs in over TLS, and then
  * carries that loop's {@link NodeStream}s. It closes with its last stream. Confined to the event loop.
  */
 final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implements Multiplexer.Listener {
@@ -150,17 +149,12 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     }
 
     private void answerGreeting(LoginRequest request, PacketWriter out) {
-        Runnable sendLogin = () -> {
+        request.writeTlsRequest(out);
+        sendPackets(out);
+        startTls(() -> {
             request.writeHandshakeResponse(out);
             sendPackets(out);
-        };
-        if (((InetSocketAddress) getChannel().remoteAddress()).getAddress().isLoopbackAddress()) {
-            sendLogin.run();
-        } else {
-            request.writeTlsRequest(out);
-            sendPackets(out);
-            startTls(sendLogin);
-        }
+        });
     }
 
     private void startTls(Runnable continuation) {

@@ -14,10 +14,15 @@ public final class SocketClient implements AutoCloseable {
 
     private final Socket socket;
 
-    /** Connects to {@code port} on the loopback interface and logs in. */
-    public SocketClient(int port, String user, String password, String database) throws IOException {
+    /** Connects to {@code port} on the loopback interface. */
+    public SocketClient(int port) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+    }
+
+    /** Connects and logs in. */
+    public SocketClient(int port, String user, String password, String database) throws IOException {
+        this(port);
         Packet greeting = readPacket();
         LoginRequest request = LoginRequest.create(Greeting.read(greeting), user, password, database);
         PacketWriter out = new PacketWriter();

@@ -6,6 +6,8 @@ import io.quorate.cluster.Address;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.GroupMember;
+import io.quorate.cluster.security.Credentials;
+import io.quorate.cluster.security.TestTls;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketAssembler;
 import io.quorate.mysql.Responses;
@@ -25,9 +27,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import javax.net.ssl.SSLSocketFactory;
 
 /**
  * Stands between a router and every node of a group, and resets their connections on request. It puts its
@@ -35,13 +39,15 @@ import java.util.function.Predicate;
  */
 final class ResettingProxy implements AutoCloseable {
     private static final int LENGTH_MASK = 0xFF_FFFF;
+    private static final int ENCRYPTED_LOGIN_PACKET_COUNT = 2;
 
     private final Map<String, NodeConfig> proxiedNodes = new TreeMap<>();
     private final List<ServerSocket> listeners = new ArrayList<>();
+
     private final AtomicInteger resetCount = new AtomicInteger();
     private volatile Predicate<RelayMessage> resetCondition = _ -> false;
 
-    ResettingProxy(GroupConfig group) throws IOException {
+    ResettingProxy(GroupConfig group, Credentials credentials) throws IOException {
         for (NodeConfig node : group.nodes()) {
             ServerSocket listener = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
             listeners.add(listener);
@@ -55,7 +61,8 @@ final class ResettingProxy implements AutoCloseable {
                             Address.ofLoopback(listener.getLocalPort()),
                             node.httpAddress(),
                             node.dataDirectory()));
-            Thread.startVirtualThread(() -> acceptConnections(listener, node.sqlAddress()));
+            SSLSocketFactory tls = TestTls.createSocketFactory(credentials, node.id());
+            Thread.startVirtualThread(() -> acceptConnections(listener, node.sqlAddress(), tls));
         }
     }
 
@@ -82,29 +89,53 @@ final class ResettingProxy implements AutoCloseable {
         }
     }
 
-    private void acceptConnections(ServerSocket listener, Address target) {
+    private void acceptConnections(ServerSocket listener, Address target, SSLSocketFactory tls) {
         try {
             while (true) {
                 Socket router = listener.accept();
                 Socket node = new Socket(target.host(), target.port());
-                AtomicBoolean resetting = new AtomicBoolean();
-                Thread.startVirtualThread(() -> relayPackets(router, node, 2, resetting));
-                Thread.startVirtualThread(() -> relayPackets(node, router, 3, resetting));
+                Thread.startVirtualThread(() -> relayConnection(router, node, tls));
             }
         } catch (IOException e) {
             // The listener or the node has been closed.
         }
     }
 
-    private void relayPackets(Socket source, Socket destination, int loginPacketCount, AtomicBoolean resetting) {
-        try (source;
-                destination) {
+    /** Relays the greeting and the TLS request, and then terminates TLS with the node's own certificate. */
+    private void relayConnection(Socket router, Socket node, SSLSocketFactory tls) {
+        try (router;
+                node) {
+            relayLoginPacket(new DataInputStream(node.getInputStream()), router);
+            relayLoginPacket(new DataInputStream(router.getInputStream()), node);
+            Socket secureRouter = tls.createSocket(router, null, true);
+            Socket secureNode = tls.createSocket(node, null, node.getPort(), true);
+            AtomicBoolean resetting = new AtomicBoolean();
+            // Closing the underlying sockets resets both connections without a TLS shutdown.
+            CompletableFuture.anyOf(
+                            CompletableFuture.runAsync(
+                                    () -> relayPackets(secureRouter, secureNode, resetting),
+                                    Thread::startVirtualThread),
+                            CompletableFuture.runAsync(
+                                    () -> relayPackets(secureNode, secureRouter, resetting),
+                                    Thread::startVirtualThread))
+                    .join();
+        } catch (IOException e) {
+            // One side has closed its connection during the login.
+        }
+    }
+
+    private static void relayLoginPacket(DataInputStream input, Socket destination) throws IOException {
+        int length = Integer.reverseBytes(input.readInt()) & LENGTH_MASK;
+        destination.getOutputStream().write(TestPackets.encodePacket(input.readNBytes(length)));
+    }
+
+    private void relayPackets(Socket source, Socket destination, AtomicBoolean resetting) {
+        try {
             destination.setTcpNoDelay(true);
             destination.setSoLinger(true, 0);
             DataInputStream input = new DataInputStream(new BufferedInputStream(source.getInputStream()));
-            for (int count = 0; count < loginPacketCount; count++) {
-                int length = Integer.reverseBytes(input.readInt()) & LENGTH_MASK;
-                destination.getOutputStream().write(TestPackets.encodePacket(input.readNBytes(length)));
+            for (int count = 0; count < ENCRYPTED_LOGIN_PACKET_COUNT; count++) {
+                relayLoginPacket(input, destination);
             }
             relayFrames(input, destination.getOutputStream(), resetting);
             resetCount.incrementAndGet();

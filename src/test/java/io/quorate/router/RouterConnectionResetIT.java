@@ -44,7 +44,8 @@ class RouterConnectionResetIT {
     @BeforeAll
     static void startRouterBehindProxy() throws IOException {
         ClusterConfig original = CLUSTER.getConfig();
-        proxy = new ResettingProxy(original.getGroup(RouterClient.GROUP));
+        proxy = new ResettingProxy(
+                original.getGroup(RouterClient.GROUP), CLUSTER.getCluster().getCredentials());
         NodeConfig sparePorts = CLUSTER.getSpareGroup().nodes().getFirst();
         RouterConfig config = new RouterConfig(
                 original.getRouter(null).id(),

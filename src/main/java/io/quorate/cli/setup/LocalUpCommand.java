@@ -166,10 +166,11 @@ final class LocalUpCommand extends LocalCommand.DirectoryCommand {
         for (RouterConfig router : config.routers()) {
             text.append("router: write_address=%s read_address=%s\n"
                     .formatted(router.writeAddress(), router.readAddress()));
-            for (String driver : List.of("mysql", "mariadb")) {
-                text.append("url: jdbc:%s://%s/?user=%s (password in %s)\n"
-                        .formatted(driver, router.writeAddress(), ClientOptionFile.getRouterUser(config), optionFile));
-            }
+            String location = "//%s/?user=%s".formatted(router.writeAddress(), ClientOptionFile.getRouterUser(config));
+            text.append("url: jdbc:mysql:%s&sslMode=VERIFY_IDENTITY&trustCertificateKeyStoreUrl=%s (password in %s)\n"
+                    .formatted(location, credentials.getTrustStoreFile().toUri(), optionFile));
+            text.append("url: jdbc:mariadb:%s&sslMode=verify-full&serverSslCert=%s (password in %s)\n"
+                    .formatted(location, credentials.getAuthorityFile(), optionFile));
         }
         text.append("""
 

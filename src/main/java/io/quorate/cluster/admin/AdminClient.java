@@ -12,6 +12,7 @@ import io.quorate.cluster.Deadline;
 import io.quorate.cluster.LibraryPreloader;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
+import io.quorate.cluster.security.AdminTokens;
 import io.quorate.cluster.security.Credentials;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,13 +23,13 @@ import tools.jackson.core.JacksonException;
 public final class AdminClient implements AutoCloseable {
     private static final Duration MAX_INITIALIZATION_TIME = Duration.ofSeconds(5);
 
-    private final String authorization;
+    private final AdminTokens tokens;
     private final HttpTransport transport;
     private final Deadline initializationDeadline = Deadline.after(MAX_INITIALIZATION_TIME);
     private volatile boolean responseReceived;
 
     public AdminClient(Credentials credentials) {
-        authorization = "Bearer " + credentials.adminToken();
+        tokens = credentials.adminTokens();
         LibraryPreloader.waitForNetty();
         transport = new HttpTransport(credentials.getAuthorityFile());
     }
@@ -44,6 +45,22 @@ public final class AdminClient implements AutoCloseable {
     }
 
     <Q, R> R call(Address address, Endpoint<Q, R> endpoint, Q request, BatchDeadline deadline) {
+        String token = tokens.getCurrentToken();
+        try {
+            return sendRequest(address, endpoint, request, deadline);
+        } catch (OperationException e) {
+            if (e.getKind() == Kind.UNAUTHENTICATED) {
+                // A long-running command follows a rotation of the token.
+                tokens.reloadTokens();
+                if (!token.equals(tokens.getCurrentToken())) {
+                    return sendRequest(address, endpoint, request, deadline);
+                }
+            }
+            throw e;
+        }
+    }
+
+    private <Q, R> R sendRequest(Address address, Endpoint<Q, R> endpoint, Q request, BatchDeadline deadline) {
         FullHttpRequest httpRequest = encodeRequest(address, endpoint, request);
 
         Kind failureKind = Kind.UNREACHABLE;
@@ -97,7 +114,7 @@ public final class AdminClient implements AutoCloseable {
         httpRequest
                 .headers()
                 .set(HttpHeaderNames.HOST, address.toString())
-                .set(HttpHeaderNames.AUTHORIZATION, authorization)
+                .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + tokens.getCurrentToken())
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         return httpRequest;

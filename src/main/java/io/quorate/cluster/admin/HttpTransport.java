@@ -34,7 +34,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blocking HTTP/1.1 connections to the processes of a cluster, with TLS unless the address is loopback. Thread-safe.
+ * Blocking HTTP/1.1 connections to the processes of a cluster, always with a verified certificate. Thread-safe.
  *
  * <p>Connecting and sending are separate steps, so that the caller knows whether a failed request can have been
  * delivered.
@@ -63,7 +63,7 @@ final class HttpTransport implements AutoCloseable {
     }
 
     Channel openChannel(Address address, BatchDeadline deadline) throws IOException {
-        SslContext tls = address.isLoopback() ? null : getTlsContext(Files.readString(authorityFile));
+        SslContext tls = getTlsContext(Files.readString(authorityFile));
         ChannelFuture connection = new Bootstrap()
                 .group(eventLoops)
                 .channel(NettyTransport.getSocketChannelClass())
@@ -80,11 +80,9 @@ final class HttpTransport implements AutoCloseable {
                 .connect(address.toSocketAddress());
         Channel channel = connection.channel();
         waitForResult(connection, channel, deadline);
-        if (tls != null) {
-            SslHandler handler = tls.newHandler(channel.alloc(), address.host(), address.port());
-            channel.pipeline().addFirst(handler);
-            waitForResult(handler.handshakeFuture(), channel, deadline);
-        }
+        SslHandler handler = tls.newHandler(channel.alloc(), address.host(), address.port());
+        channel.pipeline().addFirst(handler);
+        waitForResult(handler.handshakeFuture(), channel, deadline);
         return channel;
     }
 

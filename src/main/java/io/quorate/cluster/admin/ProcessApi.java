@@ -1,5 +1,8 @@
 package io.quorate.cluster.admin;
 
+import io.quorate.cluster.security.AdminTokens;
+import org.jspecify.annotations.Nullable;
+
 /** The admin API that nodes, routers and coordinators have in common. */
 public final class ProcessApi {
     /** Succeeds once the process has started, and only if it has this cluster's credentials. */
@@ -8,5 +11,6 @@ public final class ProcessApi {
 
     private ProcessApi() {}
 
-    public record ProcessIdentity(long pid) {}
+    /** {@code adminTokens} is null for a process of release 0.1.0, which never reloads its token. */
+    public record ProcessIdentity(long pid, AdminTokens.@Nullable Fingerprints adminTokens) {}
 }

@@ -9,6 +9,7 @@ import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.ProcessApi;
+import io.quorate.cluster.security.AdminTokens;
 import io.quorate.cluster.security.Credentials;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,22 +34,23 @@ import org.slf4j.LoggerFactory;
 public final class HttpRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(HttpRoutes.class);
 
-    /** {@code authorizations} holds the accepted Authorization headers; a route without any is public. */
-    private record Route(String method, List<String> authorizations, Function<WebRequest, WebResponse> handler) {}
+    /** {@code authorizations} supplies the accepted Authorization headers; a route without any is public. */
+    private record Route(
+            String method, Supplier<List<String>> authorizations, Function<WebRequest, WebResponse> handler) {}
 
-    private final String adminAuthorization;
+    private final AdminTokens adminTokens;
     private final PrometheusRegistry registry;
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
 
     /** Creates the routes that every process has: {@code /health} and {@code /metrics}. */
     public HttpRoutes(Credentials credentials, PrometheusRegistry registry) {
         this.registry = registry;
-        adminAuthorization = "Bearer " + credentials.adminToken();
+        adminTokens = credentials.adminTokens();
         addPublicPage("/health", _ -> WebResponse.ofText(200, "ok"));
         addPublicPage("/metrics", _ -> scrapeMetrics(registry));
         addEndpoint(
                 ProcessApi.IDENTIFY,
-                _ -> new ProcessApi.ProcessIdentity(ProcessHandle.current().pid()));
+                _ -> new ProcessApi.ProcessIdentity(ProcessHandle.current().pid(), adminTokens.computeFingerprints()));
     }
 
     /** Adds an operation that needs the admin token. */
@@ -55,7 +59,7 @@ public final class HttpRoutes {
                 endpoint.path(),
                 new Route(
                         endpoint.getMethod(),
-                        List.of(adminAuthorization),
+                        this::listBearerHeaders,
                         request -> WebResponse.ofJson(
                                 200,
                                 handler.apply(RequestDecoder.decodeBody(request.body(), endpoint.requestType())))));
@@ -71,7 +75,7 @@ public final class HttpRoutes {
 
     /** Adds or replaces a GET route that needs no credentials. */
     public void addPublicPage(String path, Function<WebRequest, WebResponse> handler) {
-        routes.put(path, new Route("GET", List.of(), handler));
+        routes.put(path, new Route("GET", List::of, handler));
     }
 
     /**
@@ -80,7 +84,13 @@ public final class HttpRoutes {
      */
     public void addProtectedPage(String path, String password, Function<WebRequest, WebResponse> handler) {
         String basic = Base64.getEncoder().encodeToString((Credentials.ADMIN_USER + ":" + password).getBytes(UTF_8));
-        routes.put(path, new Route("GET", List.of(adminAuthorization, "Basic " + basic), handler));
+        routes.put(
+                path,
+                new Route(
+                        "GET",
+                        () -> Stream.concat(listBearerHeaders().stream(), Stream.of("Basic " + basic))
+                                .toList(),
+                        handler));
     }
 
     PrometheusRegistry getRegistry() {
@@ -100,9 +110,16 @@ public final class HttpRoutes {
         }
     }
 
+    private List<String> listBearerHeaders() {
+        return adminTokens.listAcceptedTokens().stream()
+                .map(token -> "Bearer " + token)
+                .toList();
+    }
+
     private Route selectRoute(WebRequest request, boolean confidential) {
         Route route = routes.get(request.path());
-        List<String> authorizations = route == null ? List.of(adminAuthorization) : route.authorizations();
+        List<String> authorizations =
+                route == null ? listBearerHeaders() : route.authorizations().get();
         if (!authorizations.isEmpty()) {
             authenticateRequest(request, confidential, authorizations);
         }

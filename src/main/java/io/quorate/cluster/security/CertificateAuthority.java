@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import io.quorate.cluster.AtomicFiles;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.ProcessConfig;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -13,8 +14,10 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.security.cert.X509Certificate;
 import java.security.spec.AlgorithmParameterSpec;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.RSAKeyGenParameterSpec;
@@ -81,6 +84,7 @@ public final class CertificateAuthority {
             Path authorityFile = credentials.getAuthorityFile();
             String trusted = Files.exists(authorityFile) ? Files.readString(authorityFile) : "";
             AtomicFiles.writePublicFile(authorityFile, certificate + trusted);
+            writeTrustStore(credentials);
             AtomicFiles.writePrivateFile(getKeyFile(credentials), certificate + encodeKey(keyPair));
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw OperationException.ofFailure(
@@ -124,6 +128,24 @@ public final class CertificateAuthority {
             }
         }
         AtomicFiles.writePublicFile(credentials.getAuthorityFile(), authority);
+        writeTrustStore(credentials);
+    }
+
+    /** Copies the trusted authorities to a key store, since Connector/J reads no PEM file. */
+    static void writeTrustStore(Credentials credentials) {
+        try {
+            KeyStore store = KeyStore.getInstance("JKS");
+            store.load(null, null);
+            for (X509Certificate authority :
+                    TlsMaterial.parseCertificates(Files.readString(credentials.getAuthorityFile()))) {
+                store.setCertificateEntry("authority-" + store.size(), authority);
+            }
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            store.store(bytes, new char[0]);
+            AtomicFiles.writePublicFile(credentials.getTrustStoreFile(), bytes.toByteArray());
+        } catch (IOException | GeneralSecurityException e) {
+            throw OperationException.ofFailure("cannot write " + credentials.getTrustStoreFile(), e);
+        }
     }
 
     private void issueCertificate(ProcessConfig process) {

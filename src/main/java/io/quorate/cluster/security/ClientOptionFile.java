@@ -9,6 +9,11 @@ import java.nio.file.Path;
 
 /** The MySQL option file {@code client.cnf} beside the cluster file. */
 public final class ClientOptionFile {
+    private static final String CLIENT_SECTION = "[client]\n";
+
+    /** MySQL's client verifies the server whenever it has an authority, and refuses this option. */
+    private static final String MARIADB_OPTIONS = "[client-mariadb]\nssl-verify-server-cert=1\n";
+
     private ClientOptionFile() {}
 
     public static Path getPath(ClusterConfig cluster) {
@@ -40,23 +45,32 @@ public final class ClientOptionFile {
                 host=%s
                 port=%s
                 """.formatted(user, credentials.adminPassword(), address.host(), address.port())
-                        + (address.isLoopback() ? "" : formatTlsOptions(credentials)));
+                        + formatAuthorityOption(credentials)
+                        + MARIADB_OPTIONS);
     }
 
-    /** Makes both the MySQL and the MariaDB client verify the server's certificate. */
-    private static String formatTlsOptions(Credentials credentials) {
-        return """
-                ssl-ca="%s"
-
-                [client-mariadb]
-                ssl-verify-server-cert
-                """.formatted(
-                credentials.getAuthorityFile().toString().replace("\\", "\\\\").replace("\"", "\\\""));
+    private static String formatAuthorityOption(Credentials credentials) {
+        return "ssl-ca=\"%s\"\n"
+                .formatted(credentials
+                        .getAuthorityFile()
+                        .toString()
+                        .replace("\\", "\\\\")
+                        .replace("\"", "\\\""));
     }
 
-    static void writeIfMissing(ClusterConfig cluster, Credentials credentials) {
-        if (Files.notExists(getPath(cluster))) {
+    /** Writes the file if it is missing, and adds the verification of the server to one without any TLS option. */
+    static void initialize(ClusterConfig cluster, Credentials credentials) {
+        Path file = getPath(cluster);
+        if (Files.notExists(file)) {
             write(cluster, credentials);
+            return;
+        }
+        String options = Credentials.readValue(file) + "\n";
+        if (!options.contains("ssl")) {
+            AtomicFiles.writePrivateFile(
+                    file,
+                    options.replace(CLIENT_SECTION, CLIENT_SECTION + formatAuthorityOption(credentials))
+                            + MARIADB_OPTIONS);
         }
     }
 }

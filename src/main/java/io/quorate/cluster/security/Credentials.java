@@ -9,38 +9,40 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * The generated identity and secrets of a cluster.
  *
- * @param adminToken authenticates requests to the admin API of every process, and is the password of the SQL account
+ * @param adminTokens authenticate requests to the admin API of every process, and are the passwords of the SQL account
  *     {@link #INTERNAL_USER}
  * @param adminPassword the initial password of the SQL account {@link #ADMIN_USER}
  */
-public record Credentials(Path directory, UUID clusterId, String adminToken, String adminPassword) {
+public record Credentials(Path directory, UUID clusterId, AdminTokens adminTokens, String adminPassword) {
     /** The SQL account that every group starts with. */
     public static final String ADMIN_USER = "admin";
-    /** The SQL account of routers and coordinators. It has the admin role and cannot be changed or removed. */
+    /** The SQL account of coordinators. It has the admin role and cannot be changed or removed. */
     public static final String INTERNAL_USER = "quorate_internal";
 
     private static final String CLUSTER_ID_FILE = "cluster-id";
-    private static final String ADMIN_TOKEN_FILE = "admin-token";
+
     private static final String ADMIN_PASSWORD_FILE = "admin-password";
 
     public static Credentials read(ClusterConfig cluster) {
         Path directory = cluster.credentialsDirectory();
         if (!isInitialized(cluster)) {
             throw OperationException.ofFailure(
-                    "no credentials in %s; run 'quorate init --cluster %s' once and copy the directory to each host"
+                    "no credentials in %s; run 'quorate init --cluster %s' once, and then 'quorate credentials export' for each host"
                             .formatted(directory, cluster.file()));
         }
         return new Credentials(
                 directory,
                 UUID.fromString(readValue(directory.resolve(CLUSTER_ID_FILE))),
-                readValue(directory.resolve(ADMIN_TOKEN_FILE)),
+                AdminTokens.read(directory),
                 readValue(directory.resolve(ADMIN_PASSWORD_FILE)));
     }
 
@@ -52,9 +54,13 @@ public record Credentials(Path directory, UUID clusterId, String adminToken, Str
     public static Credentials initialize(ClusterConfig cluster) {
         Path directory = cluster.credentialsDirectory();
         if (!isInitialized(cluster)) {
-            Credentials generated = new Credentials(directory, UUID.randomUUID(), generateSecret(), generateSecret());
+            Credentials generated = new Credentials(
+                    directory,
+                    UUID.randomUUID(),
+                    new AdminTokens(directory, List.of(generateSecret())),
+                    generateSecret());
             CertificateAuthority.create(generated);
-            AtomicFiles.writePrivateFile(directory.resolve(ADMIN_TOKEN_FILE), generated.adminToken + "\n");
+            AtomicFiles.writePrivateFile(directory.resolve(AdminTokens.CURRENT_FILE), generated.adminToken() + "\n");
             AtomicFiles.writePrivateFile(directory.resolve(ADMIN_PASSWORD_FILE), generated.adminPassword + "\n");
             AtomicFiles.writePrivateFile(generated.getDashboardPasswordFile(), generateSecret() + "\n");
             // Written last, because its presence marks the directory as initialized.
@@ -67,7 +73,10 @@ public record Credentials(Path directory, UUID clusterId, String adminToken, Str
         if (!uncertified.isEmpty()) {
             CertificateAuthority.open(credentials).issueCertificates(uncertified);
         }
-        ClientOptionFile.writeIfMissing(cluster, credentials);
+        if (Files.notExists(credentials.getTrustStoreFile())) {
+            CertificateAuthority.writeTrustStore(credentials);
+        }
+        ClientOptionFile.initialize(cluster, credentials);
         return credentials;
     }
 
@@ -76,6 +85,32 @@ public record Credentials(Path directory, UUID clusterId, String adminToken, Str
         byte[] bytes = new byte[16];
         new SecureRandom().nextBytes(bytes);
         return HexFormat.of().formatHex(bytes);
+    }
+
+    /** Returns the token to send with a request. */
+    public String adminToken() {
+        return adminTokens.getCurrentToken();
+    }
+
+    /** Returns the files that a host needs to run {@code processes} and commands. They include no other private key. */
+    public List<Path> listRequiredFiles(List<ProcessConfig> processes) {
+        List<Path> files = new ArrayList<>(List.of(getAuthorityFile()));
+        Stream.of(getTrustStoreFile(), directory.resolve(AdminTokens.ACCEPTED_FILE))
+                .filter(Files::exists)
+                .forEach(files::add);
+        Stream.of(AdminTokens.CURRENT_FILE, ADMIN_PASSWORD_FILE, CLUSTER_ID_FILE)
+                .map(directory::resolve)
+                .forEach(files::add);
+        if (processes.stream().anyMatch(CoordinatorConfig.class::isInstance)) {
+            files.add(getDashboardPasswordFile());
+        }
+        processes.forEach(process -> files.add(getIdentityFile(process.id())));
+        return files;
+    }
+
+    /** Returns the Java key store with the certificates of {@link #getAuthorityFile}. It needs no password. */
+    public Path getTrustStoreFile() {
+        return directory.resolve("ca.jks");
     }
 
     /** Returns the PEM file of the trusted authorities' certificates. */
@@ -108,7 +143,7 @@ public record Credentials(Path directory, UUID clusterId, String adminToken, Str
         return "Credentials[directory=" + directory + ", clusterId=" + clusterId + "]";
     }
 
-    private static String readValue(Path file) {
+    static String readValue(Path file) {
         try {
             String value = Files.readString(file).strip();
             if (value.isEmpty()) {

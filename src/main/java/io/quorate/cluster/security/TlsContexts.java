@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Call a getter for each new connection. Getters never block: a background thread rebuilds the contexts when the
  * identity or authority file changes, and keeps the previous ones if the new files are unusable. Established
- * connections are unaffected by a rotation.
+ * connections are unaffected by a rotation. The same thread reloads the process's {@link AdminTokens}.
  */
 public final class TlsContexts implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TlsContexts.class);
@@ -47,7 +47,10 @@ public final class TlsContexts implements AutoCloseable {
         this.processId = processId;
         lastReadMaterial = TlsMaterial.read(credentials, processId);
         contexts = buildContexts(lastReadMaterial);
-        reloadTask = PeriodicTask.start("reload certificates", RELOAD_INTERVAL, this::reloadIfChanged);
+        reloadTask = PeriodicTask.start("reload credentials", RELOAD_INTERVAL, () -> {
+            reloadIfChanged();
+            credentials.adminTokens().reloadTokens();
+        });
     }
 
     public static TlsContexts open(Credentials credentials, String processId) {

@@ -53,7 +53,7 @@ record TlsMaterial(String identity, String authorities) {
         return parseCertificates(authorities);
     }
 
-    private static List<X509Certificate> parseCertificates(String pem) throws CertificateException {
+    static List<X509Certificate> parseCertificates(String pem) throws CertificateException {
         List<X509Certificate> certificates =
                 CertificateFactory.getInstance("X.509")
                         .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))

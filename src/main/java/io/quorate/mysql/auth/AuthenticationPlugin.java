@@ -15,6 +15,8 @@ import java.util.Optional;
  */
 public enum AuthenticationPlugin {
     NATIVE_PASSWORD("mysql_native_password", "SHA-1"),
+
+    /** Only routers of release 0.1.0 relay proofs of this plugin; see {@link PasswordExchange}. */
     CACHING_SHA2_PASSWORD("caching_sha2_password", "SHA-256");
 
     private final String protocolName;
@@ -82,7 +84,7 @@ public enum AuthenticationPlugin {
     static byte[] applyMask(byte[] bytes, byte[] mask) {
         byte[] result = new byte[bytes.length];
         for (int index = 0; index < result.length; index++) {
-            result[index] = (byte) (bytes[index] ^ mask[index]);
+            result[index] = (byte) (bytes[index] ^ mask[index % mask.length]);
         }
         return result;
     }

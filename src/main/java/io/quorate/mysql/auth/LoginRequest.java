@@ -68,6 +68,14 @@ public record LoginRequest(
                 capabilities, collationId, user, new byte[0], database, readPluginName(reader, capabilities));
     }
 
+    /** Returns this COM_CHANGE_USER with the nonce's answer of the connection's {@code previous} login, if its user is the same. */
+    public LoginRequest inheritNonceResponse(LoginRequest previous) {
+        return user.equals(previous.user)
+                ? new LoginRequest(
+                        capabilities, collationId, user, previous.nonceResponse, database, previous.pluginName)
+                : this;
+    }
+
     /** Returns the plugin of the challenge. mysql_native_password also needs an answer to the greeting's nonce. */
     public AuthenticationPlugin selectPlugin() {
         return nonceResponse.length > 0 && pluginName.equals(AuthenticationPlugin.NATIVE_PASSWORD.getProtocolName())

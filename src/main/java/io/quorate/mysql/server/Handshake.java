@@ -8,10 +8,10 @@ import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
-import io.quorate.mysql.auth.AuthenticationPlugin;
 import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.LoginRequest;
+import io.quorate.mysql.auth.PasswordExchange;
 import io.quorate.mysql.auth.PasswordProof;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Handshake implements CommandHandler {
     private static final int LOGIN_TIMEOUT_SECONDS = 30;
-    private static final int AUTHENTICATION_SWITCH = 0xFE;
-    private static final byte[] FAST_AUTHENTICATION_SUCCESS = {1, 3};
 
     private final ClientConnection connection;
     private final Channel channel;
@@ -39,6 +37,7 @@ public final class Handshake implements CommandHandler {
 
     private @Nullable Future<?> loginTimeout;
     private @Nullable LoginRequest request;
+    private @Nullable PasswordExchange exchange;
     private @Nullable CommandHandler session;
 
     Handshake(
@@ -67,12 +66,8 @@ public final class Handshake implements CommandHandler {
     public void acceptLogin(String certificateSignature) {
         requireNonNull(loginTimeout).cancel(false);
         connection.setLargePacketsAllowed(true);
-        connection.finishCommand(connection.encodeReply(out -> {
-            if (getPlugin() == AuthenticationPlugin.CACHING_SHA2_PASSWORD) {
-                out.beginPacket().writeBytes(FAST_AUTHENTICATION_SUCCESS).endPacket();
-            }
-            Responses.writeOk(out, Responses.Status.INITIAL, 0, 0, certificateSignature);
-        }));
+        connection.finishCommand(connection.encodeReply(
+                out -> Responses.writeOk(out, Responses.Status.INITIAL, 0, 0, certificateSignature)));
     }
 
     @Override
@@ -88,13 +83,14 @@ public final class Handshake implements CommandHandler {
         if (request == null) {
             handleHandshakeResponse(packet);
         } else if (session == null) {
-            startLogin(request, packet.payload());
+            connection.continueCommand(requireNonNull(exchange).handleResponse(packet.payload()), this::runStep);
         } else if (packet.getType() == Command.QUIT) {
             connection.sendAndClose(new byte[0]);
         } else if (packet.getType() == Command.CHANGE_USER) {
             closeSession();
             applyLoginLimits();
-            sendChallenge(LoginRequest.readChangeUser(packet, request.capabilities()));
+            sendChallenge(
+                    LoginRequest.readChangeUser(packet, request.capabilities()).inheritNonceResponse(request));
         } else {
             session.handleCommand(packet);
         }
@@ -125,20 +121,23 @@ public final class Handshake implements CommandHandler {
         }
     }
 
-    /** The answer is a reusable secret, so the connection must be encrypted or on loopback. */
+    /** The answers allow offline guessing of the password, so the connection must be encrypted or on loopback. */
     private void sendChallenge(LoginRequest newRequest) {
         request = newRequest;
-        connection.finishCommand(connection.encodeReply(out -> {
-            out.beginPacket()
-                    .writeByte(AUTHENTICATION_SWITCH)
-                    .writeTerminatedString(getPlugin().getProtocolName());
-            out.writeBytes(AuthenticationPlugin.computeChallenge(newRequest.user()))
-                    .writeByte(0)
-                    .endPacket();
-        }));
+        exchange = new PasswordExchange(greeting, newRequest, encodeServerCertificate());
+        runStep(exchange.createSwitchRequest());
     }
 
-    private void startLogin(LoginRequest current, byte[] response) {
+    private void runStep(PasswordExchange.Step step) {
+        switch (step) {
+            case PasswordExchange.Prompt(byte[] payload) ->
+                connection.finishCommand(connection.encodeReply(
+                        out -> out.beginPacket().writeBytes(payload).endPacket()));
+            case PasswordExchange.Completion(PasswordProof proof) -> startLogin(requireNonNull(request), proof);
+        }
+    }
+
+    private void startLogin(LoginRequest current, PasswordProof proof) {
         Login login = new Login(
                 greeting.connectionId(),
                 current.user(),
@@ -146,13 +145,7 @@ public final class Handshake implements CommandHandler {
                 current.database(),
                 current.capabilities(),
                 current.collationId());
-        PasswordProof proof = new PasswordProof(
-                getPlugin(), greeting.nonce(), current.nonceResponse(), response, encodeServerCertificate());
         settings.loginHandler().startLogin(this, login, proof);
-    }
-
-    private AuthenticationPlugin getPlugin() {
-        return requireNonNull(request).selectPlugin();
     }
 
     private void closeSession() {

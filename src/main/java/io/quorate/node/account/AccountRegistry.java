@@ -1,5 +1,6 @@
 package io.quorate.node.account;
 
+import io.quorate.cluster.security.AdminTokens;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.schema.ByteReader;
@@ -38,22 +39,34 @@ public final class AccountRegistry implements EntryHandler {
     }
 
     private final Store store;
-    private final List<Account> initialAccounts;
+    private final Account initialAdminAccount;
+    private final AdminTokens adminTokens;
+    private volatile Account internalAccount;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile Map<String, Account> accounts = Map.of();
 
     private AccountRegistry(Store store, Credentials credentials) {
         this.store = store;
-        initialAccounts = List.of(
-                Account.createBuiltIn(Credentials.ADMIN_USER, credentials.adminPassword()),
-                Account.createBuiltIn(Credentials.INTERNAL_USER, credentials.adminToken()));
+        initialAdminAccount = Account.createBuiltIn(Credentials.ADMIN_USER, List.of(credentials.adminPassword()));
+        adminTokens = credentials.adminTokens();
+        internalAccount = createInternalAccount(adminTokens);
     }
 
     /** Loads the accounts and registers their entry handler. Call it before the store applies any entry. */
     public static AccountRegistry open(Store store, Credentials credentials) {
         AccountRegistry registry = new AccountRegistry(store, credentials);
         store.getApplier().registerHandler(PayloadKind.ACCOUNT, registry);
+        credentials.adminTokens().addListener(registry::updateInternalAccount);
         return registry;
+    }
+
+    private static Account createInternalAccount(AdminTokens tokens) {
+        return Account.createBuiltIn(Credentials.INTERNAL_USER, tokens.listAcceptedTokens());
+    }
+
+    private void updateInternalAccount() {
+        internalAccount = createInternalAccount(adminTokens);
+        listeners.forEach(Runnable::run);
     }
 
     /** Encodes a log entry. Only {@code ADD} uses the role of {@code account}, and {@code REMOVE} only its user. */
@@ -65,19 +78,17 @@ public final class AccountRegistry implements EntryHandler {
     }
 
     public @Nullable Account findAccount(String user) {
-        return accounts.get(user);
+        return user.equals(Credentials.INTERNAL_USER) ? internalAccount : accounts.get(user);
     }
 
-    /** Calls {@code listener}, which must not block, on the apply thread after each change. */
+    /** Calls {@code listener}, which must not block, after each change of an account or of the admin tokens. */
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }
 
     /** Returns the accounts that operators manage. */
     List<Account> listAccounts() {
-        return accounts.values().stream()
-                .filter(account -> !INTERNAL_USERS.contains(account.user()))
-                .toList();
+        return List.copyOf(accounts.values());
     }
 
     @Override
@@ -85,7 +96,8 @@ public final class AccountRegistry implements EntryHandler {
         Map<String, Account> loaded = new HashMap<>();
         Stream<Account> stored =
                 store.listMetadata(KEY_PREFIX).values().stream().map(value -> readAccount(new ByteReader(value)));
-        Stream.concat(initialAccounts.stream(), stored).forEachOrdered(account -> loaded.put(account.user(), account));
+        Stream.concat(Stream.of(initialAdminAccount), stored)
+                .forEachOrdered(account -> loaded.put(account.user(), account));
         publishAccounts(loaded);
     }
 
@@ -123,7 +135,8 @@ public final class AccountRegistry implements EntryHandler {
                         ErrorCode.USER_OPERATION_FAILED,
                         "user '%s' exists; use 'quorate user set-password' or 'quorate user remove'".formatted(user));
             }
-            if (existing == null && accounts.size() >= MAX_ACCOUNTS) {
+            // The internal account counts toward the limit.
+            if (existing == null && accounts.size() + 1 >= MAX_ACCOUNTS) {
                 throw new SqlException(ErrorCode.USER_OPERATION_FAILED, "too many accounts: limit=" + MAX_ACCOUNTS);
             }
             return argument;

@@ -101,8 +101,7 @@ public final class Authenticator implements AutoCloseable {
     private CompletableFuture<Optional<byte[]>> verifyProof(@Nullable Account account, PasswordProof proof) {
         return account == null
                 ? CompletableFuture.completedFuture(Optional.empty())
-                : CompletableFuture.supplyAsync(
-                        () -> PasswordHash.parseText(account.passwordHash()).verifyProof(proof), hashExecutor);
+                : CompletableFuture.supplyAsync(() -> account.verifyProof(proof), hashExecutor);
     }
 
     private static CompletableFuture<Optional<Acceptance>> createOutcome(

@@ -13,6 +13,7 @@ import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.ddl.AlterPlan;
 import io.quorate.sql.ddl.AlterTable;
 import io.quorate.sql.ddl.DdlParser;
@@ -71,6 +72,7 @@ final class MigrationPlanner {
         if (source == null) {
             throw spec.createMissingTableError();
         }
+        InternalDatabase.checkUserDatabase(source.database());
         long layoutVersion = catalog.getLayoutVersion(spec.tableId());
         if (spec.revertedId() != null) {
             return requireExactValues(new MigrationPlan(
@@ -78,6 +80,7 @@ final class MigrationPlanner {
         }
         AlterPlan plan = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
                 .planChange(RowNumberColumn.removeFrom(source), time, spec.zone());
+        InternalDatabase.checkUserDatabase(plan.target().database());
         checkNameIsAvailable(catalog, plan.target());
         if (new TableChange(source, plan.target()).addsFirstAutoIncrementColumn()) {
             TableDefinition numbered = RowNumberColumn.addTo(source);
@@ -142,6 +145,7 @@ final class MigrationPlanner {
                     id, "it is not completed; 'quorate migration cancel " + id + "' stops an unfinished one");
         }
         MigrationPlan original = completed.build().plan();
+        InternalDatabase.checkUserDatabase(original.source().database());
         if (!removeLayoutIdentity(current).equals(removeLayoutIdentity(original.target()))) {
             throw createRevertRefusal(
                     id, "table " + current.getQualifiedName() + " has changed since; revert the later changes first");

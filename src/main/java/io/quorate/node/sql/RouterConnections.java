@@ -2,6 +2,7 @@ package io.quorate.node.sql;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.quorate.cluster.security.AdminTokens;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.PasswordProof;
 import io.quorate.mysql.multiplex.Multiplexer;
@@ -19,19 +20,20 @@ final class RouterConnections implements LoginHandler {
     private final ListenerContext context;
     private final NodeStatePublisher publisher;
     private final String nodeId;
-    private final String adminToken;
+    private final AdminTokens adminTokens;
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
 
-    RouterConnections(ListenerContext context, NodeStatePublisher publisher, String nodeId, String adminToken) {
+    RouterConnections(ListenerContext context, NodeStatePublisher publisher, String nodeId, AdminTokens adminTokens) {
         this.context = context;
         this.publisher = publisher;
         this.nodeId = nodeId;
-        this.adminToken = adminToken;
+        this.adminTokens = adminTokens;
     }
 
     @Override
     public void startLogin(Handshake handshake, Login login, PasswordProof proof) {
-        if (!proof.matchesSecret(adminToken) || !login.database().equals(nodeId)) {
+        if (adminTokens.listAcceptedTokens().stream().noneMatch(proof::matchesSecret)
+                || !login.database().equals(nodeId)) {
             throw context.denyLogin(login);
         }
         Channel channel = handshake.getConnection().getChannel();

@@ -62,7 +62,7 @@ public final class SqlListener implements AutoCloseable {
                 new ConcurrentHashMap<>());
         publisher = new NodeStatePublisher(backend);
         routers = new RouterConnections(
-                context, publisher, backend.replica().getNodeId().name(), credentials.adminToken());
+                context, publisher, backend.replica().getNodeId().name(), credentials.adminTokens());
         // Few busy event loops need fewer wake-ups for each statement than many idle ones. A router opens its
         // connections before most of their sessions, so their number says nothing about the load.
         eventLoops = NettyTransport.createEventLoopGroup(

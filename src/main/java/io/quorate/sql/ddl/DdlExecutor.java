@@ -5,6 +5,7 @@ import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitTag;
 import io.quorate.sql.DdlService;
+import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.parse.TokenCursor;
@@ -71,6 +72,7 @@ public final class DdlExecutor {
             return UpdateResult.EMPTY;
         }
         List<CatalogChange> changes = planner.planChanges(statement);
+        InternalDatabase.checkCatalogChanges(changes, catalog, context.getOptions());
         long affectedRows = switch (statement) {
             case DdlStatement.CreateDatabase _, DdlStatement.AlterDatabase _ -> 1;
             case DdlStatement.DropDatabase drop ->

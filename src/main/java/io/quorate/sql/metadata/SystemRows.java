@@ -6,6 +6,7 @@ import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.parse.ReservedWords;
 import io.quorate.store.ReadView;
@@ -65,6 +66,8 @@ record SystemRows(Store store, ReadView view, StatementContext context) {
                         DatabaseDefinition.INFORMATION_SCHEMA, DatabaseDefinition.PERFORMANCE_SCHEMA)
                 .map(name -> new DatabaseDefinition(name, Collation.UTF8MB3_GENERAL_CI));
         return Stream.concat(systemDatabases, view.getCatalog().listDatabases().stream())
+                // A dump of all databases could not be loaded if it included this one.
+                .filter(database -> !database.name().equals(InternalDatabase.NAME))
                 .sorted(Comparator.comparing(DatabaseDefinition::name))
                 .toList();
     }

@@ -3,6 +3,7 @@ package io.quorate.sql.session;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitTag;
+import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.ResultColumn;
 import io.quorate.sql.SessionOptions;
 import io.quorate.sql.SqlLimits;
@@ -223,6 +224,7 @@ final class Execution implements ExecutionContext, StatementContext {
 
     @Override
     public TableWrites openWrites(TableLayout table) {
+        InternalDatabase.checkWriteAccess(table.getDefinition().database(), session.options);
         return getTransaction()
                 .openWrites(
                         table,

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The account that workloads connect with.
  *
- * @param certificateAuthorityFile verifies servers that are not on a loopback address; null for the JDK's trust store
+ * @param certificateAuthorityFile verifies the server; if null, the JDK's trust store does, and a loopback connection has no TLS
  */
 public record SqlAccount(
         String user, String password, @Nullable Path certificateAuthorityFile) {

@@ -87,8 +87,9 @@ public final class SqlEndpoint {
         properties.setProperty("password", account.password());
         properties.setProperty("connectTimeout", Long.toString(CONNECT_TIMEOUT.toMillis()));
         properties.setProperty("useServerPrepStmts", Boolean.toString(preparesOnServer));
-        properties.setProperty("allowPublicKeyRetrieval", Boolean.toString(address.isLoopback()));
-        properties.setProperty("sslMode", address.isLoopback() ? "disable" : "verify-full");
+        boolean verified = account.certificateAuthorityFile() != null || !address.isLoopback();
+        properties.setProperty("allowPublicKeyRetrieval", Boolean.toString(!verified));
+        properties.setProperty("sslMode", verified ? "verify-full" : "disable");
         if (account.certificateAuthorityFile() != null) {
             properties.setProperty(
                     "serverSslCert", account.certificateAuthorityFile().toString());

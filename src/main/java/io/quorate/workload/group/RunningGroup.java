@@ -19,9 +19,21 @@ public final class RunningGroup implements TargetGroup {
 
     /** With {@code throughRouter}, the load goes through one of the cluster's routers. */
     public RunningGroup(ClusterConfig cluster, GroupConfig group, ClusterClient client, boolean throughRouter) {
+        this(cluster, group, client, throughRouter, true);
+    }
+
+    /** Only a temporary cluster, whose credentials end with its run, may have {@code verifiesServers} false. */
+    RunningGroup(
+            ClusterConfig cluster,
+            GroupConfig group,
+            ClusterClient client,
+            boolean throughRouter,
+            boolean verifiesServers) {
         Credentials credentials = Credentials.read(cluster);
-        SqlAccount account =
-                new SqlAccount(Credentials.ADMIN_USER, credentials.adminPassword(), credentials.getAuthorityFile());
+        SqlAccount account = new SqlAccount(
+                Credentials.ADMIN_USER,
+                credentials.adminPassword(),
+                verifiesServers ? credentials.getAuthorityFile() : null);
         List<SqlEndpoint> nodes = group.nodes().stream()
                 .map(node -> new SqlEndpoint(node.id(), node.sqlAddress(), account))
                 .toList();

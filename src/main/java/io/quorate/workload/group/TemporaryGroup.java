@@ -59,7 +59,8 @@ public final class TemporaryGroup implements TargetGroup {
                 cluster.getConfig(),
                 cluster.getConfig().groups().getFirst(),
                 cluster.getClient(),
-                options.throughRouter());
+                options.throughRouter(),
+                false);
         this.faultInjector = new FaultInjector(cluster, group.getAdmin());
     }
 

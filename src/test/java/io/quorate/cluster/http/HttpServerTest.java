@@ -212,4 +212,16 @@ class HttpServerTest {
             return (X509Certificate) response.sslSession().orElseThrow().getPeerCertificates()[0];
         }
     }
+
+    @Test
+    void sendsNoRequestToLoopbackServerOfAnotherCluster(@TempDir Path otherDirectory) {
+        Credentials other = Credentials.initialize(
+                new LocalTopology(1, 0, 0, MemoryProfile.SMALL, ports.getLayout()).createConfig(otherDirectory));
+        try (AdminClient otherClient = new AdminClient(other)) {
+            assertThatThrownBy(() -> otherClient.call(address, ECHO, new Greeting("a"), TIMEOUT))
+                    .isInstanceOfSatisfying(
+                            OperationException.class,
+                            error -> assertThat(error.getKind()).isEqualTo(OperationException.Kind.UNREACHABLE));
+        }
+    }
 }

@@ -30,7 +30,9 @@ class CredentialsTest {
         Credentials first = Credentials.initialize(createConfig(1));
         String identity = Files.readString(first.getIdentityFile("g1-n1"));
 
-        assertThat(Credentials.initialize(createConfig(2))).isEqualTo(first);
+        assertThat(Credentials.initialize(createConfig(2)))
+                .usingRecursiveComparison()
+                .isEqualTo(first);
         assertThat(first.getIdentityFile("g1-n1")).hasContent(identity);
         assertThat(first.getIdentityFile("g2-n5")).exists();
     }
@@ -41,7 +43,8 @@ class CredentialsTest {
 
         try (Stream<Path> paths = Files.walk(directory)) {
             List<Path> secretFiles = paths.filter(Files::isRegularFile)
-                    .filter(file -> !file.endsWith("ca.pem") && !file.endsWith("cluster-id"))
+                    .filter(file ->
+                            !file.endsWith("ca.pem") && !file.endsWith("ca.jks") && !file.endsWith("cluster-id"))
                     .toList();
             assertThat(secretFiles)
                     .contains(directory.resolve("client.cnf"))
@@ -68,5 +71,21 @@ class CredentialsTest {
                 assertThat(tls.getServerContext()).isSameAs(original);
             }
         }
+    }
+
+    @Test
+    void addsServerVerificationToOptionFileWithoutTlsOptions() throws IOException {
+        Path file = Files.writeString(directory.resolve("client.cnf"), "[client]\nuser=admin\npassword=chosen\n");
+        Credentials credentials = Credentials.initialize(createConfig(1));
+        Credentials.initialize(createConfig(1));
+
+        assertThat(Files.readAllLines(file))
+                .containsExactly(
+                        "[client]",
+                        "ssl-ca=\"" + credentials.getAuthorityFile() + "\"",
+                        "user=admin",
+                        "password=chosen",
+                        "[client-mariadb]",
+                        "ssl-verify-server-cert=1");
     }
 }

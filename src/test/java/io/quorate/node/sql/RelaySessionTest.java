@@ -10,6 +10,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.cluster.Address;
 import io.quorate.cluster.NettyTransport;
 import io.quorate.cluster.local.PortReservation;
+import io.quorate.cluster.security.AdminTokens;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.mysql.Capabilities;
@@ -42,6 +43,7 @@ import io.quorate.store.payload.SessionResult;
 import io.quorate.store.payload.WriteEntryBuilder;
 import io.quorate.testing.ClusterFixture;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,7 +74,8 @@ class RelaySessionTest {
         engine.openSession().executeAll("CREATE TABLE t (id INT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (1, 0)");
         PrometheusRegistry registry = new PrometheusRegistry();
         AccountRegistry accounts = AccountRegistry.open(
-                engine.getStore(), new Credentials(directory, UUID.randomUUID(), "token", PASSWORD));
+                engine.getStore(),
+                new Credentials(directory, UUID.randomUUID(), new AdminTokens(directory, List.of("token")), PASSWORD));
         SqlListener.Backend backend = new SqlListener.Backend(
                 engine.getEngine(), log, null, engine.getStore(), accounts, new Pacer(), null, null);
         authenticator = new Authenticator(accounts::findAccount, System::nanoTime);
