@@ -13,6 +13,11 @@ public final class PacketAssembler {
     public interface SizePolicy {
         /** Throws {@code SqlException} to refuse a payload of at least {@code payloadBytes}. */
         void checkSize(int payloadBytes);
+
+        /** Returns false to leave the body of the frame unread. A later {@link #readPacket} then asks again. */
+        default boolean isReadyFor(int payloadBytes, boolean isLastFrame) {
+            return true;
+        }
     }
 
     private static final byte[] EMPTY = new byte[0];
@@ -21,6 +26,7 @@ public final class PacketAssembler {
     private int header;
     private int headerByteCount;
     private int missingFrameBytes;
+    private boolean frameBegun;
     private byte[] payload = EMPTY;
     private @Nullable SqlException refusal;
 
@@ -44,6 +50,7 @@ public final class PacketAssembler {
     public @Nullable Packet readPacket(ByteBuf input) {
         while (readHeader(input) && readFrame(input)) {
             headerByteCount = 0;
+            frameBegun = false;
             if (getFrameLength() < Packet.MAX_FRAME_BYTES) {
                 if (refusal != null) {
                     throw refusal;
@@ -68,11 +75,17 @@ public final class PacketAssembler {
     private boolean readHeader(ByteBuf input) {
         while (headerByteCount < Packet.HEADER_BYTES && input.isReadable()) {
             header = header >>> 8 | input.readByte() << 24;
-            if (++headerByteCount == Packet.HEADER_BYTES) {
-                beginFrame();
-            }
+            headerByteCount++;
         }
-        return headerByteCount == Packet.HEADER_BYTES;
+        if (headerByteCount == Packet.HEADER_BYTES
+                && !frameBegun
+                && (refusal != null
+                        || sizePolicy.isReadyFor(
+                                payload.length + getFrameLength(), getFrameLength() < Packet.MAX_FRAME_BYTES))) {
+            frameBegun = true;
+            beginFrame();
+        }
+        return frameBegun;
     }
 
     private void beginFrame() {

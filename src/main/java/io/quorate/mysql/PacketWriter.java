@@ -3,6 +3,7 @@ package io.quorate.mysql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.schema.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Buffers consecutive packets, numbering them and splitting large ones into frames. Not thread-safe. */
@@ -36,6 +37,20 @@ public final class PacketWriter {
         buffer.reset();
         headerOffset = 0;
         return bytes;
+    }
+
+    /** Like {@link #drainBytes}, but without a copy. */
+    public ByteBuffer drainBuffer() {
+        ByteBuffer bytes = ByteBuffer.wrap(buffer.array(), 0, buffer.length());
+        buffer = new ByteWriter(INITIAL_CAPACITY);
+        headerOffset = 0;
+        return bytes;
+    }
+
+    /** Makes room for {@code byteCount} more bytes at once, which spares a large packet the doubling of the buffer. */
+    public PacketWriter ensureCapacity(int byteCount) {
+        buffer.truncate(buffer.reserve(byteCount));
+        return this;
     }
 
     /** Starts a packet, discarding one that was started and not ended. */

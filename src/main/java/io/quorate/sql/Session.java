@@ -2,8 +2,10 @@ package io.quorate.sql;
 
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
+import io.quorate.sql.parse.LexicalMode;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +14,19 @@ import org.jspecify.annotations.Nullable;
  * {@code SqlException}.
  */
 public interface Session extends AutoCloseable {
-    /** Runs one statement. {@code text} is UTF-8 apart from binary literals, and is not used after the call returns. */
+    /** Runs one statement. {@code text} is UTF-8 apart from binary literals, and is retained until the terminal call. */
     void execute(byte[] text, int offset, int length, ResultSink sink);
 
     /** Runs {@code statement}. Parameters have the Java classes of {@code TypeKind.Family}; the array is retained. */
     void execute(PreparedStatement statement, @Nullable Object[] parameters, ResultSink sink);
 
-    PreparedStatement prepare(byte[] text, int offset, int length);
+    /** Parses and plans {@code text}, which is retained. It runs like a statement, and completes on the event loop. */
+    CompletableFuture<PreparedStatement> prepare(byte[] text);
+
+    /** Returns a statement that this session prepared on another node. Its first execution parses it. */
+    PreparedStatement restoreStatement(PreparedStatement.Source source, int parameterCount);
+
+    LexicalMode getLexicalMode();
 
     void useDatabase(String database);
 

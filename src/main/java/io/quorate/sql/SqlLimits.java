@@ -18,7 +18,7 @@ public final class SqlLimits {
     /** The locks, row images and undo records of one transaction. */
     public static final long MAX_TRANSACTION_MEMORY_BYTES = 256L << 20;
 
-    /** The rows that one statement holds to sort, group, deduplicate or join them. */
+    /** The literals, syntax tree, plan, computed values and rows of one running statement. */
     public static final long MAX_STATEMENT_MEMORY_BYTES = 256L << 20;
 
     /** The user variables of one session. */

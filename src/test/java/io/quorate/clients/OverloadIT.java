@@ -1,5 +1,7 @@
 package io.quorate.clients;
 
+import static io.quorate.clients.LargeStatementGenerator.joinTerms;
+import static io.quorate.testing.SqlAssertions.assertSqlError;
 import static io.quorate.testing.SqlAssertions.executeSql;
 import static io.quorate.testing.SqlAssertions.queryLong;
 import static io.quorate.testing.SqlAssertions.queryString;
@@ -19,6 +21,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Large requests, large results and overload, none of which may end a process or cause a promotion. */
 class OverloadIT {
@@ -62,6 +69,124 @@ class OverloadIT {
                     .isEqualTo(9_000_000);
             assertThatThrownBy(() -> executeSql(connection, "SELECT 1" + " ".repeat(ServerProperties.MAX_PACKET_BYTES)))
                     .hasMessageContaining("limit=");
+        }
+    }
+
+    /** Each statement computes, holds or encodes many times the node's heap. */
+    @ParameterizedTest
+    @EnumSource
+    void refusesStatementsWhoseValuesExceedMemoryLimit(ClientTarget target) throws SQLException {
+        try (Connection connection = target.connectAsAdmin(CLUSTER, "")) {
+            executeSql(
+                    connection,
+                    "INSERT INTO items VALUES (1)",
+                    "CREATE TABLE wide (id INT PRIMARY KEY, " + joinTerms(70, ",", "c# LONGBLOB") + ")");
+            String values = joinTerms(70, ",", "REPEAT('a', 16000000)");
+            for (String statement : List.of(
+                    "SELECT LENGTH(CONCAT(" + values + "))",
+                    "SELECT LENGTH(CONCAT_WS('', " + values + "))",
+                    "SELECT " + values,
+                    "SELECT 'b' IN (" + joinTerms(200, ",", "REPEAT('a', 4000000)") + ")",
+                    "SELECT REPEAT('\uFDFA', 1500000) = 'a'",
+                    "SELECT " + "IF(REPEAT(id, 8000000) = ".repeat(50) + "'a'" + ", 'a', 'b')".repeat(50)
+                            + " FROM items",
+                    "SELECT " + joinTerms(25_000, ",", "wide.*") + " FROM wide",
+                    "SET " + joinTerms(70, ",", "@v# = REPEAT('a', 16000000)"),
+                    "INSERT INTO wide VALUES (1, " + values + ")",
+                    "INSERT INTO wide VALUES (1, REPEAT('a', 8000000)" + ", c0".repeat(69) + ")")) {
+                assertSqlError(1041, () -> executeSql(connection, statement)).hasMessageContaining("limit=");
+            }
+            assertSqlError(
+                    1038,
+                    () -> executeSql(
+                            connection,
+                            "SELECT " + joinTerms(200, ",", "LENGTH(MAX(REPEAT(id, 4000000 + #)))") + " FROM items"));
+            assertThat(queryLong(connection, "SELECT LENGTH(REPEAT('a', 16000000))"))
+                    .isEqualTo(16_000_000);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void answersAllClientsWithLongValueLists(ClientTarget target) throws Exception {
+        CLUSTER.executeSql("g1", "INSERT INTO shop.items VALUES (100001), (100002), (7)");
+
+        runConcurrently(
+                target,
+                300,
+                (connection, index) -> assertThat(queryLong(
+                                connection,
+                                "SELECT COUNT(*) FROM items WHERE id IN ("
+                                        + joinTerms(20_000 + index % 3, ",", "10000#") + ")"))
+                        .isEqualTo(2));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void answersAllClientsThatWriteAndReadLargeRows(ClientTarget target) throws Exception {
+        CLUSTER.executeSql("g1", "CREATE TABLE shop.files (id INT PRIMARY KEY, content LONGTEXT)");
+        String content = "x".repeat(3_000_000);
+
+        runConcurrently(
+                target,
+                20,
+                (connection, index) ->
+                        executeSql(connection, "INSERT INTO files VALUES (" + index + ", '" + content + "')"));
+        runConcurrently(
+                target,
+                100,
+                (connection, index) -> assertThat(
+                                queryString(connection, "SELECT content FROM files WHERE id = " + index % 20)
+                                        .length())
+                        .isEqualTo(content.length()));
+    }
+
+    /** Without a check of their work, these statements would keep an event loop, or the whole JVM, for minutes. */
+    @ParameterizedTest
+    @MethodSource("listExpensiveExpressions")
+    void interruptsExpensiveExpression(String expression) throws SQLException {
+        try (Connection connection = CLUSTER.connectToPrimary("g1")) {
+            connection.setNetworkTimeout(Runnable::run, 30_000);
+            executeSql(connection, "INSERT INTO shop.items VALUES (5)", "SET max_execution_time = 100");
+
+            assertSqlError(3024, () -> executeSql(connection, "SELECT " + expression + " FROM shop.items"));
+        }
+    }
+
+    static List<String> listExpensiveExpressions() {
+        String operands = "REPEAT('a', 4000000), CONCAT(REPEAT('a', 2000000), 'b')";
+        return List.of(
+                "(".repeat(50) + "id" + " IN (id + 1, id + 2))".repeat(50),
+                "REPLACE(" + operands + ", '')",
+                "SUBSTRING_INDEX(" + operands + ", 1)",
+                "FIND_IN_SET(REPEAT('a', 100000), REPEAT(',', 4000000))");
+    }
+
+    @FunctionalInterface
+    private interface ClientTask {
+        void run(Connection connection, int index) throws SQLException;
+    }
+
+    /** Runs {@code task} on {@code clientCount} connections, starting when all are open. */
+    private static void runConcurrently(ClientTarget target, int clientCount, ClientTask task) throws Exception {
+        List<Connection> connections = new ArrayList<>();
+        try (ExecutorService executor = Executors.newFixedThreadPool(clientCount)) {
+            while (connections.size() < clientCount) {
+                connections.add(target.connectAsAdmin(CLUSTER, "sslMode=disable"));
+            }
+            List<Callable<Boolean>> clients = IntStream.range(0, clientCount)
+                    .<Callable<Boolean>>mapToObj(index -> () -> {
+                        task.run(connections.get(index), index);
+                        return true;
+                    })
+                    .toList();
+            for (Future<Boolean> result : executor.invokeAll(clients)) {
+                result.get();
+            }
+        } finally {
+            for (Connection connection : connections) {
+                connection.close();
+            }
         }
     }
 

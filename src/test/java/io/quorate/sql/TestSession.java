@@ -69,7 +69,7 @@ public final class TestSession {
 
     PreparedStatement prepare(String statement) {
         byte[] text = statement.getBytes(UTF_8);
-        return callSession(target -> target.prepare(text, 0, text.length));
+        return ExecutionControl.joinFuture(callSession(target -> target.prepare(text)));
     }
 
     /** Returns after the statement's first attempt on the event loop. */

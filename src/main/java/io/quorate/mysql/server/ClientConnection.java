@@ -15,7 +15,6 @@ import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketAssembler;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
-import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,29 +40,23 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     private static final int WRITE_TIMEOUT_SECONDS = 60;
     private static final int MAX_QUEUED_COMMANDS = 4;
 
-    /** The limit on a packet before authentication, and the size up to which a message needs no reservation. */
-    private static final int SMALL_PACKET_BYTES = 16 << 10;
-
     private final Channel channel;
     private final String description;
     private final ListenerLimits limits;
     private final Function<ClientConnection, CommandHandler> handlerFactory;
-    private final PacketAssembler assembler = new PacketAssembler(this::reserveMemory);
+    private final PacketAdmission admission;
+    private final PacketAssembler assembler;
     private final Queue<Packet> queue = new ArrayDeque<>(MAX_QUEUED_COMMANDS);
 
     /** Not null while the connection counts toward the limit on connections. */
     private @Nullable CommandHandler handler;
 
-    private boolean largePacketsAllowed = true;
     private boolean tlsStarting;
     private boolean commandRunning;
     private boolean dispatching;
     private boolean closeAfterCommand;
     private boolean closed;
 
-    // Invariant: reservedBytes is the sum of the reservations of the incomplete, queued and running packets.
-    private int reservedBytes;
-    private int incompletePacketReservation;
     private int runningPacketReservation;
 
     /** {@code description} identifies the connection in log messages. */
@@ -76,6 +69,8 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         this.description = description;
         this.limits = limits;
         this.handlerFactory = handlerFactory;
+        admission = new PacketAdmission(channel, limits, this::readDeferredInput);
+        assembler = new PacketAssembler(admission);
     }
 
     public Channel getChannel() {
@@ -100,7 +95,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     private ChannelFuture sendBytes(byte[] bytes, Consumer<SqlException> refusalAction) {
-        int reservation = computeReservation(bytes.length);
+        int reservation = PacketAdmission.computeReservation(bytes.length);
         try {
             limits.getResponseMemory().reserveMemory(reservation);
         } catch (SqlException e) {
@@ -143,7 +138,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     /** Sends the last packets of the running command's response, if it has any, and starts the next command. */
     public void finishCommand(byte[] packets) {
         commandRunning = false;
-        releaseMemory(runningPacketReservation);
+        admission.releaseMemory(runningPacketReservation);
         runningPacketReservation = 0;
         if (packets.length > 0) {
             if (closeAfterCommand) {
@@ -191,9 +186,27 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+        admission.recordInput();
+        readPackets(input);
+    }
+
+    private void readDeferredInput(ByteBuf input) {
+        try {
+            readPackets(input);
+            updateAutoRead();
+        } catch (RuntimeException e) {
+            handleFailure(e);
+        }
+    }
+
+    private void updateAutoRead() {
+        channel.config().setAutoRead(queue.size() < MAX_QUEUED_COMMANDS && !admission.isWaiting());
+    }
+
+    private void readPackets(ByteBuf input) {
         Packet packet;
         while (!closed && (packet = assembler.readPacket(input)) != null) {
-            incompletePacketReservation = 0;
+            admission.finishPacket(packet);
             queue.add(packet);
             dispatchQueuedPackets();
             if (tlsStarting) {
@@ -202,6 +215,10 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
                 channel.pipeline().fireChannelRead(input.retain());
                 return;
             }
+        }
+        if (!closed && admission.isWaiting()) {
+            admission.deferInput(input);
+            updateAutoRead();
         }
     }
 
@@ -214,7 +231,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     public void channelInactive(ChannelHandlerContext context) {
         closed = true;
         runningPacketReservation = 0;
-        releaseMemory(reservedBytes);
+        admission.close();
         if (handler != null) {
             limits.releaseConnection();
             handler.close();
@@ -235,7 +252,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     void setLargePacketsAllowed(boolean allowed) {
-        largePacketsAllowed = allowed;
+        admission.setLargePacketsAllowed(allowed);
     }
 
     private void closeWithWarning(String cause) {
@@ -264,7 +281,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
             while (!commandRunning && !closed && !queue.isEmpty() && channel.isWritable()) {
                 Packet packet = queue.remove();
                 commandRunning = true;
-                runningPacketReservation = computeReservation(packet.payload().length);
+                runningPacketReservation = PacketAdmission.computeReservation(packet.payload().length);
                 requireNonNull(handler).handleCommand(packet);
             }
         } catch (RuntimeException e) {
@@ -272,7 +289,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         } finally {
             dispatching = false;
         }
-        channel.config().setAutoRead(queue.size() < MAX_QUEUED_COMMANDS);
+        updateAutoRead();
     }
 
     byte[] encodeReply(Consumer<PacketWriter> encoder) {
@@ -286,23 +303,5 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
             closed = true;
             sendPackets(packets).addListener(ChannelFutureListener.CLOSE);
         }
-    }
-
-    private void reserveMemory(int payloadBytes) {
-        PacketAssembler.checkLimit(
-                payloadBytes, largePacketsAllowed ? ServerProperties.MAX_PACKET_BYTES : SMALL_PACKET_BYTES);
-        int additionalBytes = computeReservation(payloadBytes) - incompletePacketReservation;
-        limits.getRequestMemory().reserveMemory(additionalBytes);
-        reservedBytes += additionalBytes;
-        incompletePacketReservation += additionalBytes;
-    }
-
-    private void releaseMemory(int byteCount) {
-        reservedBytes -= byteCount;
-        limits.getRequestMemory().releaseMemory(byteCount);
-    }
-
-    private static int computeReservation(int payloadBytes) {
-        return Math.max(0, payloadBytes - SMALL_PACKET_BYTES);
     }
 }

@@ -14,12 +14,15 @@ public final class ListenerLimits {
     private final Semaphore connections;
     private final MemoryPool requestMemory;
     private final MemoryPool responseMemory;
+    private final MemoryPool deferredInputMemory;
 
     public ListenerLimits(int maxConnections, int poolBytes) {
         this.maxConnections = maxConnections;
         connections = new Semaphore(maxConnections);
         requestMemory = new MemoryPool("requests, prepared statements and cursors", poolBytes);
         responseMemory = new MemoryPool("unread responses", poolBytes);
+        deferredInputMemory =
+                new MemoryPool("requests that wait for memory", Math.clamp(2L * poolBytes, 1, Integer.MAX_VALUE));
     }
 
     /** Returns limits in proportion to the heap of this process. */
@@ -40,6 +43,11 @@ public final class ListenerLimits {
 
     MemoryPool getResponseMemory() {
         return responseMemory;
+    }
+
+    /** Returns the pool of the direct buffers that hold the first bytes of waiting packets. */
+    MemoryPool getDeferredInputMemory() {
+        return deferredInputMemory;
     }
 
     void acquireConnection() {

@@ -13,14 +13,13 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.PreparedStatement;
-import io.quorate.sql.ResultColumn;
 import io.quorate.sql.ResultSink;
 import io.quorate.sql.Session;
 import io.quorate.sql.UpdateResult;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the MySQL commands of one session, one at a time. Confined to the session's event loop. */
@@ -81,7 +80,7 @@ final class CommandProcessor {
             } else if (key == StateRecorder.OPTION_KEY) {
                 setOption(value);
             } else {
-                statements.restoreEntry(key, value);
+                statements.restoreEntry(key, value, session);
             }
         });
     }
@@ -117,11 +116,11 @@ final class CommandProcessor {
                 session.reset();
                 response.sendOk(UpdateResult.EMPTY);
             }
-            case Command.STMT_PREPARE -> {
-                ServerStatement statement =
-                        statements.prepareStatement(convertText(body.readRemainingBytes()), session);
-                response.sendPrepared(statement.getId(), statement.getPrepared(session));
-            }
+            case Command.STMT_PREPARE ->
+                prepareStatement(
+                        convertText(body.readRemainingBytes()),
+                        prepared -> response.sendPrepared(
+                                statements.addStatement(prepared).getId(), prepared));
             case Command.STMT_RESET -> {
                 statements.getStatement(body.readInt()).reset();
                 response.sendOk(UpdateResult.EMPTY);
@@ -164,11 +163,11 @@ final class CommandProcessor {
         if (interceptor.interceptStatement(statement.getText(), 0, sink)) {
             return;
         }
-        PreparedStatement prepared = statement.getPrepared(session);
+
         if (opensCursor) {
             statements.openCursor(statement);
         }
-        session.execute(prepared, parameters, sink);
+        session.execute(statement.getPrepared(), parameters, sink);
     }
 
     private void fetchRows(ServerStatement statement, long maxRowCount) {
@@ -187,10 +186,22 @@ final class CommandProcessor {
 
     private void listFields(String table) {
         byte[] query = ("SELECT * FROM " + SqlQuoting.quoteIdentifier(table)).getBytes(UTF_8);
-        PreparedStatement statement = session.prepare(query, 0, query.length);
-        List<ResultColumn> columns = statement.getColumns();
-        statement.close();
-        response.sendFieldList(columns);
+        prepareStatement(query, prepared -> {
+            prepared.close();
+            response.sendFieldList(prepared.getColumns());
+        });
+    }
+
+    /** Responds with {@code responder}, or with the error of the preparation or of {@code responder}. */
+    private void prepareStatement(byte[] text, Consumer<PreparedStatement> responder) {
+        var _ = session.prepare(text).thenAccept(responder).exceptionally(failure -> {
+            response.sendError(
+                    failure.getCause() instanceof SqlException error
+                            ? error
+                            : new SqlException(
+                                    ErrorCode.INTERNAL_ERROR, "Internal error: " + failure.getCause(), failure));
+            return null;
+        });
     }
 
     private byte[] convertText(byte[] text) {

@@ -30,12 +30,14 @@ final class Cursor implements AutoCloseable {
 
     private static final long MAX_FILE_BYTES = 1L << 30;
     private static final int MAX_FETCH_BYTES = 1 << 20;
+    private static final int ROW_COPY_COUNT = 3;
 
     private final MemoryPool memory;
     private final ByteWriter buffer = new ByteWriter();
     private @Nullable FileChannel file;
     private @Nullable DataInputStream input;
     private long remainingRowCount;
+    private int nextRowLength = -1;
 
     /** Reserves memory until {@link #close}, or throws error 1041. */
     Cursor(MemoryPool memory) {
@@ -72,7 +74,7 @@ final class Cursor implements AutoCloseable {
                         new SequenceInputStream(head, new ByteArrayInputStream(buffer.array(), 0, buffer.length())));
             }
             for (long count = 0; count < maxRowCount && !isExhausted() && out.getLength() < MAX_FETCH_BYTES; count++) {
-                out.beginPacket().writeBytes(input.readNBytes(input.readInt())).endPacket();
+                copyRow(input, out);
                 remainingRowCount--;
             }
         } catch (IOException e) {
@@ -89,6 +91,23 @@ final class Cursor implements AutoCloseable {
             }
         } catch (IOException e) {
             throw createFileError(e);
+        }
+    }
+
+    /** Throws error 1041 if there is no memory for a large row, which then stays the next one. */
+    private void copyRow(DataInputStream rows, PacketWriter out) throws IOException {
+        if (nextRowLength < 0) {
+            nextRowLength = rows.readInt();
+        }
+        int reservedBytes = nextRowLength > MAX_FETCH_BYTES ? ROW_COPY_COUNT * nextRowLength : 0;
+        memory.reserveMemory(reservedBytes);
+        try {
+            byte[] row = new byte[nextRowLength];
+            rows.readFully(row);
+            out.beginPacket().writeBytes(row).endPacket();
+            nextRowLength = -1;
+        } finally {
+            memory.releaseMemory(reservedBytes);
         }
     }
 
@@ -109,7 +128,10 @@ final class Cursor implements AutoCloseable {
         }
         OutputStream output = Channels.newOutputStream(file);
         output.write(buffer.array(), 0, buffer.length());
-        output.write(payload);
+        // The JDK copies each write to a direct buffer, which the thread then keeps.
+        for (int offset = 0; offset < payload.length; offset += MAX_BUFFER_BYTES) {
+            output.write(payload, offset, Math.min(MAX_BUFFER_BYTES, payload.length - offset));
+        }
         buffer.reset();
     }
 

@@ -57,8 +57,8 @@ final class DirectSession implements CommandHandler, ResponseTarget {
     }
 
     @Override
-    public ChannelFuture sendPart(byte[] packets) {
-        return connection.sendPackets(packets);
+    public ChannelFuture sendPart(byte[] bytes, boolean startsPacket) {
+        return startsPacket ? connection.sendPackets(bytes) : connection.sendFragment(bytes);
     }
 
     @Override
@@ -74,7 +74,8 @@ final class DirectSession implements CommandHandler, ResponseTarget {
             // A new task for each statement bounds the stack depth and lets other connections run in between.
             Runnable next = () -> executeStatement(
                     new Packet(payload, completion.nextSequenceId()), completion.nextStatementOffset());
-            sendPart(completion.packets())
+            connection
+                    .sendPackets(completion.packets())
                     .addListener(_ -> connection.getChannel().eventLoop().execute(next));
         }
     }

@@ -13,7 +13,6 @@ import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.statement.StatementScanner;
 import io.quorate.node.account.Account;
 import io.quorate.node.account.Authenticator;
-import io.quorate.schema.ByteWriter;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitTag;
@@ -23,7 +22,6 @@ import io.quorate.sql.UpdateResult;
 import io.quorate.store.Store;
 import io.quorate.store.payload.SessionResult;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -162,15 +160,8 @@ final class RelaySession implements ResponseTarget {
     }
 
     @Override
-    public ChannelFuture sendPart(byte[] packets) {
-        // A large row is split, so that a router holds only a small part of it for a client that does not read.
-        int maxPartBytes = 2 * ResponseWriter.PART_BYTES;
-        ByteWriter messages = new ByteWriter(packets.length + packets.length / 100);
-        for (int start = 0; start < packets.length; start += maxPartBytes) {
-            byte[] part = Arrays.copyOfRange(packets, start, Math.min(packets.length, start + maxPartBytes));
-            messages.writeBytes(RelayCodec.encodeMessage(new RelayMessage.ResponsePart(part)));
-        }
-        return connection.sendPackets(messages.toByteArray());
+    public ChannelFuture sendPart(byte[] bytes, boolean startsPacket) {
+        return connection.sendPackets(RelayCodec.encodeMessage(new RelayMessage.ResponsePart(bytes)));
     }
 
     @Override

@@ -23,8 +23,8 @@ interface ResponseTarget {
         return false;
     }
 
-    /** Sends the leading packets of a large response. Called on a worker thread. */
-    ChannelFuture sendPart(byte[] packets);
+    /** Sends leading bytes of a large response, which start inside a packet unless {@code startsPacket}. Thread-safe. */
+    ChannelFuture sendPart(byte[] bytes, boolean startsPacket);
 
     /** Called on the event loop, exactly once for each {@link CommandProcessor#executeCommand}. */
     void completeResponse(Completion completion);

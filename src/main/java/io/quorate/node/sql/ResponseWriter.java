@@ -14,6 +14,8 @@ import io.quorate.sql.ResultSink;
 import io.quorate.sql.Session;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.sql.runtime.MemoryAccount;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -148,8 +150,9 @@ final class ResponseWriter {
         public void beginResultSet(List<ResultColumn> columns) {
             inline = channel.eventLoop().inEventLoop();
             if (statement == null) {
-                queryShape = queryShape.withColumns(columns, session);
-                encoder = queryShape.encoder();
+                ResultShape shape = queryShape.withColumns(columns, session);
+                queryShape = shape.getRetainedShape();
+                encoder = shape.encoder();
             } else {
                 encoder = statement.getEncoder(columns, session);
             }
@@ -164,6 +167,9 @@ final class ResponseWriter {
         public void writeRow(@Nullable Object[] values) {
             Cursor cursor = findCursor();
             PacketWriter row = cursor == null ? out.beginPacket() : new PacketWriter();
+            if (!inline) {
+                row.ensureCapacity(Math.toIntExact(MemoryAccount.estimateRowBytes(values)));
+            }
             if (statement == null) {
                 encoder.writeTextRow(row, values, session.getTimeZone());
             } else {
@@ -173,7 +179,8 @@ final class ResponseWriter {
                 cursor.addRow(row.drainBytes());
             } else if (out.endPacket().getLength() >= PART_BYTES
                     && !channel.eventLoop().inEventLoop()) {
-                writability = writability.isCompletedExceptionally() ? writability : sendPart();
+                ByteBuffer packets = out.drainBuffer();
+                writability = writability.thenCompose(_ -> sendParts(packets));
             }
         }
 
@@ -211,15 +218,19 @@ final class ResponseWriter {
             }
         }
 
-        private CompletableFuture<@Nullable Void> sendPart() {
+        /** A large row waits in the memory of its statement, so that the unread responses hold one part of it. */
+        private CompletableFuture<@Nullable Void> sendParts(ByteBuffer packets) {
+            boolean startsPacket = packets.position() == 0;
+            byte[] part = new byte[packets.remaining() < 2 * PART_BYTES ? packets.remaining() : PART_BYTES];
+            packets.get(part);
             CompletableFuture<@Nullable Void> sent = new CompletableFuture<>();
-            target.sendPart(out.drainBytes())
+            target.sendPart(part, startsPacket)
                     .addListener(result -> ExecutionControl.completeFuture(
                             sent,
                             result.isSuccess()
                                     ? null
                                     : new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was closed")));
-            return sent;
+            return packets.hasRemaining() ? sent.thenComposeAsync(_ -> sendParts(packets), channel.eventLoop()) : sent;
         }
     }
 }

@@ -11,12 +11,18 @@ import java.util.List;
 
 /** Result columns with their encoder, which is reused while the columns and the character set stay the same. */
 record ResultShape(List<ResultColumn> columns, CharacterSet resultsCharset, ResultSetEncoder encoder) {
+    private static final int MAX_RETAINED_COLUMNS = 256;
     static final ResultShape EMPTY = create(List.of(), CharacterSet.BINARY);
 
     /** Returns the shape of {@code newColumns} in {@code session}, which is this one if nothing differs. */
     ResultShape withColumns(List<ResultColumn> newColumns, Session session) {
         CharacterSet newCharset = getResultsCharset(session);
         return newCharset == resultsCharset && newColumns.equals(columns) ? this : create(newColumns, newCharset);
+    }
+
+    /** Returns the shape to keep for the next result. A session keeps none that is wider than most tables. */
+    ResultShape getRetainedShape() {
+        return columns.size() <= MAX_RETAINED_COLUMNS ? this : EMPTY;
     }
 
     static CharacterSet getResultsCharset(Session session) {

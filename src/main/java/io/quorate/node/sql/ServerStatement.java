@@ -16,6 +16,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.sql.PreparedStatement;
 import io.quorate.sql.ResultColumn;
 import io.quorate.sql.Session;
+import io.quorate.sql.parse.LexicalMode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -31,17 +32,15 @@ final class ServerStatement {
     /** An estimate of the encoded definition of a result column. */
     private static final int BYTES_PER_COLUMN = 64;
 
-    /** What is needed to prepare the statement again; {@code database} was the default database, or is empty. */
-    record Definition(String database, byte[] text, int parameterCount) {}
-
     /** What the statements of one session share. */
     record Owner(StateRecorder recorder, MemoryPool memory, Set<Cursor> openCursors) {}
 
     private final int id;
-    private final Definition definition;
+    private final PreparedStatement prepared;
+    private final int reservedBytes;
     private final Owner owner;
     private final ParameterDecoder parameters;
-    private @Nullable PreparedStatement prepared;
+
     private @Nullable Cursor cursor;
     private ResultShape shape = ResultShape.EMPTY;
     private int longDataCount;
@@ -50,36 +49,46 @@ final class ServerStatement {
     /** COM_STMT_SEND_LONG_DATA has no response, so the next execution reports its failure. Empty if there is none. */
     private String longDataFailure = "";
 
-    private ServerStatement(int id, Definition definition, byte[] parameterTypes, Owner owner) {
+    private ServerStatement(int id, PreparedStatement prepared, byte[] parameterTypes, Owner owner) {
         this.id = id;
-        this.definition = definition;
+        this.prepared = prepared;
         this.owner = owner;
-        parameters = new ParameterDecoder(definition.parameterCount(), parameterTypes);
-        owner.memory().reserveMemory(definition.text().length + OVERHEAD_BYTES);
-    }
-
-    static ServerStatement prepare(int id, byte[] text, Session session, Owner owner) {
-        PreparedStatement prepared = reserveColumns(session.prepare(text, 0, text.length), owner);
-        Definition definition =
-                new Definition(requireNonNullElse(session.getDatabase(), ""), text, prepared.getParameterCount());
-        ServerStatement statement;
+        parameters = new ParameterDecoder(prepared.getParameterCount(), parameterTypes);
+        reservedBytes = OVERHEAD_BYTES
+                + prepared.getSource().text().length
+                + BYTES_PER_COLUMN * prepared.getColumns().size();
         try {
-            statement = new ServerStatement(id, definition, new byte[0], owner);
+            owner.memory().reserveMemory(reservedBytes);
         } catch (SqlException e) {
-            closePrepared(prepared, owner);
+            prepared.close();
             throw e;
         }
-        statement.prepared = prepared;
+    }
+
+    /** Takes over {@code prepared}, or closes it and throws error 1041. */
+    static ServerStatement create(int id, PreparedStatement prepared, Owner owner) {
+        ServerStatement statement = new ServerStatement(id, prepared, new byte[0], owner);
         statement.recordDefinition();
         return statement;
     }
 
     /** Restores a statement from its first state entry. It is parsed when it is first executed. */
-    static ServerStatement restore(int id, byte[] entry, Owner owner) {
+    static ServerStatement restore(int id, byte[] entry, Session session, Owner owner) {
         ByteReader in = new ByteReader(entry);
-        Definition definition = new Definition(in.readString(), in.readSizedBytes(), in.readVarInt());
-        ServerStatement statement = new ServerStatement(id, definition, in.readSizedBytes(), owner);
-        statement.longDataFailure = in.readString();
+        String database = in.readString();
+        byte[] text = in.readSizedBytes();
+        int parameterCount = in.readVarInt();
+        byte[] parameterTypes = in.readSizedBytes();
+        String longDataFailure = in.readString();
+        // Release 0.1.0 neither writes nor reads the mode.
+        LexicalMode mode = in.hasRemaining()
+                ? new LexicalMode(in.readBoolean(), in.readBoolean(), in.readBoolean())
+                : session.getLexicalMode();
+        PreparedStatement.Source source =
+                new PreparedStatement.Source(text, database.isEmpty() ? null : database, mode);
+        ServerStatement statement =
+                new ServerStatement(id, session.restoreStatement(source, parameterCount), parameterTypes, owner);
+        statement.longDataFailure = longDataFailure;
         return statement;
     }
 
@@ -92,19 +101,17 @@ final class ServerStatement {
     }
 
     byte[] getText() {
-        return definition.text();
+        return prepared.getSource().text();
     }
 
-    PreparedStatement getPrepared(Session session) {
-        if (prepared == null) {
-            prepared = reserveColumns(prepareInOriginalDatabase(session), owner);
-        }
+    PreparedStatement getPrepared() {
         return prepared;
     }
 
     ResultSetEncoder getEncoder(List<ResultColumn> columns, Session session) {
-        shape = shape.withColumns(columns, session);
-        return shape.encoder();
+        ResultShape current = shape.withColumns(columns, session);
+        shape = current.getRetainedShape();
+        return current.encoder();
     }
 
     /** Decodes the parameters of an execution, which consumes the long data and closes the cursor. */
@@ -174,52 +181,22 @@ final class ServerStatement {
 
     void close() {
         reset();
-        owner.memory().releaseMemory(definition.text().length + OVERHEAD_BYTES);
+        owner.memory().releaseMemory(reservedBytes);
         owner.recorder().removeEntry(getStateKey(0));
-        if (prepared != null) {
-            closePrepared(prepared, owner);
-        }
-    }
-
-    /** Returns {@code prepared} with memory reserved for its columns, or closes it and throws error 1041. */
-    private static PreparedStatement reserveColumns(PreparedStatement prepared, Owner owner) {
-        try {
-            owner.memory()
-                    .reserveMemory(BYTES_PER_COLUMN * prepared.getColumns().size());
-            return prepared;
-        } catch (SqlException e) {
-            prepared.close();
-            throw e;
-        }
-    }
-
-    private static void closePrepared(PreparedStatement prepared, Owner owner) {
-        owner.memory().releaseMemory(BYTES_PER_COLUMN * prepared.getColumns().size());
         prepared.close();
     }
 
-    private PreparedStatement prepareInOriginalDatabase(Session session) {
-        String currentDatabase = session.getDatabase();
-        if (currentDatabase == null
-                || definition.database().isEmpty()
-                || currentDatabase.equals(definition.database())) {
-            return session.prepare(definition.text(), 0, definition.text().length);
-        }
-        session.useDatabase(definition.database());
-        try {
-            return session.prepare(definition.text(), 0, definition.text().length);
-        } finally {
-            session.useDatabase(currentDatabase);
-        }
-    }
-
     private void recordDefinition() {
+        PreparedStatement.Source source = prepared.getSource();
         ByteWriter out = new ByteWriter();
-        out.writeString(definition.database());
-        out.writeSizedBytes(definition.text());
-        out.writeVarInt(definition.parameterCount());
+        out.writeString(requireNonNullElse(source.database(), ""));
+        out.writeSizedBytes(source.text());
+        out.writeVarInt(prepared.getParameterCount());
         out.writeSizedBytes(parameters.getTypes());
         out.writeString(longDataFailure);
+        out.writeBoolean(source.mode().noBackslashEscapes());
+        out.writeBoolean(source.mode().ansiQuotes());
+        out.writeBoolean(source.mode().ignoreSpace());
         owner.recorder().putEntry(getStateKey(0), out.toByteArray());
     }
 

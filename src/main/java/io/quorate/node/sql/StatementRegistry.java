@@ -3,6 +3,7 @@ package io.quorate.node.sql;
 import io.quorate.mysql.server.MemoryPool;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.sql.PreparedStatement;
 import io.quorate.sql.Session;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -22,8 +23,10 @@ final class StatementRegistry {
         owner = new ServerStatement.Owner(recorder, memory, new HashSet<>());
     }
 
-    ServerStatement prepareStatement(byte[] text, Session session) {
+    /** Takes over {@code prepared}, or closes it and throws. */
+    ServerStatement addStatement(PreparedStatement prepared) {
         if (statements.size() >= MAX_STATEMENTS) {
+            prepared.close();
             throw new SqlException(
                     ErrorCode.TOO_MANY_PREPARED_STATEMENTS,
                     "Can't create more than %d prepared statements on one connection; close unused ones"
@@ -32,7 +35,7 @@ final class StatementRegistry {
         do {
             lastStatementId = lastStatementId % Integer.MAX_VALUE + 1;
         } while (statements.containsKey(lastStatementId));
-        ServerStatement statement = ServerStatement.prepare(lastStatementId, text, session, owner);
+        ServerStatement statement = ServerStatement.create(lastStatementId, prepared, owner);
         statements.put(lastStatementId, statement);
         owner.recorder()
                 .putEntry(
@@ -44,13 +47,13 @@ final class StatementRegistry {
     }
 
     /** Takes one state entry; entries must come in key order. */
-    void restoreEntry(long key, byte[] value) {
+    void restoreEntry(long key, byte[] value, Session session) {
         int id = ServerStatement.getStatementId(key);
         ServerStatement statement = statements.get(id);
         if (key == StateRecorder.LAST_STATEMENT_ID_KEY) {
             lastStatementId = ByteBuffer.wrap(value).getInt();
         } else if (statement == null) {
-            statements.put(id, ServerStatement.restore(id, value, owner));
+            statements.put(id, ServerStatement.restore(id, value, session, owner));
         } else {
             statement.appendLongData(value);
         }

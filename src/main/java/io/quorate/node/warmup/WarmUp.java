@@ -143,7 +143,7 @@ public final class WarmUp {
         Session session = engine.openSession(
                 new SessionOptions(++lastConnectionId, "warm-up", "localhost", Role.ADMIN, true, tasks::add, () -> {}));
         byte[] text = sql.getBytes(StandardCharsets.UTF_8);
-        return new Client(session, session.prepare(text, 0, text.length), parameters);
+        return new Client(session, session.prepare(text).join(), parameters);
     }
 
     private void runRounds(List<Client> clients, int roundCount) throws InterruptedException {

@@ -1,5 +1,7 @@
 package io.quorate.sql.access;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.sql.SqlLimits;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.transaction.TableLayout;
@@ -12,10 +14,13 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of an access path on a read view, merged with the transaction's own writes. */
 public final class IndexScan {
+    /** A row is in memory as its image, its decoded values and its encoding in the result. */
+    private static final int IMAGE_COPY_COUNT = 3;
     /** Receives the matching rows. */
     @FunctionalInterface
     public interface Visitor {
@@ -97,7 +102,9 @@ public final class IndexScan {
                 return true;
             }
         }
-        return indexNumber == TableLayout.PRIMARY ? visitImage(cursor.getValue()) : visitSecondaryKey(cursor.getKey());
+        return indexNumber == TableLayout.PRIMARY
+                ? visitImage(requireNonNull(readImage(cursor::getValue)))
+                : visitSecondaryKey(cursor.getKey());
     }
 
     private boolean visitSecondaryKey(byte[] key) {
@@ -118,7 +125,18 @@ public final class IndexScan {
     }
 
     private byte @Nullable [] readRow(byte[] primaryKey) {
-        return view.get(table.getIndex(TableLayout.PRIMARY).keyspaceId(), primaryKey);
+        return readImage(() -> view.get(table.getIndex(TableLayout.PRIMARY).keyspaceId(), primaryKey));
+    }
+
+    /** The size of a row is unknown until it is read, so a statement that must wait for its memory reads it twice. */
+    private byte @Nullable [] readImage(Supplier<byte @Nullable []> reader) {
+        byte[] image = reader.get();
+        long neededBytes = image == null ? 0 : (long) IMAGE_COPY_COUNT * image.length;
+        if (!context.getStatementMemory().tryReserveWorkingBytes(neededBytes)) {
+            image = null;
+            context.getStatementMemory().reserveWorkingBytes(neededBytes);
+        }
+        return image == null && neededBytes > 0 ? reader.get() : image;
     }
 
     /** Visits the transaction's rows that precede {@code key} in the scan, or all that remain if it is null. */

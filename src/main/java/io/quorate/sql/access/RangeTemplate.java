@@ -11,6 +11,7 @@ import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ValueAccounting;
 import io.quorate.sql.function.LikePattern;
 import io.quorate.sql.transaction.TableLayout;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondition> bounds, boolean unique) {
     private static final int MAX_COMBINATION_COUNT = 100_000;
+    private static final long KEY_OVERHEAD_BYTES = 32;
 
     /**
      * Limits the keys that are enumerated for a part that is not monotonic; their size is quadratic in their number.
@@ -89,6 +91,8 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
                     ? applyBounds(prefix, keys.getPart(equalities.size()), context)
                     : new KeyRange(prefix, KeyCodec.getPrefixEnd(prefix), unique && complete);
             if (range != null) {
+                context.getStatementMemory()
+                        .addAttemptBytes(KEY_OVERHEAD_BYTES + range.start().length + range.end().length);
                 ranges.add(range);
             }
         }
@@ -107,6 +111,8 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
         List<byte[]> extended = new ArrayList<>(count);
         for (Expression expression : equality.values()) {
             Object operand = expression.evaluate(context);
+            ValueAccounting.reserveForKey(operand, part.getType().collation(), context);
+
             KeyValue value = operand == null ? null : KeyValue.of(operand, part.getType(), context.getTimeZone());
             if (!part.isMonotonic() && operand instanceof Text text) {
                 if (extended.size()
@@ -114,16 +120,22 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
                         > MAX_ENUMERATED_KEY_COUNT) {
                     return null;
                 }
-                prefixes.forEach(prefix -> part.streamPossibleKeys(prefix, text).forEach(extended::add));
+                prefixes.forEach(
+                        prefix -> part.streamPossibleKeys(prefix, text).forEach(key -> addKey(key, extended, context)));
             } else if (value == null
                     ? equality.operator() == KeyCondition.Operator.NULL_SAFE_EQUAL
                     : value.order() == 0) {
                 for (byte[] prefix : prefixes) {
-                    extended.add(part.extendKey(prefix, value == null ? null : value.value()));
+                    addKey(part.extendKey(prefix, value == null ? null : value.value()), extended, context);
                 }
             }
         }
         return extended;
+    }
+
+    private static void addKey(byte[] key, List<byte[]> keys, EvaluationContext context) {
+        context.getStatementMemory().addAttemptBytes(KEY_OVERHEAD_BYTES + key.length);
+        keys.add(key);
     }
 
     private @Nullable KeyRange applyBounds(byte[] prefix, KeyPart part, EvaluationContext context) {
@@ -133,6 +145,7 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
                 continue;
             }
             Object operand = bound.values().getFirst().evaluate(context);
+            ValueAccounting.reserveForKey(operand, part.getType().collation(), context);
             if (operand == null) {
                 return null;
             }

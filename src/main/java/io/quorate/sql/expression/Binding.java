@@ -5,6 +5,7 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
+import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.syntax.Node;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * their current values, so the plan is valid for another execution only if all {@link TypeGuard}s hold.
  */
 public final class Binding {
+    /** An expression with its type, evaluator, guard and implicit conversions. */
+    private static final int BYTES_PER_NODE = 320;
     /** Requires the value of {@code source} to be NULL or to have {@code valueClass} and {@code scale}. */
     public record TypeGuard(Expression source, @Nullable Class<?> valueClass, int scale) {
         public boolean isSatisfied(EvaluationContext context) {
@@ -49,7 +52,20 @@ public final class Binding {
 
     /** Returns the value that a constant has in the execution for which the plan is bound. */
     public @Nullable Object evaluateConstant(Expression constant) {
-        return constant.evaluate(context);
+        Object value = constant.evaluate(context);
+        context.getStatementMemory().addAttemptBytes(MemoryAccount.getStringLength(value));
+        return value;
+    }
+
+    /** Accounts for the memory and work of {@code count} nodes that are about to be added to the plan. */
+    public void recordNodes(int count) {
+        context.recordWork(count);
+        context.getStatementMemory().addAttemptBytes((long) BYTES_PER_NODE * count);
+    }
+
+    /** Accounts for {@code count} comparisons of names or nodes, and throws if the statement must stop. */
+    public void recordComparisons(int count) {
+        context.recordEvaluations(count);
     }
 
     /** Records that MySQL treats {@code test} as a constant. */

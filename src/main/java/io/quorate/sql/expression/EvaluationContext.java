@@ -2,6 +2,7 @@ package io.quorate.sql.expression;
 
 import io.quorate.schema.SqlException;
 import io.quorate.sql.SqlMode;
+import io.quorate.sql.runtime.StatementMemory;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Map;
@@ -28,6 +29,11 @@ public interface EvaluationContext {
 
     /** Accounts for work, in units of about one scanned row, and throws if the statement must stop. */
     void recordWork(int units);
+
+    /** Like {@link #recordWork} for the evaluation of {@code count} operands, which is much less than a unit each. */
+    void recordEvaluations(int count);
+
+    StatementMemory getStatementMemory();
 
     SessionAccess getSessionAccess();
 }

@@ -95,11 +95,13 @@ public record Expression(
 
     /** Returns an expression that applies {@code function} to each value that is not NULL. */
     public Expression mapValue(ColumnType newType, BiFunction<Object, EvaluationContext, @Nullable Object> function) {
-        return deriveFrom(List.of(this), newType, (row, context) -> {
+        Evaluator mapped = Types.isStringLike(type)
+                ? ValueAccounting.accountConversion(evaluator, function)
+                : (row, context) -> {
                     Object value = evaluator.evaluate(row, context);
                     return value == null ? null : function.apply(value, context);
-                })
-                .withNullable(nullable);
+                };
+        return deriveFrom(List.of(this), newType, mapped).withNullable(nullable);
     }
 
     /** Returns an equivalent expression that, if constant, is computed once in each execution. */
@@ -110,7 +112,7 @@ public record Expression(
                     Map<Evaluator, @Nullable Object> cache = context.getConstantCache();
                     Object value = cache.get(evaluator);
                     if (value == null && !cache.containsKey(evaluator)) {
-                        value = evaluator.evaluate(row, context);
+                        value = ValueAccounting.evaluateRetained(evaluator, row, context);
                         cache.put(evaluator, value);
                     }
                     return value;

@@ -80,6 +80,8 @@ public final class ResultLimits {
             return false;
         }
         context.recordWork((int) (length / SqlLimits.BYTES_PER_WORK_UNIT));
+        // The result is built as a Java string and then encoded.
+        context.getStatementMemory().reserveWorkingBytes(2 * length);
         return true;
     }
 

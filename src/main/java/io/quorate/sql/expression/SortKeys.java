@@ -25,9 +25,10 @@ public final class SortKeys {
         return switch (type.kind().getFamily()) {
             case TEXT -> {
                 CollationKeys keys = CollationKeys.of(type.collation());
-                yield operand.mapValue(
-                                ColumnType.of(TypeKind.LONGBLOB),
-                                (value, _) -> new Binary(keys.getKey(((Text) value).bytes())))
+                yield operand.mapValue(ColumnType.of(TypeKind.LONGBLOB), (value, context) -> {
+                            ValueAccounting.reserveForKey(value, type.collation(), context);
+                            return new Binary(keys.getKey(((Text) value).bytes()));
+                        })
                         .cacheIfConstant();
             }
             case ENUM -> operand.mapValue(ColumnType.BIGINT, (value, _) -> (long) ((EnumValue) value).index());

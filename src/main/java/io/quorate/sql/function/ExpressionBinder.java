@@ -51,6 +51,7 @@ public final class ExpressionBinder {
     }
 
     public Expression bindNode(Node node) {
+        binding.recordNodes(1);
         return switch (node) {
             case Node.Literal literal -> bindLiteral(literal);
             case Node.HexLiteral(Binary value) ->

@@ -16,6 +16,7 @@ import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.Types;
+import io.quorate.sql.expression.ValueAccounting;
 import io.quorate.sql.syntax.Node;
 import java.util.Arrays;
 import java.util.List;
@@ -78,6 +79,20 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
                         && hasOnlyLiterals(syntax.arguments().get(index))
                 ? binding.evaluateConstant(getArgument(index))
                 : null;
+    }
+
+    /** Returns {@code result} with accounting, unless this call is a simple operation on values of a fixed size. */
+    Expression addAccounting(Expression result) {
+        // IN evaluates a list of constants once, and then searches it.
+        int operandCount = getName().equals("IN") && arguments.stream().skip(1).allMatch(Expression::constant)
+                ? 2
+                : arguments.size();
+        boolean isSimple = operandCount <= 2
+                && !Types.isStringLike(result.type())
+                && arguments.stream().map(Expression::type).noneMatch(Types::isStringLike)
+                && syntax.arguments().stream()
+                        .allMatch(argument -> argument.getChildren().isEmpty());
+        return isSimple ? result : ValueAccounting.accountCall(result, operandCount);
     }
 
     /** Records the value of a text {@code result} that is computed from literals, of which some are not ASCII. */
@@ -198,6 +213,7 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
                 }
                 values[i] = value;
             }
+            ValueAccounting.reserveForOperands(values, context);
             return convertResult(body.compute(new Arguments(values, context)), type.collation(), context);
         });
     }
@@ -230,8 +246,11 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
         return switch (result) {
             case Boolean value -> Conversions.fromBoolean(value);
             case Integer value -> (Object) value.longValue();
-            case String value ->
-                convertResult(value.getBytes(collation == Collation.BINARY ? ISO_8859_1 : UTF_8), collation, context);
+            case String value -> {
+                ValueAccounting.reserveForEncoding(value, context);
+                yield convertResult(
+                        value.getBytes(collation == Collation.BINARY ? ISO_8859_1 : UTF_8), collation, context);
+            }
             case byte[] value ->
                 ResultLimits.checkResultLength(value.length, context)
                         ? Conversions.createString(value, collation)

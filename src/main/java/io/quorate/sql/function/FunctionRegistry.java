@@ -43,8 +43,9 @@ final class FunctionRegistry {
                     "Incorrect parameter count in the call to native function '" + call.getName() + "'");
         }
         call.checkCharacterSets();
-        return call.markConstantString(
-                ResultDigits.narrowType(call.getName(), definition.binder().apply(call)));
+
+        return call.markConstantString(call.addAccounting(
+                ResultDigits.narrowType(call.getName(), definition.binder().apply(call))));
     }
 
     /** Defines a function under each of the comma-separated {@code names}. */

@@ -15,6 +15,14 @@ import java.util.regex.PatternSyntaxException;
 
 /** Binds LIKE and REGEXP. A constant pattern is compiled once in an execution. */
 final class PatternMatching {
+    /** The memory of a compiled pattern, and of its compilation, for each character. */
+    private static final long LIKE_BYTES_PER_CHARACTER = 12;
+
+    private static final long REGULAR_EXPRESSION_BYTES_PER_CHARACTER = 128;
+
+    /** Compiling a literal of repeated characters takes the square of its length. */
+    private static final int MAX_REGULAR_EXPRESSION_LENGTH = 32 << 10;
+
     private static final long MAX_MATCH_STEPS = 2_000_000_000L;
     private static final int MAX_REGULAR_EXPRESSION_STEPS = 50_000_000;
 
@@ -109,6 +117,9 @@ final class PatternMatching {
     }
 
     private static Pattern compileRegularExpression(String pattern, Collation collation) {
+        if (pattern.length() > MAX_REGULAR_EXPRESSION_LENGTH) {
+            throw createComplexityError();
+        }
         try {
             return Pattern.compile(
                     pattern.replaceAll("\\[:([a-z]+):]", "\\\\p{Is$1}"),
@@ -129,7 +140,16 @@ final class PatternMatching {
             MatchFunction<P> matcher) {
         Expression subject = Conversions.toStringOf(call.getArgument(0), collation);
         Expression pattern = Conversions.toStringOf(call.getArgument(1), collation)
-                .mapValue(ColumnType.BIGINT, (value, _) -> compiler.apply(Conversions.decodeString(value)))
+                .mapValue(ColumnType.BIGINT, (value, context) -> {
+                    String source = Conversions.decodeString(value);
+                    context.recordEvaluations(source.length());
+                    context.getStatementMemory()
+                            .addScopeBytes(source.length()
+                                    * (patternClass == Pattern.class
+                                            ? REGULAR_EXPRESSION_BYTES_PER_CHARACTER
+                                            : LIKE_BYTES_PER_CHARACTER));
+                    return compiler.apply(source);
+                })
                 .cacheIfConstant();
         return call.createResult(ColumnType.BIGINT, (row, context) -> {
             Object text = subject.evaluate(row, context);

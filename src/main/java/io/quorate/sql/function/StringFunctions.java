@@ -138,11 +138,12 @@ final class StringFunctions {
         if (count == 0 || delimiter.isEmpty()) {
             return "";
         }
+        SubstringSearch search = new SubstringSearch(text, delimiter, arguments.context());
         int index = count > 0 ? -delimiter.length() : text.length();
         for (int i = 0; i < Math.abs(count); i++) {
             index = count > 0
-                    ? text.indexOf(delimiter, index + delimiter.length())
-                    : text.lastIndexOf(delimiter, index - delimiter.length());
+                    ? search.findNext(index + delimiter.length())
+                    : search.findPrevious(index - delimiter.length());
             if (index < 0) {
                 return text;
             }
@@ -210,21 +211,18 @@ final class StringFunctions {
         if (arguments.values()[0] instanceof Binary bytes) {
             return bytes;
         }
-        int[] codePoints = arguments.getString(0).codePoints().map(mapping).toArray();
-        return new String(codePoints, 0, codePoints.length);
+        String text = arguments.getString(0);
+        StringBuilder mapped = new StringBuilder(text.length());
+        text.codePoints().map(mapping).forEach(mapped::appendCodePoint);
+        return mapped.toString();
     }
 
     private static @Nullable Object replaceOccurrences(Arguments arguments) {
         String text = arguments.getString(0);
         String target = arguments.getString(1);
-        String replacement = arguments.getString(2);
-        if (target.isEmpty()) {
-            return text;
-        }
-        long occurrenceCount = ((long) text.length() - text.replace(target, "").length()) / target.length();
-        return ResultLimits.checkResultLength(occurrenceCount * replacement.length(), arguments.context())
-                ? text.replace(target, replacement)
-                : null;
+        return target.isEmpty()
+                ? text
+                : new SubstringSearch(text, target, arguments.context()).replaceAll(arguments.getString(2));
     }
 
     private static @Nullable String repeatString(String text, int count, Arguments arguments) {

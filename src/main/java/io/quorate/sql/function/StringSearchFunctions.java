@@ -10,18 +10,17 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.collation.CollationKeys;
 import io.quorate.schema.value.Text;
-import io.quorate.sql.SqlLimits;
 import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.SortKeys;
 import io.quorate.sql.expression.Types;
+import io.quorate.sql.expression.ValueAccounting;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntBiFunction;
-import java.util.stream.IntStream;
 
 /** Functions that compare strings, or find one in others, under a collation. */
 final class StringSearchFunctions {
@@ -51,7 +50,16 @@ final class StringSearchFunctions {
         CollationKeys keys = CollationKeys.of(collation);
         Comparator<String> order = (left, right) -> keys.compare(left.getBytes(UTF_8), right.getBytes(UTF_8));
         return call.bindFunction(
-                ColumnType.BIGINT, arguments -> search.applyAsInt(arguments, order), STRING, STRING, INTEGER);
+                ColumnType.BIGINT,
+                arguments -> {
+                    for (Object value : arguments.values()) {
+                        ValueAccounting.reserveForKey(value, collation, arguments.context());
+                    }
+                    return search.applyAsInt(arguments, order);
+                },
+                STRING,
+                STRING,
+                INTEGER);
     }
 
     private static Expression bindLocate(FunctionCall call, int textIndex) {
@@ -78,9 +86,10 @@ final class StringSearchFunctions {
         int firstPosition = arguments.getCount() == 2 ? 1 : arguments.getInt(2);
         IntPredicate isBoundary = offset ->
                 offset == text.length || characterSet.getMaxBytesPerCharacter() == 1 || (text[offset] & 0xC0) != 0x80;
+        ValueAccounting.reserveForKey(arguments.values()[1 - textIndex], collation, arguments.context());
         int position = 0;
         for (int start = 0; firstPosition > 0 && start <= text.length - targetLength; start++) {
-            arguments.context().recordWork(targetLength / SqlLimits.BYTES_PER_WORK_UNIT);
+            arguments.context().recordEvaluations(1 + targetLength);
             int end = start + targetLength;
             // The UCA collations ignore an incomplete last character.
             while (collation.usesUnicodeAlgorithm() && end > start && !isBoundary.test(end)) {
@@ -101,16 +110,19 @@ final class StringSearchFunctions {
     }
 
     private static int findInSet(Arguments arguments, Comparator<String> order) {
-        String target = arguments.getString(0);
-        String[] members = arguments.getString(1).isEmpty()
-                ? new String[0]
-                : arguments.getString(1).split(",", -1);
         // The comma makes trailing spaces significant, as they are in MySQL.
-        return 1
-                + IntStream.range(0, members.length)
-                        .filter(index -> order.compare(members[index] + ",", target + ",") == 0)
-                        .findFirst()
-                        .orElse(-1);
+        String target = arguments.getString(0) + ",";
+        String members = arguments.getBytes(1).length == 0 ? "" : arguments.getString(1) + ",";
+        int start = 0;
+        for (int position = 1; start < members.length(); position++) {
+            int end = members.indexOf(',', start) + 1;
+            arguments.context().recordEvaluations(target.length());
+            if (order.compare(members.substring(start, end), target) == 0) {
+                return position;
+            }
+            start = end;
+        }
+        return 0;
     }
 
     private static Expression bindField(FunctionCall call) {

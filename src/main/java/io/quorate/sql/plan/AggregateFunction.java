@@ -13,6 +13,7 @@ import io.quorate.sql.expression.SortKeys;
 import io.quorate.sql.expression.Types;
 import io.quorate.sql.function.Arithmetic;
 import io.quorate.sql.function.ExpressionBinder;
+import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;
 import java.util.List;
@@ -32,6 +33,16 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
 
         @Nullable
         Object getResult();
+    }
+
+    /** A value of the argument of MIN or MAX. */
+    private record Candidate(@Nullable Object key, Object value) {
+        static long estimateBytes(@Nullable Object combined) {
+            return combined instanceof Candidate candidate
+                    ? (long) MemoryAccount.getStringLength(candidate.key)
+                            + MemoryAccount.getStringLength(candidate.value)
+                    : 0;
+        }
     }
 
     /** Computes a result from the combined values, which is null if there were none, and their number. */
@@ -104,7 +115,11 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
             public void addRow(@Nullable Object[] row) {
                 Object value = argument.evaluate(row, context);
                 if (value != null) {
+                    long previousBytes = Candidate.estimateBytes(combined);
                     combined = combined == null ? value : combiner.apply(combined, value);
+                    if (combined instanceof Candidate) {
+                        context.getMemory().addBytes(Candidate.estimateBytes(combined) - previousBytes);
+                    }
                     count++;
                 }
             }
@@ -161,7 +176,6 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
     }
 
     private static AggregateFunction bindExtremum(Expression argument, int direction) {
-        record Candidate(@Nullable Object key, Object value) {}
 
         // MIN and MAX compare ENUM values by label, unlike ORDER BY.
         Expression operand = argument.getKind() == TypeKind.ENUM

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The grouping of one query. A group's row is its first input row followed by the value of each aggregate. */
 final class Aggregation {
-    private static final int ACCUMULATOR_BYTES = 64;
+    private static final int ACCUMULATOR_BYTES = 96;
 
     private final Scope scope;
     private final List<Node> groupBy;
@@ -34,17 +34,20 @@ final class Aggregation {
     private static final class Group {
         private final @Nullable Object[] firstRow;
         private final AggregateFunction.Accumulator[] accumulators;
+        private final ExecutionContext context;
         private final MemoryAccount memory;
         private long accumulatedBytes;
 
         Group(@Nullable Object[] firstRow, List<AggregateFunction> functions, ExecutionContext context) {
             this.firstRow = firstRow;
+            this.context = context;
             memory = context.getMemory();
             accumulators = new AggregateFunction.Accumulator[functions.size()];
             Arrays.setAll(accumulators, index -> functions.get(index).factory().apply(context));
         }
 
         boolean addRow(@Nullable Object[] row) {
+            context.recordEvaluations(accumulators.length);
             long previousBytes = memory.getUsedBytes();
             for (AggregateFunction.Accumulator accumulator : accumulators) {
                 accumulator.addRow(row);
@@ -56,11 +59,15 @@ final class Aggregation {
         /** Returns the group's row, and releases the memory of its accumulators. */
         @Nullable
         Object[] finishRow() {
-            memory.addBytes(-accumulatedBytes);
+
             @Nullable Object[] row = Arrays.copyOf(firstRow, firstRow.length + accumulators.length);
             for (int i = 0; i < accumulators.length; i++) {
-                row[firstRow.length + i] = accumulators[i].getResult();
+                Object result = accumulators[i].getResult();
+                row[firstRow.length + i] = result;
+                accumulatedBytes += MemoryAccount.getStringLength(result);
+                memory.addBytes(MemoryAccount.getStringLength(result));
             }
+            memory.addBytes(-accumulatedBytes);
             return row;
         }
     }
@@ -166,6 +173,7 @@ final class Aggregation {
     }
 
     private Expression bindAggregate(Node.Aggregate call, String clause) {
+        scope.getPlanning().binding().recordComparisons(calls.size());
         if (!calls.contains(call)) {
             functions.add(AggregateFunction.bindCall(
                     call,

@@ -11,7 +11,9 @@ import io.quorate.sql.SqlLimits;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.Types;
+import io.quorate.sql.expression.ValueAccounting;
 import io.quorate.sql.function.ExpressionBinder;
+import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.syntax.Node;
 import java.util.Arrays;
 import java.util.List;
@@ -75,6 +77,9 @@ final class GroupConcatenation implements AggregateFunction.Accumulator {
         List<List<@Nullable Object>> items = sorter.listItems();
         ByteWriter output = new ByteWriter();
         for (int i = 0; i < items.size() && output.length() <= maxLength; i++) {
+            ValueAccounting.reserveForBuffer(
+                    MemoryAccount.estimateRowBytes(items.get(i).toArray()) + separator.bytes().length + output.length(),
+                    context);
             output.writeBytes(separator.bytes(), 0, i == 0 ? 0 : separator.bytes().length);
             items.get(i).forEach(value -> output.writeBytes(Conversions.getBytes(requireNonNull(value))));
         }

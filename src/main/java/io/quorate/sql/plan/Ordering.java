@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A bound ORDER BY clause. */
 public final class Ordering {
     private static final int MIN_COMPACTION_SIZE = 1024;
+    private static final int MIN_COMPACTION_BYTES = 1 << 20;
 
     private record Entry<T>(@Nullable Object[] keys, T item, long bytes) {}
 
@@ -37,7 +38,8 @@ public final class Ordering {
             long bytes = MemoryAccount.estimateRowBytes(row) + MemoryAccount.estimateRowBytes(rowKeys);
             context.getMemory().addBytes(bytes);
             entries.add(new Entry<>(rowKeys, item, bytes));
-            if (entries.size() >= MIN_COMPACTION_SIZE && entries.size() / 2 >= maxCount) {
+            if ((entries.size() >= MIN_COMPACTION_SIZE || entries.size() * bytes >= MIN_COMPACTION_BYTES)
+                    && entries.size() / 2 >= maxCount) {
                 sortAndTruncate();
             }
         }

@@ -97,6 +97,7 @@ record Relation(List<Scope.Entry> entries, RowSource rows) {
     private static Relation planJoin(TableSource.Join join, PlanningContext planning, @Nullable Scope outerScope) {
         Relation left = planSource(join.left(), planning, outerScope);
         Relation right = planSource(join.right(), planning, outerScope);
+        planning.binding().recordNodes(right.entries.size());
         List<Scope.Entry> entries = new ArrayList<>(left.entries);
         for (Scope.Entry entry : right.entries) {
             if (left.entries.stream()

@@ -5,6 +5,7 @@ import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.SortKeys;
 import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.runtime.StatementMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -36,9 +37,19 @@ public interface RowSource {
     static @Nullable Object[] evaluateAll(
             List<Expression> expressions, @Nullable Object[] row, EvaluationContext context) {
         @Nullable Object[] values = new @Nullable Object[expressions.size()];
-        for (int i = 0; i < values.length; i++) {
-            values[i] = expressions.get(i).evaluate(row, context);
+        context.recordEvaluations(values.length);
+        StatementMemory memory = context.getStatementMemory();
+        long mark = memory.openScope();
+        long computedBytes;
+        try {
+            for (int i = 0; i < values.length; i++) {
+                values[i] = expressions.get(i).evaluate(row, context);
+            }
+            computedBytes = memory.getScopeBytes(mark);
+        } finally {
+            memory.closeScope(mark);
         }
+        memory.addScopeBytes(computedBytes);
         return values;
     }
 
@@ -48,8 +59,14 @@ public interface RowSource {
     }
 
     default RowSource projectRows(List<Expression> expressions) {
-        return (context, consumer) ->
-                produceRows(context, row -> consumer.test(evaluateAll(expressions, row, context)));
+        return (context, consumer) -> produceRows(context, row -> {
+            long mark = context.getStatementMemory().openScope();
+            try {
+                return consumer.test(evaluateAll(expressions, row, context));
+            } finally {
+                context.getStatementMemory().closeScope(mark);
+            }
+        });
     }
 
     /** Keeps the first of the rows that are equal in their leading columns, which have {@code types}. */

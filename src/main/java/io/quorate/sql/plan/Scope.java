@@ -134,6 +134,7 @@ public final class Scope {
 
     /** Returns the position of the column that {@code node} names, or -1. */
     int findPosition(Node node) {
+        planning.binding().recordComparisons(entries.size());
         int found = -1;
         for (int position = 0; position < entries.size(); position++) {
             if (node instanceof Node.ColumnName name && entries.get(position).matchesName(name)) {
@@ -149,6 +150,7 @@ public final class Scope {
 
     /** Returns whether two nodes differ at most in how they spell the same columns. */
     boolean areEquivalent(Node first, Node second) {
+        planning.binding().recordComparisons(1);
         if (first instanceof Node.ColumnName && second instanceof Node.ColumnName && findPosition(first) >= 0) {
             return findPosition(first) == findPosition(second);
         }

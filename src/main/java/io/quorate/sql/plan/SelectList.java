@@ -36,6 +36,7 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
     }
 
     private static List<Statement.SelectItem> listColumns(Node.AllColumns all, Scope scope) {
+        scope.getPlanning().binding().recordNodes(scope.getEntries().size());
         List<Statement.SelectItem> columns = scope.getEntries().stream()
                 .filter(entry -> entry.matchesName(new Node.ColumnName(
                         all.database(), all.table(), entry.column().name())))
@@ -109,6 +110,7 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
     }
 
     private Node findAlias(Node.ColumnName name) {
+        scope.getPlanning().binding().recordComparisons(items.size());
         List<Node> matches = items.stream()
                 .filter(item -> item.name().equalsIgnoreCase(name.name()))
                 .map(Statement.SelectItem::expression)

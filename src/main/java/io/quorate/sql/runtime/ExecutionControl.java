@@ -21,6 +21,7 @@ public final class ExecutionControl {
     private static final int MAX_INLINE_WORK = 600;
 
     private volatile boolean cancelled;
+    private volatile boolean inTimedWait;
     private volatile boolean killed;
     private volatile @Nullable Thread worker;
     private @Nullable WorkerSlots slots;
@@ -161,18 +162,41 @@ public final class ExecutionControl {
             return true;
         }
         requireWorker();
+        inTimedWait = maxWaitNanos != Long.MAX_VALUE;
+        try {
+            return parkUntilDone(future, maxWaitNanos, Long.MAX_VALUE, () -> {});
+        } finally {
+            inTimedWait = false;
+        }
+    }
+
+    /** Returns whether the statement waits for a lock or sleeps. Thread-safe. */
+    boolean isInTimedWait() {
+        return inTimedWait;
+    }
+
+    /** Like {@link #awaitCompletion} on a worker, and runs {@code pollAction} after each {@code interval}. */
+    boolean pollCompletion(CompletableFuture<?> future, Duration maxWait, Duration interval, Runnable pollAction) {
+        return future.isDone() || parkUntilDone(future, maxWait.toNanos(), interval.toNanos(), pollAction);
+    }
+
+    private boolean parkUntilDone(
+            CompletableFuture<?> future, long maxWaitNanos, long intervalNanos, Runnable pollAction) {
         var _ = future.whenComplete((_, _) -> LockSupport.unpark(worker));
         long startNanos = System.nanoTime();
-        while (!future.isDone()) {
-            checkInterruption();
-            long now = System.nanoTime();
-            if (now - startNanos >= maxWaitNanos) {
-                return false;
+        blockWithoutSlot(() -> {
+            while (!future.isDone()) {
+                checkInterruption();
+                long now = System.nanoTime();
+                if (now - startNanos >= maxWaitNanos) {
+                    return;
+                }
+                long parkNanos = Math.min(maxWaitNanos - (now - startNanos), timeoutNanos - (now - workerStartNanos));
+                LockSupport.parkNanos(Math.min(parkNanos, intervalNanos));
+                pollAction.run();
             }
-            long parkNanos = Math.min(maxWaitNanos - (now - startNanos), timeoutNanos - (now - workerStartNanos));
-            blockWithoutSlot(() -> LockSupport.parkNanos(parkNanos));
-        }
-        return true;
+        });
+        return future.isDone();
     }
 
     public <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {

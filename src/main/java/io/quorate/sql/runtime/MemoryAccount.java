@@ -12,20 +12,62 @@ import org.jspecify.annotations.Nullable;
  * share. Small accounts never touch the pool. Not thread-safe.
  */
 public final class MemoryAccount {
-    private static final int CHUNK_BYTES = 128 << 10;
+    static final int CHUNK_BYTES = 64 << 10;
     private static final int ROW_OVERHEAD_BYTES = 48;
     private static final int VALUE_OVERHEAD_BYTES = 40;
 
-    private final Semaphore pool;
+    /** The chunks that an account takes from the pool without waiting. */
+    private static final class PoolReservation implements Reservation {
+        private final Semaphore pool;
+        private int chunkCount;
+
+        PoolReservation(Semaphore pool) {
+            this.pool = pool;
+        }
+
+        @Override
+        public boolean growTo(long bytes) {
+            int addedChunkCount = (int) (bytes / CHUNK_BYTES) - chunkCount;
+            if (addedChunkCount > 0) {
+                if (!pool.tryAcquire(addedChunkCount)) {
+                    return false;
+                }
+                chunkCount += addedChunkCount;
+            }
+            return true;
+        }
+
+        @Override
+        public void releaseChunks() {
+            if (chunkCount > 0) {
+                pool.release(chunkCount);
+                chunkCount = 0;
+            }
+        }
+    }
+
+    /** The part of the pool that backs an account. */
+    @FunctionalInterface
+    interface Reservation {
+        /** Returns false if the pool cannot provide a total of {@code bytes}. */
+        boolean growTo(long bytes);
+
+        default void releaseChunks() {}
+    }
+
+    private final Reservation reservation;
     private final long limitBytes;
     private final ErrorCode errorCode;
     private final String description;
     private long usedBytes;
-    private int chunkCount;
 
     /** {@code description} starts the error message, and names the operation and the remedy. */
     public MemoryAccount(Semaphore pool, long limitBytes, ErrorCode errorCode, String description) {
-        this.pool = pool;
+        this(new PoolReservation(pool), limitBytes, errorCode, description);
+    }
+
+    MemoryAccount(Reservation reservation, long limitBytes, ErrorCode errorCode, String description) {
+        this.reservation = reservation;
         this.limitBytes = limitBytes;
         this.errorCode = errorCode;
         this.description = description;
@@ -44,12 +86,15 @@ public final class MemoryAccount {
     }
 
     public static int estimateValueBytes(@Nullable Object value) {
+        return value == null ? Integer.BYTES : VALUE_OVERHEAD_BYTES + getStringLength(value);
+    }
+
+    /** Returns the length in bytes of a text or binary string, and 0 for any other value. */
+    public static int getStringLength(@Nullable Object value) {
         if (value instanceof Text text) {
-            return VALUE_OVERHEAD_BYTES + text.bytes().length;
+            return text.bytes().length;
         }
-        return value == null
-                ? Integer.BYTES
-                : VALUE_OVERHEAD_BYTES + (value instanceof Binary binary ? binary.bytes().length : 0);
+        return value instanceof Binary binary ? binary.bytes().length : 0;
     }
 
     /** Adds {@code bytes}, which is negative for memory that has been freed. */
@@ -58,15 +103,14 @@ public final class MemoryAccount {
         if (usedBytes > limitBytes) {
             throw new SqlException(errorCode, description + " (the limit is " + (limitBytes >> 20) + " MiB)");
         }
-        while (usedBytes / CHUNK_BYTES > chunkCount) {
-            if (!pool.tryAcquire()) {
-                throw new SqlException(
-                        errorCode,
-                        description + " (the memory that all sessions share was exhausted at " + (usedBytes >> 20)
-                                + " MiB)");
-            }
-            chunkCount++;
+        if (bytes > 0 && !reservation.growTo(usedBytes)) {
+            throw createExhaustionError();
         }
+    }
+
+    SqlException createExhaustionError() {
+        return new SqlException(
+                errorCode, description + " (the available memory was exhausted at " + (usedBytes >> 20) + " MiB)");
     }
 
     public long getUsedBytes() {
@@ -74,10 +118,7 @@ public final class MemoryAccount {
     }
 
     public void releaseAll() {
-        if (chunkCount > 0) {
-            pool.release(chunkCount);
-        }
-        chunkCount = 0;
+        reservation.releaseChunks();
         usedBytes = 0;
     }
 }

@@ -9,6 +9,7 @@ import io.quorate.sql.parse.StatementText;
 import io.quorate.sql.plan.Plan;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.QueryPlanner;
+import io.quorate.sql.runtime.StatementMemory;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.write.DeletePlan;
 import io.quorate.sql.write.InsertPlan;
@@ -22,14 +23,15 @@ import org.jspecify.annotations.Nullable;
 /** A syntax tree and its most recent plans. Thread-safe. */
 final class CachedStatement {
     private static final int MAX_PLAN_COUNT = 8;
-    private static final int OVERHEAD_BYTES = 4096;
-    private static final int BYTES_PER_TOKEN = 128;
+    private static final int OVERHEAD_BYTES = 2048;
+    private static final int BYTES_PER_TOKEN = 64;
     /** The text, and the values of its literals. */
     private static final int BYTES_PER_CHARACTER = 2;
 
     /** A plan with everything that planning depended on. */
-    private record Variant(
+    record Variant(
             Plan plan,
+            long bytes,
             long schemaVersion,
             @Nullable String database,
             Collation collation,
@@ -42,6 +44,7 @@ final class CachedStatement {
                     || onlyFullGroupBy != execution.hasSqlMode(SqlMode.ONLY_FULL_GROUP_BY)) {
                 return false;
             }
+            execution.recordEvaluations(guards.size());
             for (Binding.TypeGuard guard : guards) {
                 if (!guard.isSatisfied(execution)) {
                     return false;
@@ -70,17 +73,28 @@ final class CachedStatement {
 
     /** Returns approximately the memory of the syntax tree and its plans. */
     int estimateBytes() {
+        return Math.clamp(
+                estimateTreeBytes()
+                        + variants.stream().mapToLong(Variant::bytes).sum(),
+                0,
+                Integer.MAX_VALUE);
+    }
+
+    int estimateTreeBytes() {
         return OVERHEAD_BYTES + BYTES_PER_TOKEN * parsed.tokenCount() + BYTES_PER_CHARACTER * text.bytes().length;
     }
 
     /** Returns a plan of {@code statement}, which is this statement or the one that it explains. */
     Plan getPlan(Statement.DataStatement statement, Catalog catalog, Execution execution) {
-        List<Variant> known = variants;
-        for (Variant variant : known) {
+        StatementMemory memory = execution.getStatementMemory();
+        for (Variant variant : variants) {
             if (variant.isValid(catalog, execution)) {
+                // The plans of a prepared statement are accounted for until it is closed; others can be evicted.
+                memory.addAttemptBytes(execution.invocation.source() == null ? variant.bytes() : 0);
                 return variant.plan();
             }
         }
+        long previousBytes = memory.getAttemptBytes();
         PlanningContext planning = execution.createPlanningContext(catalog);
         Plan plan = switch (statement) {
             case Statement.Select select -> QueryPlanner.planQuery(select, planning);
@@ -90,16 +104,23 @@ final class CachedStatement {
         };
         Variant added = new Variant(
                 plan,
+                memory.getAttemptBytes() - previousBytes,
                 catalog.getSchemaVersion(),
                 planning.database(),
                 planning.binding().getConnectionCollation(),
                 planning.onlyFullGroupBy(),
                 planning.binding().getGuards());
+        execution.session.services.statements.addPlan(this, added);
+        return plan;
+    }
+
+    /** Called under the monitor of the {@link StatementCache}. */
+    void addVariant(Variant added) {
+        List<Variant> known = variants;
         variants = Stream.concat(
                         Stream.of(added),
                         known.stream().filter(variant -> variant.schemaVersion() >= added.schemaVersion()))
                 .limit(MAX_PLAN_COUNT)
                 .toList();
-        return plan;
     }
 }

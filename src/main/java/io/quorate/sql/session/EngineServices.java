@@ -9,6 +9,7 @@ import io.quorate.sql.SqlLimits;
 import io.quorate.sql.ddl.DdlExecutor;
 import io.quorate.sql.metadata.MetadataService;
 import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.runtime.MemoryAdmission;
 import io.quorate.sql.runtime.WorkerSlots;
 import io.quorate.sql.transaction.RowNumbering;
 import io.quorate.sql.transaction.TransactionManager;
@@ -21,7 +22,7 @@ import java.util.concurrent.Semaphore;
 
 /** The objects that all sessions of a node share. Thread-safe. */
 public final class EngineServices {
-    /** Sorts and transactions together may use this fraction of the heap. */
+    /** Running statements, transactions and session state together may use this fraction of the heap. */
     private static final int MEMORY_POOL_DIVISOR = 3;
 
     private static final double HIGH_MEMORY_POOL_USAGE = 0.1;
@@ -31,9 +32,11 @@ public final class EngineServices {
     final DdlExecutor ddl;
     final MetadataService metadata;
     final StatementCache statements = new StatementCache(SqlLimits.MAX_PREPARED_STATEMENT_BYTES);
+    final StatementResolver resolver = new StatementResolver(statements);
     final NamedLocks namedLocks = new NamedLocks();
     final Semaphore memoryPool = MemoryAccount.createPool(Runtime.getRuntime().maxMemory() / MEMORY_POOL_DIVISOR);
     private final int memoryPoolSize = memoryPool.availablePermits();
+    final MemoryAdmission admission = new MemoryAdmission(memoryPool);
     final WorkerSlots workerSlots = new WorkerSlots(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), SqlLimits.MAX_QUEUED_STATEMENTS);
     final Map<Long, SqlSession> sessions = new ConcurrentHashMap<>();

@@ -4,9 +4,9 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitTag;
 import io.quorate.sql.InternalDatabase;
+import io.quorate.sql.PreparedStatement;
 import io.quorate.sql.ResultColumn;
 import io.quorate.sql.SessionOptions;
-import io.quorate.sql.SqlLimits;
 import io.quorate.sql.SqlMode;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.UpdateResult;
@@ -21,6 +21,7 @@ import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.Scope;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.runtime.StatementMemory;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
@@ -43,16 +44,20 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to run a statement: its arguments, warnings and memory, and its view of the session. */
 final class Execution implements ExecutionContext, StatementContext {
+    private static final int EVALUATIONS_PER_WORK_UNIT = 32;
+
     final SqlSession session;
     final ExecutionControl control;
     final Invocation invocation;
     final Diagnostics diagnostics = new Diagnostics();
     final SessionEffects effects;
+    private final StatementMemory memory;
     private final @Nullable CommitTag commitTag;
     private @Nullable Instant startTime;
-    private @Nullable MemoryAccount memory;
+
     private @Nullable Caches caches;
     private boolean strict;
+    private int evaluationCount;
 
     /** The state that point reads and writes never need. */
     private record Caches(
@@ -60,9 +65,15 @@ final class Execution implements ExecutionContext, StatementContext {
             Map<List<String>, List<@Nullable Object[]>> systemTables,
             List<@Nullable Object[]> outerRows) {}
 
-    Execution(SqlSession session, ExecutionControl control, Invocation invocation, @Nullable CommitTag commitTag) {
+    Execution(
+            SqlSession session,
+            ExecutionControl control,
+            StatementMemory memory,
+            Invocation invocation,
+            @Nullable CommitTag commitTag) {
         this.session = session;
         this.control = control;
+        this.memory = memory;
         this.invocation = invocation;
         this.commitTag = commitTag;
         this.effects = new SessionEffects(session, control);
@@ -127,12 +138,6 @@ final class Execution implements ExecutionContext, StatementContext {
             caches = new Caches(new IdentityHashMap<>(4), new HashMap<>(), new ArrayList<>());
         }
         return caches;
-    }
-
-    void releaseMemory() {
-        if (memory != null) {
-            memory.releaseAll();
-        }
     }
 
     @Override
@@ -235,15 +240,26 @@ final class Execution implements ExecutionContext, StatementContext {
 
     @Override
     public MemoryAccount getMemory() {
-        if (memory == null) {
-            boolean query = getStatement() instanceof Statement.Select;
-            memory = new MemoryAccount(
-                    session.services.memoryPool,
-                    SqlLimits.MAX_STATEMENT_MEMORY_BYTES,
-                    query ? ErrorCode.OUT_OF_SORT_MEMORY : ErrorCode.TRANSACTION_TOO_LARGE,
-                    "Statement sorts, groups or locks too many rows; add an index, a LIMIT or a narrower WHERE clause");
-        }
+        return memory.getRowAccount(
+                getStatement() instanceof Statement.Select
+                        ? ErrorCode.OUT_OF_SORT_MEMORY
+                        : ErrorCode.TRANSACTION_TOO_LARGE);
+    }
+
+    @Override
+    public StatementMemory getStatementMemory() {
         return memory;
+    }
+
+    @Override
+    public void recordEvaluations(int count) {
+        evaluationCount += count;
+        if (evaluationCount >= EVALUATIONS_PER_WORK_UNIT) {
+            control.recordWork(evaluationCount / EVALUATIONS_PER_WORK_UNIT - 1);
+            evaluationCount %= EVALUATIONS_PER_WORK_UNIT;
+            // A worker yields its slot only after a small unit of work.
+            control.recordWork(1);
+        }
     }
 
     @Override
@@ -268,7 +284,8 @@ final class Execution implements ExecutionContext, StatementContext {
 
     @Override
     public @Nullable String getDatabase() {
-        return session.getDatabase();
+        PreparedStatement.Source source = invocation.source();
+        return source == null ? session.getDatabase() : source.database();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.quorate.sql.ResultSink;
 import io.quorate.sql.RowSet;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.runtime.StatementMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class ResultBuffer {
     private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
+    /** The packet of a row, and the conversion of its values to the character set of the results. */
+    private static final int ENCODING_FACTOR = 2;
+
     private final ResultSink sink;
     private final ExecutionControl control;
+    private final StatementMemory memory;
     private final List<@Nullable Object[]> rows = new ArrayList<>();
     private List<ResultColumn> columns = List.of();
     private Supplier<CompletableFuture<?>> barrier = () -> ExecutionControl.COMPLETED;
@@ -24,7 +29,8 @@ final class ResultBuffer {
     private long rowCount;
     private boolean streaming;
 
-    ResultBuffer(ResultSink sink, ExecutionControl control) {
+    ResultBuffer(ResultSink sink, ExecutionControl control, StatementMemory memory) {
+        this.memory = memory;
         this.sink = sink;
         this.control = control;
     }
@@ -32,6 +38,11 @@ final class ResultBuffer {
     /** Discards the rows of any earlier attempt. */
     void beginResultSet(List<ResultColumn> resultColumns) {
         columns = resultColumns;
+        discardRows();
+    }
+
+    /** Many statements may be suspended at once, so none keeps its rows meanwhile. */
+    void discardRows() {
         rows.clear();
         bufferedBytes = 0;
         rowCount = 0;
@@ -44,24 +55,32 @@ final class ResultBuffer {
 
     void addRow(@Nullable Object[] row) {
         rowCount++;
+        long rowBytes = MemoryAccount.estimateRowBytes(row);
         if (streaming) {
+            memory.reserveWorkingBytes(ENCODING_FACTOR * rowBytes);
             sink.writeRow(row);
-            control.awaitResult(sink.getWritability());
-            control.recordWork(1);
+            awaitWritability();
             return;
         }
-        rows.add(row);
-        bufferedBytes += MemoryAccount.estimateRowBytes(row);
-        if (bufferedBytes > MAX_BUFFERED_BYTES) {
-            if (!control.isOnWorker()) {
-                // Many statements may wait for a worker at once, so none keeps its rows meanwhile.
-                rows.clear();
-            }
-            control.requireWorker();
-            control.awaitResult(barrier.get());
-            flushRows();
-            control.awaitResult(sink.getWritability());
+        bufferedBytes += rowBytes;
+        if (bufferedBytes <= MAX_BUFFERED_BYTES) {
+            // While the result is streamed, these bytes stand for the part that is being sent.
+            memory.addAttemptBytes(rowBytes);
+            rows.add(row);
+            return;
         }
+        control.requireWorker();
+        memory.reserveWorkingBytes(ENCODING_FACTOR * rowBytes);
+        rows.add(row);
+        control.awaitResult(barrier.get());
+        flushRows();
+        awaitWritability();
+    }
+
+    /** No error can interrupt a partly sent row, and its memory stays reserved until it has been sent. */
+    private void awaitWritability() {
+        control.awaitUninterruptibly(sink.getWritability());
+        control.recordWork(1);
     }
 
     Outcome writeRowSet(RowSet rowSet) {

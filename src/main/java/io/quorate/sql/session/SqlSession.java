@@ -1,7 +1,5 @@
 package io.quorate.sql.session;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
@@ -10,24 +8,16 @@ import io.quorate.schema.value.Text;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.CommitTag;
 import io.quorate.sql.PreparedStatement;
-import io.quorate.sql.ResultColumn;
 import io.quorate.sql.ResultSink;
 import io.quorate.sql.Role;
 import io.quorate.sql.Session;
 import io.quorate.sql.SessionOptions;
-import io.quorate.sql.SqlLimits;
 import io.quorate.sql.StatementContext;
-import io.quorate.sql.parse.NormalizedStatement;
-import io.quorate.sql.parse.StatementNormalizer;
-import io.quorate.sql.plan.Plan;
-import io.quorate.sql.plan.QueryPlan;
-import io.quorate.sql.runtime.ExecutionControl;
-import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.parse.LexicalMode;
 import java.time.Duration;
 import java.time.ZoneId;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,26 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** The implementation of {@link Session}. While a statement runs, only the thread that runs it changes the state. */
 final class SqlSession implements Session {
     private static final long ANY_EPOCH = -1;
-    private static final int MAX_INLINE_TEXT_BYTES = 8 << 10;
-
-    private record Prepared(StatementCache cache, CachedStatement statement, List<ResultColumn> columns)
-            implements PreparedStatement {
-        @Override
-        public int getParameterCount() {
-            return statement.getParsed().parameterCount();
-        }
-
-        @Override
-        public List<ResultColumn> getColumns() {
-            return columns;
-        }
-
-        @Override
-        public void close() {
-            cache.releaseStatement(statement);
-        }
-    }
-
     final EngineServices services;
     final SessionOptions options;
     final SessionState state;
@@ -79,46 +49,31 @@ final class SqlSession implements Session {
 
     @Override
     public void execute(byte[] text, int offset, int length, ResultSink sink) {
-        if (length <= MAX_INLINE_TEXT_BYTES) {
-            startStatement(_ -> resolveText(text, offset, length), sink);
-        } else {
-            byte[] copy = Arrays.copyOfRange(text, offset, offset + length);
-            startStatement(
-                    control -> {
-                        control.requireWorker();
-                        return resolveText(copy, 0, length);
-                    },
-                    sink);
-        }
+        startStatement(
+                started -> services.resolver.resolveText(text, offset, length, getLexicalMode(), started), null, sink);
     }
 
     @Override
     public void execute(PreparedStatement statement, @Nullable Object[] parameters, ResultSink sink) {
-        startStatement(_ -> new Invocation(((Prepared) statement).statement(), parameters, List.of()), sink);
+        startStatement(started -> ((SessionStatement) statement).createInvocation(parameters, started), null, sink);
     }
 
-    private Invocation resolveText(byte[] text, int offset, int length) {
-        NormalizedStatement normalized = StatementNormalizer.extractLiterals(
-                text, offset, length, state.getSettings().getLexicalMode());
-        if (normalized.text().bytes().length == 0 && new String(text, offset, length, UTF_8).isBlank()) {
-            throw new SqlException(ErrorCode.EMPTY_QUERY, "Query was empty");
-        }
-        return new Invocation(
-                services.statements.getStatement(normalized.text()),
-                normalized.parameters(),
-                normalized.additionalRows());
-    }
-
-    private void startStatement(Function<ExecutionControl, Invocation> resolver, ResultSink sink) {
+    private void startStatement(
+            Function<StatementRunner, Invocation> resolver, @Nullable SessionStatement preparation, ResultSink sink) {
         if (runner != null || closed) {
             throw new IllegalStateException(
                     "session " + options.connectionId() + " is closed or is running a statement");
         }
-        StatementRunner started = new StatementRunner(this, resolver, commitTag, sink);
+        StatementRunner started = new StatementRunner(this, resolver, preparation, commitTag, sink);
         commitTag = null;
         lastActivityMillis = System.currentTimeMillis();
         runner = started;
         started.runAttempts();
+    }
+
+    /** Returns whether statements of other sessions can be waiting for this session. */
+    boolean holdsLocks() {
+        return transactions.hasWrites() || transactions.holdsTableLocks() || holdsNamedLocks();
     }
 
     /** Called on the event loop directly before the terminal call of the statement. */
@@ -130,31 +85,22 @@ final class SqlSession implements Session {
     }
 
     @Override
-    public PreparedStatement prepare(byte[] text, int offset, int length) {
-        CachedStatement statement = services.statements.getStatement(StatementNormalizer.removeComments(
-                text, offset, length, state.getSettings().getLexicalMode()));
-        int parameterCount = statement.getParsed().parameterCount();
-        if (parameterCount > SqlLimits.MAX_PARAMETER_COUNT) {
-            throw new SqlException(
-                    ErrorCode.TOO_MANY_PLACEHOLDERS,
-                    "Prepared statement contains " + parameterCount + " placeholders, and the limit is "
-                            + SqlLimits.MAX_PARAMETER_COUNT);
-        }
-        List<ResultColumn> columns = planColumns(statement);
-        return new Prepared(services.statements, services.statements.retainStatement(statement), columns);
+    public CompletableFuture<PreparedStatement> prepare(byte[] text) {
+        SessionStatement statement = new SessionStatement(
+                services.resolver, new PreparedStatement.Source(text, getDatabase(), getLexicalMode()), 0);
+        PreparationSink sink = new PreparationSink(statement, new CompletableFuture<>());
+        startStatement(started -> statement.createInvocation(null, started), statement, sink);
+        return sink.result();
     }
 
-    private List<ResultColumn> planColumns(CachedStatement statement) {
-        if (!(statement.getParsed().statement() instanceof Statement.DataStatement syntax)) {
-            return List.of();
-        }
-        if (!(syntax instanceof Statement.Select select && select.from() == null)) {
-            getReadEpoch();
-        }
-        Invocation invocation =
-                new Invocation(statement, new Object[statement.getParsed().parameterCount()], List.of());
-        Plan plan = new Execution(this, new ExecutionControl(), invocation, null).getPlan(syntax);
-        return plan instanceof QueryPlan query ? query.columns() : List.of();
+    @Override
+    public PreparedStatement restoreStatement(PreparedStatement.Source source, int parameterCount) {
+        return new SessionStatement(services.resolver, source, parameterCount);
+    }
+
+    @Override
+    public LexicalMode getLexicalMode() {
+        return state.getSettings().getLexicalMode();
     }
 
     /** Returns the epoch in which a read must be confirmed, or {@code NO_EPOCH} on a replica that may serve it. */

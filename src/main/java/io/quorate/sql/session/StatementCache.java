@@ -9,6 +9,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.sql.parse.StatementText;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The parsed statements of all sessions by normalized text. Thread-safe. */
 final class StatementCache {
@@ -29,14 +30,27 @@ final class StatementCache {
         this.maxRetainedBytes = maxRetainedBytes;
     }
 
-    CachedStatement getStatement(StatementText text) {
-        CachedStatement statement = statements.getIfPresent(text);
-        if (statement == null) {
-            // Parsing outside the cache's lock keeps a long statement from blocking other event loops.
-            statement = new CachedStatement(text);
-            statements.put(text, statement);
+    @Nullable
+    CachedStatement findStatement(StatementText text) {
+        return statements.getIfPresent(text);
+    }
+
+    void addStatement(CachedStatement statement) {
+        statements.put(statement.getText(), statement);
+    }
+
+    /** Keeps {@code variant} in {@code statement}, unless the prepared statements have no room for it. */
+    synchronized void addPlan(CachedStatement statement, CachedStatement.Variant variant) {
+        Retention retention = retentions.get(statement.getText());
+        boolean retained = retention != null && retention.statement().equals(statement);
+        if (retained && retainedBytes + variant.bytes() > maxRetainedBytes) {
+            return;
         }
-        return statement;
+        int previousBytes = statement.estimateBytes();
+        statement.addVariant(variant);
+        retainedBytes += retained ? statement.estimateBytes() - previousBytes : 0;
+        // The cache weighs an entry only when it is written.
+        statements.asMap().replace(statement.getText(), statement, statement);
     }
 
     /**

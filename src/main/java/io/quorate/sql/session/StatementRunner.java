@@ -9,6 +9,7 @@ import io.quorate.sql.CommitTag;
 import io.quorate.sql.ResultSink;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.sql.runtime.StatementMemory;
 import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.store.StoreException;
@@ -30,11 +31,17 @@ final class StatementRunner {
     private static final int MAX_RETRY_COUNT = 16;
 
     final ResultBuffer results;
+    final ExecutionControl control = new ExecutionControl();
+    final StatementMemory memory;
     private final SqlSession session;
-    private final Function<ExecutionControl, Invocation> resolver;
+    private final Function<StatementRunner, Invocation> resolver;
+
+    /** The statement that is only planned, or null if the statement is run. */
+    private final @Nullable SessionStatement preparation;
+
     private final @Nullable CommitTag commitTag;
     private final ResultSink sink;
-    private final ExecutionControl control = new ExecutionControl();
+
     private final Thread eventLoopThread = Thread.currentThread();
     private @Nullable Execution execution;
     private @Nullable CompletableFuture<@Nullable Void> readConfirmation;
@@ -42,14 +49,17 @@ final class StatementRunner {
 
     StatementRunner(
             SqlSession session,
-            Function<ExecutionControl, Invocation> resolver,
+            Function<StatementRunner, Invocation> resolver,
+            @Nullable SessionStatement preparation,
             @Nullable CommitTag commitTag,
             ResultSink sink) {
         this.session = session;
         this.resolver = resolver;
         this.commitTag = commitTag;
         this.sink = sink;
-        this.results = new ResultBuffer(sink, control);
+        this.preparation = preparation;
+        memory = new StatementMemory(session.services.admission, control, session::holdsLocks);
+        results = new ResultBuffer(sink, control, memory);
     }
 
     void kill() {
@@ -77,6 +87,8 @@ final class StatementRunner {
                 }
             } catch (Suspension suspension) {
                 endAttempt(null, false);
+                results.discardRows();
+                memory.releaseWorkingBytes();
                 CompletableFuture<?> condition = suspension.getCondition();
                 if (condition == null) {
                     moveToWorker();
@@ -110,8 +122,18 @@ final class StatementRunner {
         try {
             control.checkCancellation();
             execution = new Execution(
-                    session, control, execution == null ? resolver.apply(control) : execution.invocation, commitTag);
-            outcome = new StatementExecutor(this, execution).executeStatement();
+                    session,
+                    control,
+                    memory,
+                    execution == null ? resolver.apply(this) : execution.invocation,
+                    commitTag);
+            if (execution.getStatement() instanceof Statement.SetVariables) {
+                // SET holds all its values until it has evaluated the last.
+                memory.openScope();
+            }
+            outcome = preparation != null
+                    ? preparation.describeColumns(execution)
+                    : new StatementExecutor(this, execution).executeStatement();
         } catch (Suspension suspension) {
             throw suspension;
         } catch (RuntimeException | StackOverflowError e) {
@@ -134,9 +156,7 @@ final class StatementRunner {
     }
 
     private void endAttempt(@Nullable SqlException error, boolean lastAttempt) {
-        if (execution != null) {
-            execution.releaseMemory();
-        }
+        memory.endAttempt();
         session.transactions.endAttempt(error, lastAttempt);
     }
 
@@ -177,7 +197,10 @@ final class StatementRunner {
             error = convertError(e);
             session.transactions.endAttempt(error, true);
         }
-        recordResult(outcome.update(), error);
+        if (preparation == null) {
+            recordResult(outcome.update(), error);
+        }
+        memory.releaseAll();
         session.finishStatement();
         if (error != null) {
             sink.failStatement(error);

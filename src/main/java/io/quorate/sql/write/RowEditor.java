@@ -10,7 +10,9 @@ import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.expression.ValueAccounting;
 import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.transaction.LockedRow;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
@@ -39,6 +41,7 @@ final class RowEditor {
     private final boolean ignore;
     private final Consumer<SqlException> invalidDataHandler;
     private long rowNumber = 1;
+    private long rowBytes;
 
     RowEditor(TableWrites writes, ExecutionContext context, boolean ignore) {
         this.table = writes.getTable();
@@ -85,10 +88,14 @@ final class RowEditor {
     /** Advances the row number that error messages name. */
     void finishRow() {
         rowNumber++;
+        rowBytes = 0;
     }
 
     @Nullable
     Object coerceValue(@Nullable Object value, int position) {
+        context.recordEvaluations(1);
+        rowBytes += MemoryAccount.getStringLength(value);
+        ValueAccounting.reserveForBuffer(rowBytes, context);
         return Coercion.coerceIgnoringErrors(
                 value, table.getColumn(position), context.getTimeZone(), rowNumber, invalidDataHandler);
     }

@@ -12,6 +12,7 @@ import io.quorate.schema.ErrorCode;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,8 @@ class ClientConnectionTest {
         EmbeddedClient holder = connectAndLogIn();
         holder.sendBytes(request);
         refused.sendBytes(request);
+        assertThat(refused.pollPacket()).isNull();
+        refused.getChannel().advanceTimeBy(61, TimeUnit.SECONDS);
         assertClosedWith(refused, refused.pollPacket(), ErrorCode.OUT_OF_RESOURCES);
 
         // Both finishing a command and closing its connection release its memory.
@@ -113,6 +116,33 @@ class ClientConnectionTest {
         holder.getChannel().finish();
         connectAndLogIn().sendBytes(request);
         assertThat(commands).hasSize(3);
+    }
+
+    @Test
+    void admitsWaitingRequestOnceMemoryIsReleased() {
+        byte[] request = TestPackets.encodePacket(new byte[MEMORY_LIMIT_BYTES]);
+        EmbeddedClient waiter = connectAndLogIn();
+        connectAndLogIn().sendBytes(request);
+        waiter.sendBytes(Arrays.copyOf(request, 10));
+        waiter.sendBytes(Arrays.copyOfRange(request, 10, request.length));
+        assertThat(commands).hasSize(1);
+        assertThat(waiter.getChannel().config().isAutoRead()).isFalse();
+
+        lastConnection.finishCommand(new byte[0]);
+
+        assertThat(waiter.pollPacket()).isNull();
+        assertThat(commands).hasSize(2);
+        assertThat(waiter.getChannel().config().isAutoRead()).isTrue();
+    }
+
+    @Test
+    void closesConnectionThatStopsSendingAdmittedRequest() {
+        EmbeddedClient client = connectAndLogIn();
+        client.sendBytes(Arrays.copyOf(TestPackets.encodePacket(new byte[MEMORY_LIMIT_BYTES]), 10));
+        client.getChannel().advanceTimeBy(61, TimeUnit.SECONDS);
+        client.getChannel().runPendingTasks();
+
+        assertThat(client.getChannel().isOpen()).isFalse();
     }
 
     @Test

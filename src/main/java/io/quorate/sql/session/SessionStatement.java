@@ -1,0 +1,78 @@
+package io.quorate.sql.session;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.PreparedStatement;
+import io.quorate.sql.ResultColumn;
+import io.quorate.sql.SqlLimits;
+import io.quorate.sql.plan.QueryPlan;
+import io.quorate.sql.syntax.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A prepared statement, which is parsed by the statement that first needs it. One thread at a time uses it. */
+final class SessionStatement implements PreparedStatement {
+    private final StatementResolver resolver;
+    private final Source source;
+    private @Nullable CachedStatement statement;
+    private List<ResultColumn> columns = List.of();
+    private int parameterCount;
+
+    SessionStatement(StatementResolver resolver, Source source, int parameterCount) {
+        this.resolver = resolver;
+        this.source = source;
+        this.parameterCount = parameterCount;
+    }
+
+    /** Returns an execution with {@code parameters}, or with NULL for each if that is null. */
+    Invocation createInvocation(@Nullable Object @Nullable [] parameters, StatementRunner runner) {
+        if (statement == null) {
+            CachedStatement parsed = resolver.resolvePrepared(source, runner);
+            parameterCount = parsed.getParsed().parameterCount();
+            if (parameterCount > SqlLimits.MAX_PARAMETER_COUNT) {
+                throw new SqlException(
+                        ErrorCode.TOO_MANY_PLACEHOLDERS,
+                        "Prepared statement contains " + parameterCount + " placeholders, and the limit is "
+                                + SqlLimits.MAX_PARAMETER_COUNT);
+            }
+            statement = resolver.cache().retainStatement(parsed);
+        }
+        return new Invocation(
+                statement, parameters == null ? new Object[parameterCount] : parameters, List.of(), source);
+    }
+
+    /** Plans the statement without running it, to check it and to find its result columns. */
+    Outcome describeColumns(Execution execution) {
+        if (execution.getStatement() instanceof Statement.DataStatement syntax) {
+            if (!(syntax instanceof Statement.Select select && select.from() == null)) {
+                execution.session.getReadEpoch();
+            }
+            if (execution.getPlan(syntax) instanceof QueryPlan query) {
+                columns = query.columns();
+            }
+        }
+        return Outcome.OK;
+    }
+
+    @Override
+    public Source getSource() {
+        return source;
+    }
+
+    @Override
+    public int getParameterCount() {
+        return parameterCount;
+    }
+
+    @Override
+    public List<ResultColumn> getColumns() {
+        return columns;
+    }
+
+    @Override
+    public void close() {
+        if (statement != null) {
+            resolver.cache().releaseStatement(statement);
+        }
+    }
+}
