@@ -8,6 +8,7 @@ Seeds refer to the simulator as it was when the bug was found.
 | The primary stopped counting a replica that was behind its record, but never told it. | The replica was not readmitted in that epoch. | Simulator, 15 of the first 3,000 seeds | The primary sends `MarkStale`. |
 | A membership change counted a replica that had not yet replied as verified. | A removal just after a promotion could leave no majority. | Reading the code for seed 288697 | Such a replica does not count for a change. |
 | `quorate failover` succeeded at once if the node still believed in a primary. | Within a second of a silent loss of the majority, it reported a dead primary as reachable. | Scenario test `promotesNoLogThatLacksAWriteThatOneReporterForgot` | The node answers only after that primary has outlived the step-down timeout. |
+| That fix waited for the primary to time out, and only then for the other voters. | The refusal took two timeouts, and the bound of the test was raised from 600 ms to 1,000 ms to match. | Review of the test change | A failover request probes the voters at once, so both timeouts run together. The bound is 600 ms again. |
 | Pending commits that a snapshot had skipped never matched an applied entry. | Their clients would wait forever. | Review of `node.replica` | They complete with an unknown outcome. |
 | A failed build was final until the process restarted. | The ready nodes lost their disks one after another before applying a committed cut-over, and the other builds had failed. No node could apply it or supply a snapshot, so the group had no primary. | Simulator, seed 677257 | A committed cut-over repeats the build. `repeatsFailedBuildOnceCutOverIsCommitted` |
 | A node reported its readmission before that was fsynced. | It was given a vote, crashed and restarted stale, which left no majority. | Simulator, seed 885933 | It reports the earlier trust until the fsync. `reportsNewMemberAsVerifiedOnlyOnceThatIsDurable` |

@@ -100,4 +100,4 @@ lag by that creation time during a burst of DDL.
 
 `RocksDB.flush` is atomic only for the column families passed to it, so it could miss one that a
 build creates at the same moment. `Store.flush` therefore calls `getLiveFiles(true)`, which flushes
-all of them.
+all of them. That was wrong too ([flush-atomicity.md](flush-atomicity.md)).

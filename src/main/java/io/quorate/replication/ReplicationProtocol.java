@@ -44,6 +44,9 @@ public interface ReplicationProtocol {
     /** Reports the applied index, after a batch of entries or the durable installation of a snapshot. */
     void onApplied(long appliedIndex);
 
+    /** Reports a count that rises while apply advances within one large entry, so that this is no stall. */
+    void onApplyProgress(long partCount);
+
     void setReadiness(Readiness readiness);
 
     /** While {@code expected}, a primary asks the replicas to tolerate its silence for longer. */

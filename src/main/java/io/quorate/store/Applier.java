@@ -15,6 +15,7 @@ import io.quorate.store.payload.SessionResult;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -25,9 +26,14 @@ import org.jspecify.annotations.Nullable;
  * and then makes them visible with one {@link #writeBatch}.
  */
 public final class Applier {
+    /** Bounds the memory of a batch, and the time between two increments of {@link #getPartCount}. */
+    private static final int MAX_PART_BYTES = 4 << 20;
+
     private final Store store;
+    private final AtomicLong partCount = new AtomicLong();
     private final Batch batch = new Batch();
     private final Map<PayloadKind, EntryHandler> handlers = new EnumMap<>(PayloadKind.class);
+    private @Nullable SpilledBatch spilledBatch;
     private LongConsumer tableGuard = _ -> {};
     // Includes the entries in the unwritten batch.
     private long appliedIndex;
@@ -121,8 +127,22 @@ public final class Applier {
 
     private ApplyResult applyWrite(long index, ByteReader body) {
         SessionResult sessionResult = SessionResult.readOptional(body);
-        getTables().writeRows(body, batch);
+        getTables().writeRows(body, batch, this::spillLargeBatch);
         return recordSuccess(index, sessionResult);
+    }
+
+    private void spillLargeBatch() {
+        if (batch.getSizeBytes() >= MAX_PART_BYTES) {
+            if (spilledBatch == null) {
+                spilledBatch = new SpilledBatch(store.getGeneration().database(), partCount::incrementAndGet);
+            }
+            spilledBatch.appendPart(batch);
+        }
+    }
+
+    /** Returns a count that rises while a large entry is applied, before the applied index does. Thread-safe. */
+    public long getPartCount() {
+        return partCount.get();
     }
 
     private ApplyResult applyCatalogEntry(long index, CatalogEntry entry) {
@@ -186,7 +206,10 @@ public final class Applier {
         if (appliedIndex != store.getAppliedIndex()) {
             batch.putMetadata(Database.APPLIED_INDEX_KEY, appliedIndex);
         }
-        if (batch.getSizeBytes() > 0) {
+        if (spilledBatch != null) {
+            store.getMaintenance().scheduleDeletion(spilledBatch.writeParts(batch));
+            spilledBatch = null;
+        } else if (batch.getSizeBytes() > 0) {
             store.getGeneration().database().write(batch);
         }
         store.publishVersion(getTables().createVersion(appliedIndex));

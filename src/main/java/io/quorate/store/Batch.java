@@ -1,6 +1,5 @@
 package io.quorate.store;
 
-import io.quorate.schema.ByteWriter;
 import io.quorate.store.cache.RowKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,9 +67,7 @@ public final class Batch {
     }
 
     void putMetadata(String key, long value) {
-        ByteWriter writer = new ByteWriter(Long.BYTES);
-        writer.writeLong(value);
-        putMetadata(key, writer.toByteArray());
+        putMetadata(key, Database.encodeNumber(value));
     }
 
     public void deleteMetadata(String key) {

@@ -26,6 +26,12 @@ final class BatchRecords {
         clearRecords();
     }
 
+    /** Restores the result of {@link #drainBytes}. */
+    BatchRecords(byte[] serialized) {
+        records.writeBytes(serialized);
+        recordCount = Integer.reverseBytes(new ByteReader(serialized, COUNT_OFFSET, Integer.BYTES).readInt());
+    }
+
     /** Returns the writer to which the caller must append the value with its size. */
     ByteWriter startPut(int columnFamilyId, byte[] key, int keyOffset, int keyLength) {
         startRecord(PUT_TAG, columnFamilyId, key, keyOffset, keyLength);

@@ -2,25 +2,21 @@ package io.quorate.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Writes batches to the memtables, large ones with several threads (journal/parallel-apply.md). One thread at a time
@@ -32,10 +28,6 @@ import org.slf4j.LoggerFactory;
 final class BatchWriter {
     static final String REDO_KEY = "redo-batch";
     static final int WRITER_COUNT = 3;
-
-    private static final Logger LOG = LoggerFactory.getLogger(BatchWriter.class);
-    private static final Duration SPACE_POLL_INTERVAL = Duration.ofMillis(100);
-    private static final Duration SPACE_TIMEOUT = Duration.ofMinutes(1);
 
     /** Several milliseconds of work, so that only a backlog pays for waking other threads. */
     private static final int MIN_PARALLEL_RECORD_COUNT = 1024;
@@ -53,6 +45,7 @@ final class BatchWriter {
             Thread.ofPlatform().name("apply-writer").daemon().factory());
 
     private final RocksDB rocksDb;
+    private final String directory;
     private final WriteOptions options;
     private final BatchRecords ownPartition = new BatchRecords();
     private final List<BatchRecords> writerPartitions =
@@ -66,10 +59,11 @@ final class BatchWriter {
 
     BatchWriter(RocksDB rocksDb, WriteOptions options) {
         this.rocksDb = rocksDb;
+        this.directory = rocksDb.getName();
         this.options = options;
     }
 
-    /** Writes the value of the redo record that a database has when it is opened. Must precede other reads. */
+    /** Writes a batch of which a database may have only some changes when it is opened. Must precede other reads. */
     void completeInterruptedBatch(byte[] serialized) {
         // A drop is durable at once, so the batch can name keyspaces that no longer exist.
         try (WriteBatch batch = new WriteBatch(serialized);
@@ -77,17 +71,26 @@ final class BatchWriter {
             batch.delete(REDO_KEY.getBytes(UTF_8));
             rocksDb.write(redoOptions, batch);
         } catch (RocksDBException e) {
-            throw createFailure(e);
+            throw new StoreException("cannot repeat a batch in " + directory, e);
         }
     }
 
     /** Runs {@code action} while every batch is one write, so that what it flushes needs no redo. Thread-safe. */
     <T> T callWithAtomicWrites(Supplier<T> action) {
-        atomicityLock.readLock().lock();
+        return callWithLock(atomicityLock.readLock(), action);
+    }
+
+    /** Runs {@code action}, which writes one batch in several calls, outside every {@link #callWithAtomicWrites}. */
+    <T> T callWithPartialWrites(Supplier<T> action) {
+        return callWithLock(atomicityLock.writeLock(), action);
+    }
+
+    private static <T> T callWithLock(Lock lock, Supplier<T> action) {
+        lock.lock();
         try {
             return action.get();
         } finally {
-            atomicityLock.readLock().unlock();
+            lock.unlock();
         }
     }
 
@@ -134,40 +137,7 @@ final class BatchWriter {
 
     private void writeAtomically(BatchRecords records) {
         try (WriteBatch batch = new WriteBatch(records.drainBytes())) {
-            writeWhenSpaceAllows(batch);
-        } catch (RocksDBException e) {
-            throw createFailure(e);
+            DiskSpaceRetry.writeWhenSpaceAllows(directory, () -> rocksDb.write(options, batch));
         }
-    }
-
-    private StoreException createFailure(RocksDBException cause) {
-        return new StoreException("cannot write to the store in " + rocksDb.getName(), cause);
-    }
-
-    /** After a flush runs out of space, RocksDB rejects whole batches until it has found space and flushed again. */
-    private void writeWhenSpaceAllows(WriteBatch writeBatch) throws RocksDBException {
-        for (Duration waited = Duration.ZERO; ; waited = waited.plus(SPACE_POLL_INTERVAL)) {
-            try {
-                rocksDb.write(options, writeBatch);
-                return;
-            } catch (RocksDBException e) {
-                if (e.getStatus() == null
-                        || e.getStatus().getSubCode() != Status.SubCode.NoSpace
-                        || waited.compareTo(SPACE_TIMEOUT) >= 0) {
-                    throw e;
-                }
-                if (waited.isZero()) {
-                    LOG.warn("apply waits up to {} s for disk space: {}", SPACE_TIMEOUT.toSeconds(), e.getMessage());
-                }
-                sleepUninterruptibly(SPACE_POLL_INTERVAL);
-            }
-        }
-    }
-
-    /** Parking is not enough, because every queued batch unparks the apply thread. */
-    private static void sleepUninterruptibly(Duration duration) {
-        new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, duration.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
     }
 }

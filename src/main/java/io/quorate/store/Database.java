@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.quorate.platform.Directories;
 import io.quorate.platform.DiskReadMonitor;
 import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
 import io.quorate.store.cache.RowCache;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
@@ -43,6 +45,7 @@ final class Database extends ReferenceCounted {
     private final RocksOptions options;
     private final RocksDB rocksDb;
     private final BatchWriter writer;
+    private final Flusher flusher = new Flusher(this);
     private final RowCache rowCache;
     private final DiskReadDetector diskReadDetector = new DiskReadDetector(new DiskReadMonitor()::pollDiskReads);
     // Read without a lock. Changed under the monitor, which is held during manifest writes.
@@ -83,8 +86,7 @@ final class Database extends ReferenceCounted {
     private static List<KeyspaceName> listKeyspaceNames(Path directory) throws RocksDBException {
         if (!Files.exists(directory.resolve("CURRENT"))) {
             if (requireNonNull(directory.toFile().list((_, name) -> name.endsWith(".sst"))).length > 0) {
-                String problem = "there are table files, but no file CURRENT";
-                throw new RocksDBException(problem, new Status(Status.Code.Corruption, Status.SubCode.None, problem));
+                throw StoreException.createCorruption("there are table files, but no file CURRENT");
             }
             return List.of();
         }
@@ -104,6 +106,10 @@ final class Database extends ReferenceCounted {
         for (int i = 0; i < names.size(); i++) {
             keyspaces.put(names.get(i), new Keyspace(this, names.get(i), handles.get(i)));
         }
+    }
+
+    Path getDirectory() {
+        return directory;
     }
 
     BatchWriter getWriter() {
@@ -131,7 +137,6 @@ final class Database extends ReferenceCounted {
     }
 
     RocksOptions getOptions() {
-
         return options;
     }
 
@@ -187,22 +192,43 @@ final class Database extends ReferenceCounted {
 
     void write(Batch batch) {
         writer.writeRecords(batch.getRecords());
-        long sequence = rocksDb.getLatestSequenceNumber();
+        cacheRowWrites(batch, rocksDb.getLatestSequenceNumber());
+    }
+
+    void cacheRowWrites(Batch batch, long sequence) {
         for (Batch.RowWrite write : batch.drainRowWrites()) {
             rowCache.recordWrite(write.key(), write.row(), sequence);
         }
     }
 
-    /**
-     * Makes every batch that was written before this call durable. {@code RocksDB.flush} is atomic only for the column
-     * families passed to it, and would miss one that is created and written concurrently; {@code getLiveFiles} selects
-     * all of them while writes are excluded.
-     */
+    /** Makes every batch that was written before this call durable. */
     void flush() {
-        try {
-            rocksDb.getLiveFiles(true);
+        flushThrough(rocksDb.getLatestSequenceNumber());
+    }
+
+    void flushThrough(long sequence) {
+        flusher.flushThrough(sequence);
+    }
+
+    /**
+     * Seals the memtables of all keyspaces at one sequence number and queues their flush, unless writes are stopped. The
+     * monitor keeps the list of keyspaces complete, and is not held while table files are written.
+     */
+    synchronized boolean tryStartFlush() throws RocksDBException {
+        if (closed) {
+            throw new StoreException("cannot flush " + this + ": it is closed");
+        }
+        List<ColumnFamilyHandle> handles = new ArrayList<>(List.of(rocksDb.getDefaultColumnFamily()));
+        keyspaces.values().forEach(keyspace -> handles.add(keyspace.getHandle()));
+        try (FlushOptions flushOptions =
+                new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+            rocksDb.flush(flushOptions, handles);
+            return true;
         } catch (RocksDBException e) {
-            throw new StoreException("cannot flush " + this, e);
+            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.TryAgain) {
+                return false;
+            }
+            throw e;
         }
     }
 
@@ -228,16 +254,27 @@ final class Database extends ReferenceCounted {
         return decodeNumber(readMetadata(key));
     }
 
+    static byte[] encodeNumber(long value) {
+        ByteWriter writer = new ByteWriter(Long.BYTES);
+        writer.writeLong(value);
+        return writer.toByteArray();
+    }
+
     static long decodeNumber(byte @Nullable [] value) {
         return value == null ? 0 : new ByteReader(value).readLong();
     }
 
     /** Returns the applied index that a restart would recover. */
     long readFlushedIndex() {
+        return readFlushedNumber(APPLIED_INDEX_KEY);
+    }
+
+    /** Like {@link #readNumber}, but ignores the memtables. */
+    long readFlushedNumber(String key) {
         try (ReadOptions readOptions = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER)) {
-            return decodeNumber(rocksDb.get(readOptions, APPLIED_INDEX_KEY.getBytes(UTF_8)));
+            return decodeNumber(rocksDb.get(readOptions, key.getBytes(UTF_8)));
         } catch (RocksDBException e) {
-            throw new StoreException("cannot read the flushed index of " + this, e);
+            throw new StoreException("cannot read the flushed metadata record " + key + " of " + this, e);
         }
     }
 

@@ -23,6 +23,7 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
             checkFormatVersion(database);
             Optional.ofNullable(database.readMetadata(BatchWriter.REDO_KEY))
                     .ifPresent(database.getWriter()::completeInterruptedBatch);
+            SpilledBatch.recoverDatabase(database);
             SessionResults sessions = new SessionResults(database);
             return new Generation(database, new Tables(database), sessions);
         } catch (RuntimeException e) {

@@ -20,6 +20,8 @@ final class KeyspaceMaintenance implements AutoCloseable {
     private static final int SPARE_KEYSPACE_COUNT = 8;
     // Keeps the file operations away from the writes that were held during the DDL entry.
     private static final Duration DELAY = Duration.ofMillis(250);
+    // Lets a series of large batches share one flush.
+    private static final Duration REDO_FILE_DELAY = Duration.ofSeconds(3);
 
     private record PendingDrop(Database database, List<Keyspace> keyspaces, long dueNanos) {}
 
@@ -41,6 +43,10 @@ final class KeyspaceMaintenance implements AutoCloseable {
     void scheduleDrop(Database database, List<Keyspace> keyspaces) {
         pendingDrops.add(new PendingDrop(database, keyspaces, System.nanoTime() + DELAY.toNanos()));
         var _ = executor.schedule(this::dropDueKeyspaces, DELAY.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    void scheduleDeletion(SpilledBatch.WrittenFile file) {
+        scheduleTask(file.database(), REDO_FILE_DELAY, file::flushAndDelete);
     }
 
     /** The cost of a drop grows with the number of keyspaces, so a backlog would never shrink one drop at a time. */

@@ -3,6 +3,7 @@ package io.quorate.store;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.SessionResult;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -10,8 +11,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.RocksDBException;
 
 /**
  * The applied state of one node. All methods are thread-safe; changes go through the {@link Applier}.
@@ -24,6 +23,7 @@ public final class Store implements AutoCloseable {
     private final StoreOptions options;
     private final Cache cache;
     private final KeyspaceMaintenance maintenance = new KeyspaceMaintenance();
+    private final TableFileStall tableFileStall = new TableFileStall();
     private final Applier applier;
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile Generation generation;
@@ -132,7 +132,7 @@ public final class Store implements AutoCloseable {
 
     /** Makes every written batch durable, and returns the flushed index. Blocks the caller, but not apply. */
     public long flush() {
-        return callDatabase(database -> {
+        return callCurrentDatabase(database -> {
             database.flush();
             return database.readFlushedIndex();
         });
@@ -147,14 +147,7 @@ public final class Store implements AutoCloseable {
      * Flushes, and hard-links the files into {@code target}, which must not exist. Blocks the caller, but not apply.
      */
     public StoreCheckpoint createCheckpoint(Path target) {
-        return callDatabase(database -> database.getWriter().callWithAtomicWrites(() -> {
-            try (Checkpoint checkpoint = Checkpoint.create(database.getRocksDb())) {
-                checkpoint.createCheckpoint(target.toString());
-                return new StoreCheckpoint(target);
-            } catch (RocksDBException e) {
-                throw new StoreException("cannot create a checkpoint in " + target, e);
-            }
-        }));
+        return callCurrentDatabase(database -> CheckpointWriter.createCheckpoint(database, target));
     }
 
     /** Checks and prepares {@code source}, a durable copy of a checkpoint on the store's file system. Blocks. */
@@ -179,6 +172,18 @@ public final class Store implements AutoCloseable {
             snapshot.close();
         }
         return new PreparedSnapshot(source, appliedIndex);
+    }
+
+    /**
+     * A fault for tests: stops flushes and compactions for {@code duration}, or for most of it if {@code isIntermittent}.
+     * It replaces the previous fault, and returns at once.
+     */
+    public void stallTableFiles(Duration duration, boolean isIntermittent) {
+        tableFileStall.startStall(generation.database(), duration, isIntermittent);
+    }
+
+    KeyspaceMaintenance getMaintenance() {
+        return maintenance;
     }
 
     Generation getGeneration() {
@@ -218,6 +223,20 @@ public final class Store implements AutoCloseable {
         throw new StoreException("the store is closed");
     }
 
+    /** Like {@link #callDatabase}, and repeats an {@code operation} that fails because a snapshot was installed. */
+    private <T> T callCurrentDatabase(Function<Database, T> operation) {
+        while (true) {
+            Database database = version.database;
+            try {
+                return callDatabase(operation);
+            } catch (StoreException e) {
+                if (version.database.equals(database)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     /** Keeps the database open during {@code operation}, without pinning a RocksDB snapshot. */
     private <T> T callDatabase(Function<Database, T> operation) {
         StoreVersion current = retainVersion();
@@ -237,6 +256,7 @@ public final class Store implements AutoCloseable {
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
+            tableFileStall.close();
             maintenance.close();
             version.release();
             generation.close();

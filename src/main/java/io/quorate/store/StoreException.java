@@ -15,6 +15,11 @@ public final class StoreException extends RuntimeException {
         super(message + ": " + cause.getMessage(), cause);
     }
 
+    /** Returns a cause for which {@link #isDamage} holds. */
+    static RocksDBException createCorruption(String problem) {
+        return new RocksDBException(problem, new Status(Status.Code.Corruption, Status.SubCode.None, problem));
+    }
+
     /** Returns whether files are corrupt or missing, as opposed to inaccessible or of a newer format. */
     public boolean isDamage() {
         return getCause() instanceof RocksDBException cause

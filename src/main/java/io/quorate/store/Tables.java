@@ -72,8 +72,8 @@ final class Tables {
         }
     }
 
-    /** Applies all row changes of a write entry, or throws {@code SqlException} and applies none. */
-    void writeRows(ByteReader body, Batch batch) {
+    /** Applies all row changes of a write entry, or throws {@code SqlException} and applies none. Calls {@code afterChange} after each. */
+    void writeRows(ByteReader body, Batch batch, Runnable afterChange) {
         List<TableHeader> headers = body.readList(() -> TableHeader.read(body));
         headers.forEach(this::checkLayoutVersion);
         headers.forEach(header -> counters.raiseCounter(header.tableId(), header.nextAutoIncrement()));
@@ -81,6 +81,7 @@ final class Tables {
             long tableId = headers.get(body.readVarInt()).tableId();
             writers.computeIfAbsent(tableId, this::createWriter)
                     .writeChange(RowChange.read(body), hooks.get(tableId), batch);
+            afterChange.run();
         }
     }
 

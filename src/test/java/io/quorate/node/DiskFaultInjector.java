@@ -16,6 +16,7 @@ final class DiskFaultInjector {
     enum Fault {
         FAILED_FSYNC,
         STALLED_FSYNC,
+        SLOW_REDO_FILE,
         FULL_DISK
     }
 

@@ -12,7 +12,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static bool is_fault_active(const char *name, int descriptor) {
+static bool is_fault_active_for(const char *name, const char *path_part, int descriptor) {
     char path[PATH_MAX];
     char target[PATH_MAX] = "";
     snprintf(path, sizeof path, "%s/%s", getenv("QUORATE_FAULT_DIRECTORY"), name);
@@ -21,7 +21,12 @@ static bool is_fault_active(const char *name, int descriptor) {
     }
     const char *prefix = getenv("QUORATE_FAULT_PREFIX");
     snprintf(path, sizeof path, "/proc/self/fd/%d", descriptor);
-    return readlink(path, target, sizeof target - 1) > 0 && strncmp(target, prefix, strlen(prefix)) == 0;
+    return readlink(path, target, sizeof target - 1) > 0 && strncmp(target, prefix, strlen(prefix)) == 0 &&
+           strstr(target, path_part) != NULL;
+}
+
+static bool is_fault_active(const char *name, int descriptor) {
+    return is_fault_active_for(name, "", descriptor);
 }
 
 static int return_error(int error) {
@@ -32,6 +37,9 @@ static int return_error(int error) {
 int fdatasync(int descriptor) {
     while (is_fault_active("STALLED_FSYNC", descriptor)) {
         usleep(10000);
+    }
+    if (is_fault_active_for("SLOW_REDO_FILE", "/redo-", descriptor)) {
+        usleep(400000);
     }
     return is_fault_active("FAILED_FSYNC", descriptor) ? return_error(EIO) : syscall(SYS_fdatasync, descriptor);
 }

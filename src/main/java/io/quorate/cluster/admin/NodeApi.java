@@ -31,6 +31,9 @@ public final class NodeApi {
     public static final Endpoint<DelayApplyRequest, Empty> DELAY_APPLY =
             Endpoint.ofCommand("fault/delay-apply", DelayApplyRequest.class, Empty.class);
 
+    public static final Endpoint<StallTableFilesRequest, Empty> STALL_TABLE_FILES =
+            Endpoint.ofCommand("fault/stall-table-files", StallTableFilesRequest.class, Empty.class);
+
     public static final Endpoint<BlockPeersRequest, Empty> BLOCK_PEERS =
             Endpoint.ofCommand("fault/block-peers", BlockPeersRequest.class, Empty.class);
 
@@ -70,6 +73,10 @@ public final class NodeApi {
             Endpoint.ofCommand("fault/limit-retention", LimitRetentionRequest.class, Empty.class);
 
     public record LimitRetentionRequest(long bytes) {}
+
+    /** Stops flushes and compactions, or slows them if {@code intermittent}. A duration of 0 clears the fault. */
+    public record StallTableFilesRequest(long durationMillis, boolean intermittent) {}
+
     /** A {@code delayMillis} of 0 clears the delay. */
     public record DelayApplyRequest(long delayMillis) {}
 }

@@ -65,6 +65,10 @@ public final class AdminService {
         routes.addAction(
                 NodeApi.DELAY_APPLY,
                 request -> requireFaultInjection(node).setApplyDelay(Duration.ofMillis(request.delayMillis())));
+        routes.addAction(NodeApi.STALL_TABLE_FILES, request -> {
+            requireFaultInjection(node);
+            node.store().stallTableFiles(Duration.ofMillis(request.durationMillis()), request.intermittent());
+        });
         routes.addAction(
                 NodeApi.BLOCK_PEERS,
                 request -> requireFaultInjection(node)

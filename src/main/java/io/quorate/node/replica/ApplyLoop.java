@@ -102,6 +102,10 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         return store.getAppliedIndex();
     }
 
+    long getPartCount() {
+        return applier.getPartCount();
+    }
+
     @Nullable
     CommittedBatch peekOldestBatch() {
         return batches.peek();

@@ -143,6 +143,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private int pollProtocol() {
         long appliedIndex = applyLoop.getAppliedIndex();
         protocol.onApplied(appliedIndex);
+        protocol.onApplyProgress(applyLoop.getPartCount());
         log.setAppliedIndex(appliedIndex);
         protocol.setReadiness(findReadiness());
         protocol.setLongPauseExpected(isMemoryUsageHigh.getAsBoolean()

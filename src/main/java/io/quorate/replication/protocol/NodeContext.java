@@ -33,6 +33,7 @@ final class NodeContext {
     long nowMillis;
 
     long appliedIndex;
+    long appliedPartCount;
     Readiness hostReadiness = Readiness.READY;
     boolean longPauseExpected;
 

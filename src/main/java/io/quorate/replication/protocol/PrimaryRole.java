@@ -26,6 +26,7 @@ final class PrimaryRole implements RoleHandler {
     private final StallTimer commitTimer;
     private final StallTimer applyTimer;
     private final long startIndex;
+    private long appliedPartCount;
     private Role role = Role.STARTING;
     private String cause;
     private @Nullable Switchover switchover;
@@ -144,6 +145,10 @@ final class PrimaryRole implements RoleHandler {
         long targetIndex = log.getCommitIndex() < log.getLastIndex() ? log.getLastIndex() : 0;
         if (commitTimer.measureStallMillis(durableIndex, targetIndex, node.nowMillis) > timeoutMillis) {
             return "%s committed nothing for %d ms".formatted(node.id, timeoutMillis);
+        }
+        if (appliedPartCount != node.appliedPartCount) {
+            appliedPartCount = node.appliedPartCount;
+            applyTimer.recordProgress(node.nowMillis);
         }
         if (applyTimer.measureStallMillis(node.appliedIndex, log.getCommitIndex(), node.nowMillis) > timeoutMillis) {
             return "%s applied nothing for %d ms".formatted(node.id, timeoutMillis);

@@ -28,7 +28,10 @@ final class Prober {
     private final @Nullable NodeId lostPrimary;
     private final Map<NodeId, TimedReply> replies = new TreeMap<>();
     private long token;
+    private long firstProbeMillis;
+    /** Later than {@code firstProbeMillis} if the probes began before the primary was lost. */
     private long startMillis;
+
     private long nextProbeMillis;
     private long graceDeadlineMillis = NO_DEADLINE;
 
@@ -41,6 +44,7 @@ final class Prober {
     private void restartAt(long probeMillis) {
         replies.clear();
         token = node.random.nextLong();
+        firstProbeMillis = probeMillis;
         startMillis = probeMillis;
         nextProbeMillis = probeMillis;
     }
@@ -60,15 +64,25 @@ final class Prober {
         }
     }
 
+    /** Continues with the replies that {@link #sendDueProbes} has collected while the node followed the primary. */
+    void onPrimaryLost() {
+        startMillis = node.nowMillis;
+        nextProbeMillis = node.nowMillis;
+    }
+
+    void sendDueProbes() {
+        if (node.nowMillis >= nextProbeMillis) {
+            node.sendToOtherVoters(new Probe(token));
+            nextProbeMillis = node.nowMillis + node.settings.heartbeatIntervalMillis();
+        }
+    }
+
     @Nullable
     Nomination poll() {
         if (node.nowMillis < startMillis) {
             return null;
         }
-        if (node.nowMillis >= nextProbeMillis) {
-            node.sendToOtherVoters(new Probe(token));
-            nextProbeMillis = node.nowMillis + node.settings.heartbeatIntervalMillis();
-        }
+        sendDueProbes();
         replies.values()
                 .removeIf(timed -> node.nowMillis - timed.receiveMillis() > node.settings.primaryTimeoutMillis());
         ReportSet lost = collectSetWithoutPrimary();
@@ -133,12 +147,16 @@ final class Prober {
             return "node %s is empty: it waits for the group's primary, or for 'quorate group create'"
                     .formatted(node.id);
         }
-        if (!areRepliesOverdue() || graceDeadlineMillis != NO_DEADLINE) {
+        if (node.nowMillis - firstProbeMillis < node.settings.primaryTimeoutMillis()
+                || graceDeadlineMillis != NO_DEADLINE) {
             return null;
         }
         ReportSet reachable = collectReachableSet();
         if (!reachable.isSufficient()) {
             return describeInsufficientSet(reachable) + describeStaleNodes(reachable);
+        }
+        if (!areRepliesOverdue()) {
+            return null;
         }
         return collectSetWithoutPrimary().isSufficient()
                 ? "no reachable node can be primary: each has a full or stalled disk, or awaits a snapshot"

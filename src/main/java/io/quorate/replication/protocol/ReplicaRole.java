@@ -26,6 +26,10 @@ final class ReplicaRole implements RoleHandler {
     /** Present exactly while the node has lost the primary. */
     private @Nullable Prober prober;
 
+    /** Collects replies after a failover request, and nominates only once it has become {@link #prober}. */
+    private @Nullable Prober earlyProber;
+
+    private long earlyProbeDeadlineMillis;
     /** Affects reads only: the removal may be uncommitted, so the node still probes and votes. */
     private boolean removed;
 
@@ -62,6 +66,7 @@ final class ReplicaRole implements RoleHandler {
             case Probe _
             when current && sender.equals(expectedPrimary) -> handlePrimaryLoss(sender + " stepped down or restarted");
             case ProbeReply reply when prober != null -> prober.onReply(sender, envelope.epoch(), reply);
+            case ProbeReply reply when earlyProber != null -> earlyProber.onReply(sender, envelope.epoch(), reply);
             case Probe _ when prober != null -> prober.onPeerProbing(sender);
             case NotMember _ when prober != null -> removed = true;
             case TailRequest request when promise != null -> promise.onTailRequest(request);
@@ -90,9 +95,19 @@ final class ReplicaRole implements RoleHandler {
         return receiver;
     }
 
+    /** Lets the timeout of the other voters run together with that of the primary, which may already be dead. */
+    void startEarlyProbes() {
+        if (receiver != null && prober == null && earlyProber == null) {
+            earlyProber = new Prober(node, expectedPrimary);
+        }
+        earlyProbeDeadlineMillis = node.nowMillis + node.settings.getMaxPrimaryTimeoutMillis();
+    }
+
     private void handlePrimaryLoss(String reason) {
         if (prober == null) {
-            prober = new Prober(node, expectedPrimary);
+            prober = earlyProber == null ? new Prober(node, expectedPrimary) : earlyProber;
+            prober.onPrimaryLost();
+            earlyProber = null;
             cause = reason;
         }
     }
@@ -121,6 +136,11 @@ final class ReplicaRole implements RoleHandler {
         } else if (prober == null && node.nowMillis >= getDeadlineMillis()) {
             handlePrimaryLoss(
                     "no message from %s for %d ms".formatted(expectedPrimary, node.nowMillis - lastContactMillis));
+        }
+        if (node.nowMillis > earlyProbeDeadlineMillis) {
+            earlyProber = null;
+        } else if (earlyProber != null) {
+            earlyProber.sendDueProbes();
         }
         Nomination nomination = prober == null ? null : prober.poll();
         if (nomination == null) {

@@ -245,6 +245,11 @@ public final class ReplicationEngine implements ReplicationProtocol {
     }
 
     @Override
+    public void onApplyProgress(long partCount) {
+        node.appliedPartCount = partCount;
+    }
+
+    @Override
     public void setReadiness(Readiness readiness) {
         node.hostReadiness = readiness;
     }
@@ -286,6 +291,9 @@ public final class ReplicationEngine implements ReplicationProtocol {
 
     @Override
     public void requestFailover(Consumer<OperationResult> callback) {
+        if (role instanceof ReplicaRole replica) {
+            replica.startEarlyProbes();
+        }
         waiters.waitForFailover(role.getState().primary() != null, callback);
     }
 

@@ -9,6 +9,10 @@ final class StallTimer {
         lastProgressMillis = nowMillis;
     }
 
+    void recordProgress(long nowMillis) {
+        lastProgressMillis = nowMillis;
+    }
+
     long measureStallMillis(long index, long targetIndex, long nowMillis) {
         if (index != lastIndex || index >= targetIndex) {
             lastIndex = index;

@@ -35,6 +35,10 @@ public enum Fault {
     TORN_LOG_TAIL,
     /** One byte is inverted in each of a node's log segments. */
     DAMAGED_LOG,
+    /** Tables are dropped, created and filled while a replica cannot write table files. It is killed soon after. */
+    STALLED_TABLE_FILES,
+    /** As {@link #STALLED_TABLE_FILES}, on any node, whose flushes and compactions are only slow. */
+    SLOW_TABLE_FILES,
     EMPTY_DISK,
     OLD_DISK,
     /** Of the three nodes that hold some writes, two are killed and the third returns with an older disk. */

@@ -86,6 +86,8 @@ final class FaultRound {
             case SUCCESSIVE_UNCOMMITTED_TAILS -> isolateSuccessivePrimaries();
             case TORN_LOG_TAIL -> tearLogTail(anyNode);
             case DAMAGED_LOG -> killAndDamage(List.of(anyNode), node -> injector.damageLog(node, random));
+            case STALLED_TABLE_FILES -> changeTablesDuringStall(replicas.getFirst(), false);
+            case SLOW_TABLE_FILES -> changeTablesDuringStall(anyNode, true);
             case EMPTY_DISK -> killAndDamage(List.of(anyNode), injector::eraseDisk);
             case OLD_DISK -> restoreOldDisk(anyNode);
             case OLD_DISK_IN_MAJORITY -> restoreDiskInMajority(injector::restoreDisk);
@@ -149,6 +151,18 @@ final class FaultRound {
     private void tearLogTail(String nodeId) {
         killedNodes.add(nodeId);
         injector.tearLogTail(nodeId, random, () -> injectAndHold(() -> {}));
+    }
+
+    private void changeTablesDuringStall(String nodeId, boolean isIntermittent) {
+        try (ScratchTables tables = new ScratchTables(workload.getRowWriter().endpoints())) {
+            admin.stallTableFiles(nodeId, Polling.RECOVERY_TIMEOUT, isIntermittent);
+            tables.queueFlushes(random);
+            tables.createTables();
+            injectAndHold(() -> admin.stallTableFiles(nodeId, Duration.ZERO, false));
+            killNodes(List.of(nodeId));
+            startNode(nodeId);
+            tables.checkAndDropTables(nodeId);
+        }
     }
 
     private void restoreOldDisk(String nodeId) {

@@ -81,6 +81,14 @@ public record GroupAdmin(ClusterClient client, GroupConfig config) {
         callNode(nodeId, NodeApi.LIMIT_RETENTION, new NodeApi.LimitRetentionRequest(bytes));
     }
 
+    /** Stops the node's flushes and compactions, or slows them if {@code isIntermittent}. Zero clears the fault. */
+    public void stallTableFiles(String nodeId, Duration duration, boolean isIntermittent) {
+        callNode(
+                nodeId,
+                NodeApi.STALL_TABLE_FILES,
+                new NodeApi.StallTableFilesRequest(duration.toMillis(), isIntermittent));
+    }
+
     /** Makes the node reset its connections from routers, and returns their number. */
     public int resetRouterConnections(String nodeId) {
         return client.getAdminClient()

@@ -83,7 +83,7 @@ class DiskFaultScenarioTest extends GroupScenario {
                         .detail())
                 .startsWith("no majority")
                 .contains("n3"));
-        assertThat(refusalMillis).isLessThan(2L * SimulatedGroup.SETTINGS.primaryTimeoutMillis() + 100);
+        assertThat(refusalMillis).isLessThan(600);
         assertNoPromotion();
 
         n2.start();
