@@ -34,3 +34,13 @@ in background-scheduling.md.
 |---|---|
 | Before | 6.6, 216 |
 | After | 3.4, 19.8 |
+
+## Replies at a step-down
+
+A step-down answered only uncommitted entries. When a stalled fsync blocked apply inside RocksDB, a committed `UPDATE` had no
+reply after 23 minutes, and so had any read that waited for it. The reply was also decided twice: by the feeder's lag, and by
+the transaction, whose check ran on the replication thread.
+
+`CommitReplies` now decides alone, from the entry's table headers. At a step-down it acknowledges every committed write that
+apply cannot reject. Failing the rest at once would turn each DDL statement during a switchover into an unknown outcome, so
+they get one more second.

@@ -94,7 +94,7 @@ public final class Node implements AutoCloseable {
         tls = resources.register(TlsContexts.open(options.credentials(), config.id()));
         network = new PeerNetwork(
                 NettyTransport.createEventLoopGroup("replication", 1).next(), tls, config.group());
-        applyLoop = new ApplyLoop(store, pacer, traffic::recordWrite, this::haltOnFailure);
+        applyLoop = new ApplyLoop(store, pacer, this::haltOnFailure);
         snapshotServer = resources.register(new SnapshotServer(
                 store, storage.getLogFiles()::getGroupId, directory.getOutgoingSnapshotDirectory(), network));
         SnapshotInstaller snapshots = resources.register(new SnapshotInstaller(
@@ -113,6 +113,7 @@ public final class Node implements AutoCloseable {
                         snapshots,
                         events,
                         pacer,
+                        traffic::recordWrite,
                         this::haltOnFailure));
     }
 

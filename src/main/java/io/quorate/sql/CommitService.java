@@ -24,13 +24,11 @@ public interface CommitService {
         void complete(@Nullable SqlException error);
 
         /**
-         * Offers to answer the client before the entry is applied, and returns whether the receiver does. The entry is
-         * committed, and every earlier one is applied or has accepted this offer. Calls are optional, in log order, and
-         * precede {@link #complete}. Only an entry that changes no layout and that apply cannot reject may accept.
+         * Reports that a write entry is committed and that apply will accept it, so its client may be answered. The call
+         * is optional and must only hand over to another thread. {@link #complete} follows, with an error if this node
+         * has stepped down and cannot apply the entry in time.
          */
-        default boolean acknowledgeEarly() {
-            return false;
-        }
+        default void acknowledgeEarly() {}
     }
 
     /** Starts {@code request} and returns a future of the outcome that its callback receives. */
@@ -48,6 +46,9 @@ public interface CommitService {
 
     /** Returns the log index up to which a read that starts now sees every write: the applied or acknowledged one. */
     long getVisibleIndex();
+
+    /** Returns a future that succeeds once new read views show every write that this node has acknowledged. */
+    CompletableFuture<@Nullable Void> getVisibilityBarrier();
 
     /** Returns error 1290 with the reason why this node accepts no writes, and the primary if it is known. */
     SqlException createWriteRefusal();

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class KeyspaceMaintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KeyspaceMaintenance.class);
     private static final int SPARE_KEYSPACE_COUNT = 8;
+    private static final Duration CREATION_TIMEOUT = Duration.ofSeconds(2);
     // Keeps the file operations away from the writes that were held during the DDL entry.
     private static final Duration DELAY = Duration.ofMillis(250);
     // Lets a series of large batches share one flush.
@@ -37,6 +38,15 @@ final class KeyspaceMaintenance implements AutoCloseable {
 
     void scheduleSpareCreation(Generation generation) {
         scheduleTask(generation.database(), DELAY, () -> generation.createSpareKeyspaces(SPARE_KEYSPACE_COUNT));
+    }
+
+    /** Uses its own thread and a timeout, because a stalled disk must not hold a statement through a step-down. */
+    void waitForSpareCreation(Generation generation, int count) {
+        CompletableFuture.runAsync(
+                        () -> runTask(generation.database(), () -> generation.createSpareKeyspaces(count)),
+                        Thread.ofPlatform().name("store-keyspaces").daemon()::start)
+                .completeOnTimeout(null, CREATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** A drop is durable at once, so it follows a flush of the batch that made {@code keyspaces} unused. */

@@ -125,9 +125,9 @@ public final class Store implements AutoCloseable {
         }
     }
 
-    /** Blocks until the keyspaces for the next {@code count} indexes exist, so that apply need not create them. */
+    /** Waits briefly until the keyspaces for the next {@code count} indexes exist, so that apply need not create them. */
     public void createSpareKeyspaces(int count) {
-        generation.createSpareKeyspaces(count);
+        maintenance.waitForSpareCreation(generation, count);
     }
 
     /** Makes every written batch durable, and returns the flushed index. Blocks the caller, but not apply. */

@@ -86,8 +86,8 @@ final class Tables {
     }
 
     private void checkLayoutVersion(TableHeader header) {
-        long layoutVersion = catalog.getLayoutVersion(header.tableId());
-        if (layoutVersion == 0 || layoutVersion != header.layoutVersion()) {
+        if (!header.isCurrent(catalog)) {
+            long layoutVersion = catalog.getLayoutVersion(header.tableId());
             throw new SqlException(
                     ErrorCode.DEADLOCK,
                     "Table definition changed before the commit (table id %d, layout version %d, expected %d); try restarting transaction"

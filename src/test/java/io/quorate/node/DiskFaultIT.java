@@ -19,10 +19,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLNonTransientConnectionException;
+import java.sql.SQLRecoverableException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -152,7 +157,7 @@ class DiskFaultIT {
 
     @Test
     void failedFsyncStopsPrimaryAndGroupContinues() throws Exception {
-        promoteFaultyNode().startFault(Fault.FAILED_FSYNC);
+        promoteFaultyNode(getDataDirectory()).startFault(Fault.FAILED_FSYNC);
         writeUntilFailover();
         waitUntil(
                 faultyNode + " has stopped",
@@ -163,12 +168,52 @@ class DiskFaultIT {
     @ParameterizedTest
     @EnumSource(names = {"STALLED_FSYNC", "FULL_DISK"})
     void primaryStepsDownWithoutItsDiskAndRejoinsWithoutRestart(Fault fault) throws Exception {
-        DiskFaultInjector injector = promoteFaultyNode();
+        DiskFaultInjector injector = promoteFaultyNode(getDataDirectory());
         injector.startFault(fault);
         writeUntilFailover();
         injector.endFault(fault);
         waitUntil(faultyNode + " can be promoted again", this::switchOverToFaultyNode);
         insertRows(10);
+    }
+
+    @Test
+    void primaryAnswersEveryRequestThatWaitsForBlockedTables() throws Exception {
+        DiskFaultInjector injector = promoteFaultyNode(getDataDirectory().resolve("tables"));
+        try (ExecutorService clients = Executors.newCachedThreadPool();
+                Connection definer = CLUSTER.connectToNode(faultyNode);
+                Connection writer = CLUSTER.connectToNode(faultyNode);
+                Connection reader = CLUSTER.connectToNode(faultyNode)) {
+            injector.startFault(Fault.STALLED_FSYNC);
+            try {
+                // Creating the keyspaces excludes all writes to the store until the fsync returns.
+                String definition =
+                        "CREATE TABLE shop.wide (id INT PRIMARY KEY, n INT%s)".formatted(", KEY (n)".repeat(20));
+                List<Future<Integer>> errorCodes = List.of(
+                        clients.submit(() -> repeatUntilError(definer, definition)),
+                        clients.submit(
+                                () -> repeatUntilError(writer, "UPDATE shop.items SET content = UUID() WHERE id = 1")),
+                        clients.submit(() -> repeatUntilError(reader, "SELECT COUNT(*) FROM shop.items")));
+
+                for (Future<Integer> errorCode : errorCodes) {
+                    assertThat(errorCode).succeedsWithin(Duration.ofSeconds(30)).isIn(1180, 1290);
+                }
+            } finally {
+                injector.endFault(Fault.STALLED_FSYNC);
+            }
+        }
+    }
+
+    /** A deposed primary closes a connection after its reply, which counts as a refusal of the next statement. */
+    private static int repeatUntilError(Connection connection, String statement) {
+        while (true) {
+            try {
+                SqlAssertions.executeSql(connection, statement);
+            } catch (SQLNonTransientConnectionException | SQLRecoverableException e) {
+                return e.getErrorCode() > 0 ? e.getErrorCode() : 1290;
+            } catch (SQLException e) {
+                return e.getErrorCode();
+            }
+        }
     }
 
     @Test
@@ -263,9 +308,9 @@ class DiskFaultIT {
         assertThatThrownBy(() -> countRows(faultyNode)).hasMessageContaining("serves no reads");
     }
 
-    private DiskFaultInjector promoteFaultyNode() throws Exception {
+    private DiskFaultInjector promoteFaultyNode(Path faultyDirectory) throws Exception {
         DiskFaultInjector injector =
-                new DiskFaultInjector(CLUSTER.getProcess(faultyNode), getDataDirectory(), temporaryDirectory);
+                new DiskFaultInjector(CLUSTER.getProcess(faultyNode), faultyDirectory, temporaryDirectory);
         CLUSTER.waitUntilHealthy(GROUP);
         waitUntil(faultyNode + " is promoted", this::switchOverToFaultyNode);
         return injector;

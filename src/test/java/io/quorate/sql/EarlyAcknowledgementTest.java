@@ -14,7 +14,7 @@ class EarlyAcknowledgementTest extends EngineTestBase {
         log.pauseCommits();
         var insertion = first.startStatement("INSERT INTO t VALUES (3, 'c', 7)");
         assertNoReply(insertion);
-        assertThat(log.offerAcknowledgement()).isTrue();
+        log.acknowledgeLastEntry();
         assertThat(getSummary(insertion)).isEqualTo("ok 1");
     }
 
@@ -39,7 +39,7 @@ class EarlyAcknowledgementTest extends EngineTestBase {
     void writesByPrimaryKeyWithoutWaitingForApply() {
         var update = first.startStatement("UPDATE t SET n = n + 1 WHERE id = 3");
 
-        assertThat(log.offerAcknowledgement()).isTrue();
+        log.acknowledgeLastEntry();
         assertThat(getSummary(update)).isEqualTo("ok 1");
         log.resumeCommits();
         assertThat(first.execute("SELECT n FROM t WHERE id = 3")).isEqualTo("8");

@@ -41,12 +41,12 @@ public final class TestLog implements CommitService {
         return pendingEntries.size();
     }
 
-    /** Offers to acknowledge the last pending entry. Read confirmations then wait until it is applied. */
-    synchronized boolean offerAcknowledgement() {
+    /** Acknowledges the last pending entry. Read confirmations then wait until it is applied. */
+    synchronized void acknowledgeLastEntry() {
         if (acknowledgedEntriesApplied.isDone()) {
             acknowledgedEntriesApplied = new CompletableFuture<>();
         }
-        return pendingEntries.getLast().callback().acknowledgeEarly();
+        pendingEntries.getLast().callback().acknowledgeEarly();
     }
 
     /** Steps down at a moment when all pending entries are committed. */
@@ -109,6 +109,11 @@ public final class TestLog implements CommitService {
     @Override
     public long getVisibleIndex() {
         return store.getAppliedIndex();
+    }
+
+    @Override
+    public CompletableFuture<Void> getVisibilityBarrier() {
+        return acknowledgedEntriesApplied.thenRun(() -> {});
     }
 
     @Override

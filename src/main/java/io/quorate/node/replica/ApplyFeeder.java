@@ -17,9 +17,6 @@ final class ApplyFeeder {
     private static final int MAX_BATCH_BYTES = 128 << 10;
     private static final long COMMIT_TIME_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** Writes do not wait for a stall of apply up to this length (journal/early-acknowledgement.md). */
-    private static final Duration MAX_LAG_FOR_EARLY_ACKNOWLEDGEMENT = Duration.ofMillis(150);
-
     /** The resolution becomes coarser as the lag grows, which keeps the number of commit times logarithmic. */
     private static final int LAG_TO_RESOLUTION_RATIO = 500;
 
@@ -35,17 +32,13 @@ final class ApplyFeeder {
     /** When the entries above {@code queuedIndex} were committed. */
     private final Deque<CommitTime> commitTimes = new ArrayDeque<>();
 
-    private final Deque<PendingCommit> pendingCommits = new ArrayDeque<>();
+    private final CommitReplies replies;
     private long queuedIndex;
-
-    /** The last entry that is answered only once it is applied. It may change a layout, so later ones wait too. */
-    private long deferredIndex;
-
-    private volatile long acknowledgedIndex;
     private volatile long commitIndex;
     private volatile @Nullable CommitTime oldestCommitTime;
 
-    ApplyFeeder(EntrySource log, ApplyLoop applyLoop) {
+    ApplyFeeder(EntrySource log, ApplyLoop applyLoop, CommitReplies replies) {
+        this.replies = replies;
         this.log = log;
         this.applyLoop = applyLoop;
     }
@@ -65,17 +58,8 @@ final class ApplyFeeder {
         return unqueued == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - unqueued.nanos());
     }
 
-    /** Returns the last index that is applied or acknowledged. Thread-safe. */
-    long getVisibleIndex() {
-        return Math.max(applyLoop.getAppliedIndex(), acknowledgedIndex);
-    }
-
     boolean hasUnqueuedEntries() {
         return queuedIndex < commitIndex;
-    }
-
-    boolean hasPendingCommits() {
-        return !pendingCommits.isEmpty();
     }
 
     void advanceCommitIndex(long index) {
@@ -91,28 +75,11 @@ final class ApplyFeeder {
         commitTimes.add(new CommitTime(index, nanos));
     }
 
-    void addPendingCommit(PendingCommit commit) {
-        pendingCommits.add(commit);
-    }
-
-    /** After a step-down, another primary may commit or replace the entries above the commit index. */
-    void failUncommitted(String cause) {
-        List<PendingCommit> uncommitted = pendingCommits.stream()
-                .filter(commit -> commit.index() > commitIndex)
-                .toList();
-        for (PendingCommit commit : uncommitted) {
-            pendingCommits.removeLast();
-            commit.callback().complete(CommitPipeline.createUnknownOutcome(cause));
-        }
-    }
-
     /** Queues nothing while the tables are below {@code snapshotIndex}, because the log does not continue them. */
     void queueEntries(long snapshotIndex) {
         long appliedIndex = applyLoop.getAppliedIndex();
         queuedIndex = Math.max(queuedIndex, appliedIndex);
-        while (!pendingCommits.isEmpty() && pendingCommits.getFirst().index() <= queuedIndex) {
-            pendingCommits.removeFirst().callback().complete(PendingCommit.createSnapshotError());
-        }
+        replies.removeAppliedCommits(queuedIndex);
         while (!commitTimes.isEmpty()) {
             CommitTime oldest = commitTimes.getFirst();
             if (oldest.lastIndex() <= queuedIndex) {
@@ -131,40 +98,14 @@ final class ApplyFeeder {
         if (available.isEmpty()) {
             return false;
         }
-        int maxCount = pendingCommits.isEmpty()
-                ? available.size()
-                : Math.min(available.size(), ApplyLoop.MAX_COMMITS_PER_WRITE);
+        int maxCount = replies.hasUnqueuedCommits()
+                ? Math.min(available.size(), ApplyLoop.MAX_COMMITS_PER_WRITE)
+                : available.size();
         List<LogEntry> entries = available.subList(0, (int) Math.min(maxCount, commitTime.lastIndex() - queuedIndex));
         queuedIndex += entries.size();
-        boolean isApplyPrompt = measureApplyLag().compareTo(MAX_LAG_FOR_EARLY_ACKNOWLEDGEMENT) < 0;
-        Queue<PendingCommit> commits = new ArrayDeque<>(Math.min(pendingCommits.size(), entries.size()));
-        while (!pendingCommits.isEmpty() && pendingCommits.getFirst().index() <= queuedIndex) {
-            PendingCommit commit = pendingCommits.removeFirst();
-            commits.add(
-                    isApplyPrompt && tryAcknowledge(commit) ? commit.markAcknowledged() : deferAcknowledgement(commit));
-        }
+        Queue<PendingCommit> commits = replies.takeCommits(queuedIndex, measureApplyLag());
         applyLoop.queueBatch(
                 new CommittedBatch(entries, EntryLists.measureBytes(entries), commitTime.nanos(), commits));
         return true;
-    }
-
-    private boolean tryAcknowledge(PendingCommit commit) {
-        if (applyLoop.getAppliedIndex() < deferredIndex) {
-            return false;
-        }
-        // Set first, because the reply to a router carries this index.
-        long previousIndex = acknowledgedIndex;
-        acknowledgedIndex = commit.index();
-        if (!commit.callback().acknowledgeEarly()) {
-            acknowledgedIndex = previousIndex;
-            return false;
-        }
-        applyLoop.recordCommitLatency(commit, System.nanoTime());
-        return true;
-    }
-
-    private PendingCommit deferAcknowledgement(PendingCommit commit) {
-        deferredIndex = commit.index();
-        return commit;
     }
 }

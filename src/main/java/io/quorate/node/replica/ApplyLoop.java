@@ -21,7 +21,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,6 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     private final Store store;
     private final Applier applier;
     private final Pacer pacer;
-    private final LongConsumer latencyRecorder;
     private final Consumer<Throwable> failureHandler;
     private final Queue<CommittedBatch> batches = new ConcurrentLinkedQueue<>();
     private final Queue<Task<?>> tasks = new ConcurrentLinkedQueue<>();
@@ -58,11 +56,9 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     private volatile boolean blocked;
     private volatile boolean closed;
 
-    /** Passes the nanoseconds that each commit took to {@code latencyRecorder}. */
-    public ApplyLoop(Store store, Pacer pacer, LongConsumer latencyRecorder, Consumer<Throwable> failureHandler) {
+    public ApplyLoop(Store store, Pacer pacer, Consumer<Throwable> failureHandler) {
         this.store = store;
         this.pacer = pacer;
-        this.latencyRecorder = latencyRecorder;
         this.failureHandler = failureHandler;
         applier = store.getApplier();
     }
@@ -185,7 +181,7 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
                 batch != null
                         && byteCount < MAX_WRITE_BYTES
                         && (outcomes.size() < MAX_COMMITS_PER_WRITE
-                                || outcomes.getLast().commit().acknowledged())
+                                || outcomes.getLast().commit().isAnswered())
                         && isDue(batch, dueNanos);
                 batch = batches.peek()) {
             index = applyBatch(batch, index);
@@ -217,7 +213,7 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
                 return entry.index() - 1;
             }
             PendingCommit commit = batch.commits().peek();
-            if (commit != null && commit.index() == entry.index()) {
+            if (commit != null && commit.getIndex() == entry.index()) {
                 outcomes.add(new Outcome(batch.commits().remove(), findError(result)));
             }
         }
@@ -240,21 +236,8 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     }
 
     private void completeCommits() {
-        if (!outcomes.isEmpty()) {
-            outcomes.forEach(outcome -> outcome.commit().callback().complete(outcome.error()));
-            long nowNanos = System.nanoTime();
-            for (Outcome outcome : outcomes) {
-                if (!outcome.commit().acknowledged()) {
-                    recordCommitLatency(outcome.commit(), nowNanos);
-                }
-            }
-            outcomes.clear();
-        }
-    }
-
-    /** Thread-safe. */
-    void recordCommitLatency(PendingCommit commit, long nowNanos) {
-        latencyRecorder.accept(nowNanos - commit.appendNanos());
+        outcomes.forEach(outcome -> outcome.commit().complete(outcome.error()));
+        outcomes.clear();
     }
 
     private void cancelTasks() {

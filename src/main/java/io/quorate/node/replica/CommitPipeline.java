@@ -9,8 +9,10 @@ import io.quorate.replication.RoleState;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
+import io.quorate.sql.runtime.ExecutionControl;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,6 +34,9 @@ final class CommitPipeline implements CommitService {
      */
     private static final long PACING_NANOS_PER_REQUEST = TimeUnit.MICROSECONDS.toNanos(64);
 
+    /** How long requests may wait for apply after a step-down. A switchover needs milliseconds of it. */
+    private static final long STEP_DOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** A write, or a read confirmation if {@code payload} is null. */
     private record Request(long epoch, byte @Nullable [] payload, boolean awaitsApply, Callback callback) {}
 
@@ -42,6 +47,7 @@ final class CommitPipeline implements CommitService {
     private final ReplicationExecutor executor;
     private final ReplicaState state;
     private final ApplyFeeder feeder;
+    private final CommitReplies replies;
     /** Holds at most one request of each client session. */
     private final Queue<Request> requests = new MpscUnboundedArrayQueue<>(1024);
 
@@ -52,13 +58,21 @@ final class CommitPipeline implements CommitService {
     private final Queue<WaitingRead> confirmedReads = new ArrayDeque<>();
     private long lastAppendedIndex;
     private long nextBatchNanos;
+    private boolean isPrimary;
+    private long stepDownNanos = System.nanoTime();
     private @Nullable Future<?> holdTimer;
 
-    CommitPipeline(ReplicationProtocol protocol, ReplicationExecutor executor, ReplicaState state, ApplyFeeder feeder) {
+    CommitPipeline(
+            ReplicationProtocol protocol,
+            ReplicationExecutor executor,
+            ReplicaState state,
+            ApplyFeeder feeder,
+            CommitReplies replies) {
         this.protocol = protocol;
         this.executor = executor;
         this.state = state;
         this.feeder = feeder;
+        this.replies = replies;
     }
 
     static SqlException createUnknownOutcome(String cause) {
@@ -76,7 +90,17 @@ final class CommitPipeline implements CommitService {
 
     @Override
     public long getVisibleIndex() {
-        return feeder.getVisibleIndex();
+        return replies.getVisibleIndex();
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> getVisibilityBarrier() {
+        CompletableFuture<@Nullable SqlException> outcome = replies.findUnappliedAcknowledgement();
+        return outcome == null
+                ? ExecutionControl.COMPLETED
+                : outcome.thenCompose(error -> error == null
+                        ? ExecutionControl.COMPLETED
+                        : CompletableFuture.<@Nullable Void>failedFuture(createWriteRefusal()));
     }
 
     @Override
@@ -178,7 +202,7 @@ final class CommitPipeline implements CommitService {
             unconfirmedReads.add(new WaitingRead(result, request));
         } else {
             lastAppendedIndex = result;
-            feeder.addPendingCommit(new PendingCommit(result, nowNanos, request.callback()));
+            replies.addCommit(result, nowNanos, payload, request.callback());
         }
     }
 
@@ -192,6 +216,10 @@ final class CommitPipeline implements CommitService {
         }
         while (!confirmedReads.isEmpty() && confirmedReads.element().threshold() <= appliedIndex) {
             confirmedReads.remove().request().callback().complete(null);
+        }
+        if (!isPrimary && System.nanoTime() - stepDownNanos >= STEP_DOWN_TIMEOUT_NANOS) {
+            replies.abandonCommits("the primary stepped down before it could apply the entry");
+            refuseReads(confirmedReads);
         }
     }
 
@@ -210,10 +238,21 @@ final class CommitPipeline implements CommitService {
         }
     }
 
-    void failPendingRequests(String cause) {
-        feeder.failUncommitted("the primary stepped down (" + cause + ")");
-        while (!unconfirmedReads.isEmpty()) {
-            unconfirmedReads.remove().request().callback().complete(createWriteRefusal());
+    void handleRoleChange(Role role, String cause) {
+        boolean wasPrimary = isPrimary;
+        isPrimary = role == Role.PRIMARY || role == Role.DRAINING;
+        if (wasPrimary && !isPrimary) {
+            stepDownNanos = System.nanoTime();
+        }
+        if (!isPrimary) {
+            replies.handleStepDown(feeder.getCommitIndex(), "the primary stepped down (" + cause + ")");
+            refuseReads(unconfirmedReads);
+        }
+    }
+
+    private void refuseReads(Queue<WaitingRead> reads) {
+        while (!reads.isEmpty()) {
+            reads.remove().request().callback().complete(createWriteRefusal());
         }
     }
 }

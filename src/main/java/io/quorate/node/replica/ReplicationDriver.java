@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public final class ReplicationDriver implements AutoCloseable {
             SnapshotInstaller snapshots,
             EventHistory events,
             Pacer pacer,
+            LongConsumer commitLatencyRecorder,
             Consumer<Throwable> failureHandler) {}
 
     private final ApplyLoop applyLoop;
@@ -56,6 +58,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private final ReplicaState state;
     private final DurableLog log;
     private final PeerTransport transport;
+    private final CommitReplies replies;
     private final ApplyFeeder feeder;
     private final PromotionRecorder promotions;
     private final ReplicationProtocol protocol;
@@ -81,11 +84,12 @@ public final class ReplicationDriver implements AutoCloseable {
         log = new DurableLog(
                 dependencies.logFiles(), executor, new DiskInputs(), dependencies.pacer()::recordSyncLatency);
         transport = new PeerTransport(dependencies.network(), new PeerInputs());
-        feeder = new ApplyFeeder(log::readEntries, applyLoop);
+        replies = new CommitReplies(dependencies.store(), dependencies.commitLatencyRecorder());
+        feeder = new ApplyFeeder(log::readEntries, applyLoop, replies);
         promotions = new PromotionRecorder(node, dependencies.events());
         protocol = new ReplicationEngine(
                 id, ReplicationSettings.DEFAULT, recovered, log, transport, new ProtocolEffects(), new SecureRandom());
-        commits = new CommitPipeline(protocol, executor, state, feeder);
+        commits = new CommitPipeline(protocol, executor, state, feeder, replies);
         handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
         tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);
         retention = new LogRetention(
@@ -153,7 +157,8 @@ public final class ReplicationDriver implements AutoCloseable {
 
         Role role = state.getRoleState().role();
         applyLoop.setDelayNanos(role == Role.REPLICA ? handle.getApplyDelayNanos() : 0);
-        boolean paused = tableRepair.isApplyPaused() && !feeder.hasPendingCommits() && !commits.hasReadsAwaitingApply();
+        boolean paused =
+                tableRepair.isApplyPaused() && !replies.hasUnqueuedCommits() && !commits.hasReadsAwaitingApply();
         feeder.queueEntries(paused ? Long.MAX_VALUE : snapshotIndex);
         commits.completePoll(appliedIndex);
         if (!state.isServingReads() && mayStartServingReads(role, appliedIndex)) {
@@ -201,9 +206,7 @@ public final class ReplicationDriver implements AutoCloseable {
         @Override
         public void onRoleChanged(RoleState roleState, String cause) {
             state.publishRoleState(roleState);
-            if (roleState.role() != Role.PRIMARY && roleState.role() != Role.DRAINING) {
-                commits.failPendingRequests(cause);
-            }
+            commits.handleRoleChange(roleState.role(), cause);
             promotions.recordRoleChange(roleState, cause, feeder.getCommitIndex());
         }
 

@@ -46,6 +46,11 @@ final class ScratchLog implements CommitService, DdlService, ApplyExecutor {
     }
 
     @Override
+    public CompletableFuture<@Nullable Void> getVisibilityBarrier() {
+        return CommitService.adaptCallback(callback -> confirmRead(EPOCH, callback));
+    }
+
+    @Override
     public long getCurrentEpoch() {
         return EPOCH;
     }

@@ -42,7 +42,6 @@ public final class Transaction {
     /** Follows the submitted entry. Its images stay pending until it is applied, also after an early reply. */
     private final class Commit implements CommitService.Callback {
         private final PendingCommit pending = new PendingCommit();
-        private final CompletableFuture<@Nullable Void> visibility = new CompletableFuture<>();
         private final Executor executor;
 
         Commit(Executor executor) {
@@ -50,20 +49,12 @@ public final class Transaction {
         }
 
         @Override
-        public boolean acknowledgeEarly() {
-            for (TableWrites writes : tables) {
-                if (!writes.getTable().isCurrent(manager.store.getCatalog())) {
-                    return false;
-                }
-            }
-            manager.setVisibilityBarrier(visibility);
+        public void acknowledgeEarly() {
             executor.execute(() -> pending.acknowledged.complete(null));
-            return true;
         }
 
         @Override
         public void complete(@Nullable SqlException error) {
-            visibility.complete(null);
             executor.execute(() -> {
                 finishCommit(pending, error);
                 ExecutionControl.completeFuture(pending.acknowledged, error);

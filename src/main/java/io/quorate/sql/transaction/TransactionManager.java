@@ -1,7 +1,6 @@
 package io.quorate.sql.transaction;
 
 import io.quorate.sql.CommitService;
-import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +14,6 @@ public final class TransactionManager {
     final Semaphore memoryPool;
     final Semaphore largeCommitPermit = new Semaphore(1, true);
     private final WriteGate gate = new WriteGate();
-    private volatile CompletableFuture<@Nullable Void> visibilityBarrier = ExecutionControl.COMPLETED;
     private volatile EpochState state;
 
     public TransactionManager(Store store, CommitService commitService, Semaphore memoryPool) {
@@ -27,11 +25,7 @@ public final class TransactionManager {
 
     /** Returns a future that completes once new read views show every write that this node has acknowledged. */
     public CompletableFuture<@Nullable Void> getVisibilityBarrier() {
-        return visibilityBarrier;
-    }
-
-    void setVisibilityBarrier(CompletableFuture<@Nullable Void> barrier) {
-        visibilityBarrier = barrier;
+        return commitService.getVisibilityBarrier();
     }
 
     public WriteGate getGate() {

@@ -2,6 +2,7 @@ package io.quorate.store.payload;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,21 @@ public final class WriteEntryBuilder {
             writer.writeVarLong(tableId);
             writer.writeVarLong(layoutVersion);
             writer.writeVarLong(nextAutoIncrement);
+        }
+
+        /** Returns whether apply accepts the row images under {@code catalog}. */
+        public boolean isCurrent(Catalog catalog) {
+            return layoutVersion != 0 && layoutVersion == catalog.getLayoutVersion(tableId);
+        }
+
+        /** Returns the headers of a write entry, or null for a payload of another kind. */
+        public static @Nullable List<TableHeader> findHeaders(byte[] payload) {
+            ByteReader reader = new ByteReader(payload);
+            if (PayloadKind.readHeader(reader) != PayloadKind.WRITE) {
+                return null;
+            }
+            SessionResult.readOptional(reader);
+            return reader.readList(() -> read(reader));
         }
 
         public static TableHeader read(ByteReader reader) {

@@ -9,16 +9,14 @@ import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import io.quorate.sql.CommitService;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
 import io.quorate.store.StoreOptions;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,14 +29,16 @@ class ApplyLoopTest {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private Store store;
     private ApplyLoop applyLoop;
+    private CommitReplies replies;
     private ApplyFeeder feeder;
 
     @BeforeEach
     void startApply(@TempDir Path directory) {
         store = Store.open(directory, StoreOptions.SMALL);
-        applyLoop = new ApplyLoop(store, new Pacer(), _ -> {}, failure::complete);
+        applyLoop = new ApplyLoop(store, new Pacer(), failure::complete);
+        replies = new CommitReplies(store, _ -> {});
         feeder = new ApplyFeeder(
-                (index, _) -> List.of(new LogEntry(1, index, EntryKind.EPOCH_START, new byte[0])), applyLoop);
+                (index, _) -> List.of(new LogEntry(1, index, EntryKind.EPOCH_START, new byte[0])), applyLoop, replies);
         applyLoop.start(() -> {});
     }
 
@@ -53,7 +53,7 @@ class ApplyLoopTest {
         CompletableFuture<SqlException> committed = addPendingCommit(1);
         CompletableFuture<SqlException> uncommitted = addPendingCommit(2);
         feeder.advanceCommitIndex(1);
-        feeder.failUncommitted("fenced");
+        replies.handleStepDown(1, "fenced");
         feeder.advanceCommitIndex(2);
         feeder.queueEntries(0);
 
@@ -114,38 +114,9 @@ class ApplyLoopTest {
         assertThatThrownBy(() -> applyLoop.submit(_ -> true).join()).hasCauseInstanceOf(StoreException.class);
     }
 
-    @Test
-    void acknowledgesEarlyOnlyUpToAnEntryThatDeclines() {
-        CompletableFuture<Boolean> stall = new CompletableFuture<>();
-        CompletableFuture<Boolean> stallStart = new CompletableFuture<>();
-        var _ = applyLoop.submit(_ -> stallStart.complete(true) && stall.join());
-        stallStart.join();
-        List<Long> offers = new ArrayList<>();
-        for (long index : List.of(1L, 2L, 3L)) {
-            feeder.addPendingCommit(new PendingCommit(index, System.nanoTime(), new CommitService.Callback() {
-                @Override
-                public void complete(@Nullable SqlException error) {}
-
-                @Override
-                public boolean acknowledgeEarly() {
-                    offers.add(index);
-                    return index != 2;
-                }
-            }));
-        }
-
-        feeder.advanceCommitIndex(3);
-        feeder.queueEntries(0);
-        long visibleIndex = feeder.getVisibleIndex();
-        stall.complete(true);
-
-        assertThat(offers).contains(1L).doesNotContain(3L);
-        assertThat(visibleIndex).isEqualTo(1);
-    }
-
     private CompletableFuture<SqlException> addPendingCommit(long index) {
         CompletableFuture<SqlException> outcome = new CompletableFuture<>();
-        feeder.addPendingCommit(new PendingCommit(index, System.nanoTime(), outcome::complete));
+        replies.addCommit(index, System.nanoTime(), GroupVersion.V2.encodeEntry(), outcome::complete);
         return outcome;
     }
 }

@@ -1,0 +1,97 @@
+package io.quorate.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.schema.SqlException;
+import io.quorate.sql.CommitService;
+import io.quorate.store.GroupVersion;
+import io.quorate.store.StoreFixture;
+import io.quorate.store.payload.WriteEntryBuilder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The store has applied index 1, and applies nothing more. */
+class CommitRepliesTest {
+    private static final Duration LONG_LAG = Duration.ofSeconds(1);
+
+    private final List<String> events = new ArrayList<>();
+    private StoreFixture fixture;
+    private CommitReplies replies;
+    private byte[] write;
+
+    @BeforeEach
+    void openStore(@TempDir Path directory) {
+        fixture = new StoreFixture(directory);
+        replies = new CommitReplies(fixture.getStore(), _ -> {});
+        write = fixture.startWrite(0).build(null);
+    }
+
+    @AfterEach
+    void closeStore() {
+        fixture.close();
+    }
+
+    @ParameterizedTest(name = "outdated layout: {0}")
+    @ValueSource(booleans = {false, true})
+    void acknowledgesOnlyUpToAnEntryWhoseResultIsUncertain(boolean hasOutdatedLayout) {
+        WriteEntryBuilder outdatedWrite = new WriteEntryBuilder();
+        outdatedWrite.startTable(fixture.getTable().id(), 99, 0);
+        addCommits(write, hasOutdatedLayout ? outdatedWrite.build(null) : GroupVersion.V2.encodeEntry(), write);
+
+        replies.takeCommits(4, Duration.ZERO);
+        replies.handleStepDown(4, "fenced");
+
+        assertThat(events).containsExactly("2 acknowledged");
+        assertThat(replies.getVisibleIndex()).isEqualTo(2);
+    }
+
+    @Test
+    void acknowledgesCommittedWritesAtAStepDownDespiteApplyLag() {
+        addCommits(write, write, write);
+        replies.takeCommits(2, LONG_LAG);
+        assertThat(events).isEmpty();
+
+        replies.handleStepDown(3, "fenced");
+
+        assertThat(events).containsExactly("2 acknowledged", "3 acknowledged", "4 OUTCOME_UNKNOWN");
+        assertThat(replies.findUnappliedAcknowledgement()).isNotDone();
+    }
+
+    @Test
+    void completesAbandonedCommitsOnce() {
+        addCommits(GroupVersion.V2.encodeEntry(), write);
+        Queue<PendingCommit> queued = replies.takeCommits(2, LONG_LAG);
+
+        replies.abandonCommits("timeout");
+        queued.remove().complete(null);
+
+        assertThat(events).containsExactly("2 OUTCOME_UNKNOWN", "3 OUTCOME_UNKNOWN");
+    }
+
+    private void addCommits(byte[]... payloads) {
+        for (int offset = 0; offset < payloads.length; offset++) {
+            long index = offset + 2L;
+            replies.addCommit(index, System.nanoTime(), payloads[offset], new CommitService.Callback() {
+                @Override
+                public void complete(SqlException error) {
+                    events.add(index + " "
+                            + (error == null ? "applied" : error.getCode().name()));
+                }
+
+                @Override
+                public void acknowledgeEarly() {
+                    events.add(index + " acknowledged");
+                }
+            });
+        }
+    }
+}
