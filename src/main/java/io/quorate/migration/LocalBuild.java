@@ -11,8 +11,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's build of one running migration. While the disk is too full, the build is suspended: it has no shadow
- * table and uses no space. Only the apply thread changes it.
+ * This node's build of one running migration. A build that was deleted to free disk space is suspended: it has no
+ * shadow table. Only the apply thread changes it.
  */
 final class LocalBuild {
     private static final ShadowProgress SUSPENDED_PROGRESS = new ShadowProgress(
@@ -124,10 +124,8 @@ final class LocalBuild {
         Duration remainingTime = progress.phase() == ShadowProgress.Phase.READY
                 ? Duration.ZERO
                 : estimator.estimateRemainingTime(progress.fraction(), System.nanoTime());
-        if (remainingTime != null) {
-            remainingTime =
-                    RemainingTimeEstimator.correctForRateLimit(remainingTime, progress, controls.maxRowsPerSecond());
-        }
+        remainingTime = RemainingTimeEstimator.correctForRateLimit(
+                remainingTime, progress, cutOverIndex == 0 ? controls.maxRowsPerSecond() : 0);
         return new BuildReport(stage.buildId(), progress, remainingTime);
     }
 }

@@ -9,16 +9,20 @@ import io.quorate.store.Batch;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.Store;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +33,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class LocalBuilds implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalBuilds.class);
+
+    private static final String RECEIVED_DIRECTORY = "received";
+
+    /** A keyspace of release 0.1.0 that no later build reads. */
+    private static final String VERSION_1_DELTA_LABEL = "write-optimized";
 
     /** A committed cut-over at {@code logIndex} that waits for this node's build. */
     public record BlockedCutOver(long logIndex, BuildReport report) {}
@@ -42,6 +51,7 @@ public final class LocalBuilds implements AutoCloseable {
     private final Map<Long, LocalBuild> builds = new ConcurrentHashMap<>();
     // These delete their data in the background.
     private final List<ShadowBuilder> endedBuilders = new ArrayList<>();
+    private boolean isAdopting;
 
     /** {@code changeListener} runs, on any thread, when the phase or the conflicts of a build change. */
     public LocalBuilds(Store store, ApplyExecutor applyExecutor, Pacer pacer, Path directory, Runnable changeListener) {
@@ -96,9 +106,61 @@ public final class LocalBuilds implements AutoCloseable {
     }
 
     /**
-     * Suspends the unfinished builds if {@code availableBytes} is negative, so that their space goes to the log, and
-     * restarts a suspended build once it fits beside the others. A ready build is kept, because the cut-over may
-     * already count on it.
+     * Returns the result of {@code checkpointCreator}, which creates a checkpoint of the store in {@code target}, and adds
+     * immutable files to that directory that continue every build from that checkpoint. The builds wait meanwhile. Blocks; not for
+     * the apply thread.
+     */
+    public <T> T exportBuilds(Path target, Supplier<T> checkpointCreator) {
+        Path root = target.resolve("builds");
+        Supplier<T> export = checkpointCreator;
+        for (Map.Entry<Long, LocalBuild> build :
+                builds.entrySet().stream().sorted(Map.Entry.comparingByKey()).toList()) {
+            ShadowBuilder builder = build.getValue().findBuilder().orElse(null);
+            if (builder != null) {
+                Supplier<T> nested = export;
+                export = () -> builder.exportFiles(root.resolve(build.getKey().toString()), nested);
+            }
+        }
+        T checkpoint = export.get();
+        try {
+            ExportedFiles.moveToSnapshot(root, target);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot export the builds to " + target, e);
+        }
+        return checkpoint;
+    }
+
+    /**
+     * For the apply thread: takes the builds' files from {@code snapshot}, a durable copy of an export, and returns the
+     * result of {@code installer}, which installs the rest with its local state. If it does, those builds replace this
+     * node's. They keep their data, but are not ready until they are verified again.
+     */
+    public boolean adoptBuilds(Path snapshot, BooleanSupplier installer) {
+        try {
+            ExportedFiles.moveFromSnapshot(snapshot, directory.resolve(RECEIVED_DIRECTORY));
+            isAdopting = true;
+        } catch (IOException | UncheckedIOException e) {
+            LOG.warn("cannot take the builds from {}, so they start again: {}", snapshot, e.toString());
+        }
+        try {
+            return installer.getAsBoolean();
+        } finally {
+            if (isAdopting) {
+                isAdopting = false;
+                Directories.deleteRecursively(directory.resolve(RECEIVED_DIRECTORY));
+            }
+        }
+    }
+
+    /** While {@code isLow}, the builds keep their work and record writes, but start no task. Call it regularly. */
+    public void setDiskSpaceLow(boolean isLow) {
+        builds.values().forEach(build -> build.findBuilder().ifPresent(builder -> builder.setDiskSpaceLow(isLow)));
+    }
+
+    /**
+     * While {@code availableBytes} is negative, deletes one unfinished build after another, so that their space goes to
+     * the log, and otherwise restarts such a build once it fits beside the others. A ready build is kept, because the
+     * cut-over may already count on it.
      */
     public void adaptToDiskSpace(long availableBytes) {
         Map<Boolean, List<LocalBuild>> buildsByActivity = builds.values().stream()
@@ -106,9 +168,13 @@ public final class LocalBuilds implements AutoCloseable {
         List<LocalBuild> activeBuilds = buildsByActivity.getOrDefault(true, List.of());
         List<LocalBuild> suspendedBuilds = buildsByActivity.getOrDefault(false, List.of());
         if (availableBytes < 0) {
-            for (LocalBuild build : activeBuilds) {
-                var _ = applyExecutor.submit(batch -> suspendBuild(build, batch));
-            }
+            activeBuilds.stream()
+                    .filter(build -> !build.createReport().isReady())
+                    .min(Comparator.comparingLong(
+                            build -> build.createReport().progress().copiedRowCount()))
+                    .ifPresent(build -> {
+                        var _ = applyExecutor.submit(batch -> suspendBuild(build, batch));
+                    });
         } else if (!suspendedBuilds.isEmpty()) {
             restartBuildsWithin(
                     suspendedBuilds,
@@ -132,7 +198,7 @@ public final class LocalBuilds implements AutoCloseable {
 
     private boolean suspendBuild(LocalBuild build, Batch batch) {
         BuildReport report = build.createReport();
-        if (!builds.containsValue(build) || build.findBuilder().isEmpty() || report.isReady()) {
+        if (!builds.containsValue(build) || build.findBuilder().isEmpty() || report.isReady() || isCleanupPending()) {
             return false;
         }
         LOG.warn("suspending migration build {} and deleting its files: the disk is almost full", report.buildId());
@@ -140,10 +206,14 @@ public final class LocalBuilds implements AutoCloseable {
         return true;
     }
 
+    private boolean isCleanupPending() {
+        return !endedBuilders.stream().allMatch(ShadowBuilder::isCleanedUp);
+    }
+
     private boolean restartBuild(LocalBuild build) {
         long buildId = build.createReport().buildId();
-        boolean cleanupPending = !endedBuilders.stream().allMatch(ShadowBuilder::isCleanedUp);
-        if (!builds.containsValue(build) || build.findBuilder().isPresent() || cleanupPending) {
+
+        if (!builds.containsValue(build) || build.findBuilder().isPresent() || isCleanupPending()) {
             return false;
         }
         LOG.info("restarting migration build {}: the disk has space again", buildId);
@@ -164,12 +234,26 @@ public final class LocalBuilds implements AutoCloseable {
         deleteDirectoriesExcept(stages.values().stream()
                 .map(stage -> resolveDirectory(stage.buildId()))
                 .toList());
+        stages.values().forEach(stage -> moveReceivedFiles(stage.buildId()));
         stages.forEach((migration, stage) -> openBuild(migration, stage, false));
+    }
+
+    private void moveReceivedFiles(long buildId) {
+        Path received = directory.resolve(RECEIVED_DIRECTORY, Long.toString(buildId));
+        if (isAdopting && Files.exists(received)) {
+            try {
+                Files.move(received, resolveDirectory(buildId));
+                Directories.syncDirectory(directory);
+            } catch (IOException | UncheckedIOException e) {
+                LOG.warn("cannot adopt {}, so migration build {} starts again: {}", received, buildId, e.toString());
+            }
+        }
     }
 
     private static boolean ownsKeyspace(Stage.Running stage, KeyspaceName name) {
         return switch (name) {
-            case KeyspaceName.Local local -> local.ownerId() == stage.buildId();
+            case KeyspaceName.Local local ->
+                local.ownerId() == stage.buildId() && !local.label().equals(VERSION_1_DELTA_LABEL);
             case KeyspaceName.Index(long keyspaceId) ->
                 stage.plan().listBuiltIndexes().stream().anyMatch(index -> index.keyspaceId() == keyspaceId);
         };
@@ -236,8 +320,9 @@ public final class LocalBuilds implements AutoCloseable {
     private void deleteDirectoriesExcept(List<Path> retained) {
         try {
             Directories.listChildren(Files.createDirectories(directory)).stream()
-                    .filter(path -> !retained.contains(path))
+                    .filter(path -> !retained.contains(path) && !(isAdopting && path.endsWith(RECEIVED_DIRECTORY)))
                     .forEach(Directories::deleteRecursively);
+            Directories.syncDirectory(directory);
         } catch (IOException e) {
             // The node can serve without this directory; only its builds fail.
             LOG.warn("cannot clean the migration directory {}: {}", directory, e.toString());

@@ -10,39 +10,33 @@ import org.jspecify.annotations.Nullable;
 final class RemainingTimeEstimator {
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long SAMPLE_INTERVAL_NANOS = WINDOW_NANOS / 100;
-    /** A resumed build first skips its completed tasks, which says nothing about its rate. */
+    /** A long build is judged by a tenth of its time, up to this, so that a slow moment does not change its estimate. */
+    private static final long MAX_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    /** A resumed build first waits for log replay, which says nothing about its rate. */
     private static final long RESUME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The first progress includes the start-up of the build, so within the first window it predicts nothing. */
     private static final double MIN_EARLY_FRACTION = 0.01;
 
-    /** A backfill below this share of its rate limit is slowed by something else. */
+    /** A build below this share of its rate limit is slowed by something else. */
     private static final double MIN_LIMITED_RATE_RATIO = 0.7;
-
-    /** A low figure for the phases after the backfill together, as on a node under load. */
-    private static final double ROWS_PER_SECOND_AFTER_BACKFILL = 150_000;
 
     private record Sample(long timeNanos, double fraction) {}
 
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private @Nullable Sample firstSample;
 
-    /** Corrects {@code extrapolatedTime} while the rate limit determines the speed of the backfill, because it does not slow the later phases. */
-    static Duration correctForRateLimit(Duration extrapolatedTime, ShadowProgress progress, long maxRowsPerSecond) {
-        if (maxRowsPerSecond == 0
-                || progress.phase() != ShadowProgress.Phase.BACKFILL
-                || progress.copiedRowCount() == 0) {
+    /** Returns the time that the rate limit leaves, unless {@code extrapolatedTime} shows that the build is slower. */
+    static @Nullable Duration correctForRateLimit(
+            @Nullable Duration extrapolatedTime, ShadowProgress progress, long maxRowsPerSecond) {
+        if (maxRowsPerSecond == 0 || extrapolatedTime == null) {
             return extrapolatedTime;
         }
-        double extrapolatedSeconds = extrapolatedTime.toMillis() / 1e3;
-        double rowsPerSecond =
-                progress.copiedRowCount() / progress.fraction() * (1 - progress.fraction()) / extrapolatedSeconds;
-        if (rowsPerSecond < MIN_LIMITED_RATE_RATIO * maxRowsPerSecond) {
-            return extrapolatedTime;
-        }
-        double seconds = (double) (progress.estimatedRowCount() - progress.copiedRowCount()) / maxRowsPerSecond
-                + progress.estimatedRowCount() / ROWS_PER_SECOND_AFTER_BACKFILL;
-        return Duration.ofMillis((long) (1e3 * Math.min(seconds, extrapolatedSeconds)));
+        double seconds = (double) (progress.estimatedRowCount() - progress.copiedRowCount()) / maxRowsPerSecond;
+        return seconds < MIN_LIMITED_RATE_RATIO * extrapolatedTime.toMillis() / 1e3
+                ? extrapolatedTime
+                : Duration.ofMillis((long) (1e3 * seconds));
     }
 
     /** Records that {@code fraction} is complete; returns null if the build has only begun, or has stalled. */
@@ -60,7 +54,8 @@ final class RemainingTimeEstimator {
         if (samples.isEmpty() || nowNanos - samples.getLast().timeNanos() >= SAMPLE_INTERVAL_NANOS) {
             samples.addLast(new Sample(nowNanos, fraction));
         }
-        while (nowNanos - samples.getFirst().timeNanos() > WINDOW_NANOS) {
+        long windowNanos = Math.clamp((nowNanos - firstSample.timeNanos()) / 10, WINDOW_NANOS, MAX_WINDOW_NANOS);
+        while (nowNanos - samples.getFirst().timeNanos() > windowNanos) {
             samples.removeFirst();
         }
         Sample oldest = samples.getFirst();

@@ -59,6 +59,16 @@ public final class Keyspace extends ReferenceCounted {
                 || getFileBytes() > 0;
     }
 
+    public boolean hasUnflushedDeletions() {
+        return readProperty("rocksdb.num-deletes-active-mem-table") > 0
+                || readProperty("rocksdb.num-deletes-imm-mem-tables") > 0;
+    }
+
+    /** Returns a number that changes whenever the set of memtables or table files does. */
+    public long getTreeVersion() {
+        return readProperty("rocksdb.current-super-version-number");
+    }
+
     /** Returns the exception for a failed read, and marks the store as damaged if its files are the cause. */
     public StoreException recordReadFailure(RocksDBException cause) {
         StoreException failure = new StoreException("cannot read from " + this, cause);

@@ -34,14 +34,14 @@ class RemainingTimeEstimatorTest {
     }
 
     @Test
-    void appliesTheRateLimitOnlyToTheRestOfTheBackfill() {
-        // Half of the rows took 150 s at 1,000 rows/s, and are a fifth of the build.
+    void takesTheTimeFromTheRateLimitUnlessTheBuildIsSlower() {
+
         ShadowProgress progress =
-                new ShadowProgress(ShadowProgress.Phase.BACKFILL, 150_000, 300_000, 0.2, null, 0, null);
-        Duration extrapolatedTime = Duration.ofMinutes(10);
+                new ShadowProgress(ShadowProgress.Phase.BACKFILL, 150_000, 300_000, 0.5, null, 0, null);
+        Duration extrapolatedTime = Duration.ofMinutes(3);
 
         assertThat(RemainingTimeEstimator.correctForRateLimit(extrapolatedTime, progress, 1000))
-                .isBetween(Duration.ofSeconds(150), Duration.ofSeconds(160));
+                .isEqualTo(Duration.ofSeconds(150));
         assertThat(RemainingTimeEstimator.correctForRateLimit(extrapolatedTime, progress, 100_000))
                 .isEqualTo(extrapolatedTime);
     }

@@ -10,19 +10,24 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntSupplier;
 
-/** A new file that reaches the disk in small steps, so that its writeback never delays a log fsync for long. */
+/** A new file that reaches the disk in small steps, so that its writeback never delays a log fsync for long.
+ * It has a temporary name until it is complete, so a file with its final name never changes. */
 public final class PacedFile implements OutputFile {
+
+    private static final String TEMPORARY_PREFIX = "partial-";
 
     /** Only a garbage collection frees a direct buffer, so they are reused. */
     private static final Queue<ByteBuffer> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
 
     private final Path path;
+    private final Path temporaryPath;
     private final FileChannel channel;
     private final Writeback writeback;
     private final ByteBuffer buffer;
@@ -35,11 +40,16 @@ public final class PacedFile implements OutputFile {
     PacedFile(Path path, IntSupplier rangeBytes) throws IOException {
         this.rangeBytes = rangeBytes;
         this.path = path;
-        Files.deleteIfExists(path);
-        channel = FileChannel.open(path, CREATE_NEW, WRITE);
-        writeback = new Writeback(path);
+        temporaryPath = path.resolveSibling(TEMPORARY_PREFIX + path.getFileName());
+        Files.deleteIfExists(temporaryPath);
+        channel = FileChannel.open(temporaryPath, CREATE_NEW, WRITE);
+        writeback = new Writeback(temporaryPath);
         buffer = Objects.requireNonNullElseGet(
                 IDLE_BUFFERS.poll(), () -> ByteBuffer.allocateDirect(WritebackQueue.MIN_RANGE_BYTES));
+    }
+
+    public static boolean isIncomplete(Path file) {
+        return String.valueOf(file.getFileName()).startsWith(TEMPORARY_PREFIX);
     }
 
     @Override
@@ -70,6 +80,7 @@ public final class PacedFile implements OutputFile {
         writeBuffer();
         lastWriteback.join();
         channel.force(false);
+        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.quorate.migration.pacing;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.quorate.platform.BackgroundScheduler;
 import java.io.IOException;
@@ -18,22 +17,24 @@ public final class Throttle {
 
     private static final long YIELD_INTERVAL_NANOS = MICROSECONDS.toNanos(200);
     private static final long TASK_START_INTERVAL_NANOS = 10 * SLICE_NANOS;
-    private static final int ROWS_PER_SECOND_PER_TASK = 50_000;
+
     private static final int BYTES_PER_CLOCK_READ = 32 << 10;
     private static final int ENTRY_COST_BYTES = 256;
 
     private record Controls(boolean paused, long maxRowsPerSecond, boolean urgent) {}
 
-    /** Controls with the reservations made under them, and a latch that wakes the workers when they are replaced. */
-    private record State(Controls controls, RateLimiter rowLimiter, CountDownLatch replaced) {
+    /** Controls with a latch that wakes the workers when they are replaced. */
+    private record State(Controls controls, CountDownLatch replaced) {
         State(Controls controls) {
-            this(controls, new RateLimiter(), new CountDownLatch(1));
+            this(controls, new CountDownLatch(1));
         }
     }
 
     private final Pacer pacer;
     private volatile State state = new State(new Controls(false, 0, false));
+    private final RowBudget rowBudget = new RowBudget();
     private volatile boolean cancelled;
+    private volatile boolean isDiskSpaceLow;
     private int runningTaskCount;
 
     public Throttle(Pacer pacer) {
@@ -50,9 +51,32 @@ public final class Throttle {
         Controls controls = urgent ? new Controls(false, 0, true) : new Controls(paused, maxRowsPerSecond, false);
         State previous = state;
         if (!controls.equals(previous.controls())) {
+            double limit =
+                    controls.maxRowsPerSecond() == 0 ? Double.POSITIVE_INFINITY : (double) controls.maxRowsPerSecond();
+            rowBudget.setRate(controls.paused() ? 0 : limit, System.nanoTime());
             state = new State(controls);
             previous.replaced().countDown();
         }
+    }
+
+    /** While disk space is low no task starts, even if the build is urgent. */
+    public void setDiskSpaceLow(boolean isLow) {
+        isDiskSpaceLow = isLow;
+    }
+
+    /** Returns the row limit, or 0 if there is none. */
+    public long getMaxRowsPerSecond() {
+        return state.controls().maxRowsPerSecond();
+    }
+
+    /** Counts completed work against the row limit. No task starts while the build is ahead of that limit. */
+    public synchronized void chargeRows(double rowCount) {
+        rowBudget.chargeRows(rowCount, System.nanoTime());
+    }
+
+    /** Returns the number of rows by which the build is ahead of the row limit. */
+    public synchronized double getExcessRows() {
+        return rowBudget.getExcessRows(System.nanoTime());
     }
 
     /** Makes every current and later wait throw {@link CancellationException}. */
@@ -69,6 +93,10 @@ public final class Throttle {
         return cancelled;
     }
 
+    public int getWorkerCount() {
+        return pacer.getWorkerCount();
+    }
+
     public WorkerPool createWorkerPool() {
         return new WorkerPool(pacer.getWorkerCount());
     }
@@ -83,6 +111,9 @@ public final class Throttle {
         Controls controls = state.controls();
         if (controls.paused()) {
             return "paused";
+        }
+        if (isDiskSpaceLow) {
+            return "low disk space; the build continues when space is free";
         }
         if (controls.maxRowsPerSecond() > 0) {
             return "max_rows_per_second(" + controls.maxRowsPerSecond() + ")";
@@ -112,23 +143,30 @@ public final class Throttle {
      * tasks soon instead of many late, and a restart loses little.
      */
     public WorkMeter startTask() {
-        while (!tryStartTask()) {
+        while (true) {
+            synchronized (this) {
+                if (canStartTask()) {
+                    return startAdmittedTask();
+                }
+            }
             sleep(TASK_START_INTERVAL_NANOS);
         }
-        return new WorkMeter();
     }
 
-    private synchronized boolean tryStartTask() {
+    /** Returns whether {@link #startTask} would return at once. */
+    public synchronized boolean canStartTask() {
         checkNotCancelled();
         Controls controls = state.controls();
-        boolean isSaturated = (!controls.urgent() && runningTaskCount > pacer.getBudget())
-                || (controls.maxRowsPerSecond() > 0
-                        && runningTaskCount > controls.maxRowsPerSecond() / ROWS_PER_SECOND_PER_TASK);
-        if (controls.paused() || isSaturated) {
-            return false;
-        }
+        return !controls.paused()
+                && !isDiskSpaceLow
+                && getExcessRows() <= 0
+                && (controls.urgent() || runningTaskCount <= pacer.getBudget());
+    }
+
+    /** Starts a task for which {@link #canStartTask} has returned true. */
+    public synchronized WorkMeter startAdmittedTask() {
         runningTaskCount++;
-        return true;
+        return new WorkMeter();
     }
 
     private synchronized void finishTask() {
@@ -137,11 +175,14 @@ public final class Throttle {
 
     /** Measures the work of one task and blocks it when it exceeds a limit. Not thread-safe. */
     public final class WorkMeter implements AutoCloseable {
-        private final long startNanos = System.nanoTime();
-        private long sliceStartNanos = startNanos;
-        private long yieldNanos = startNanos;
+        private long sliceStartNanos = System.nanoTime();
+        private long yieldNanos = sliceStartNanos;
         private int uncheckedBytes;
-        private long unchargedRowCount;
+
+        /** Excludes the time so far, in which the task waited for a worker. */
+        public void restartClock() {
+            sliceStartNanos = System.nanoTime();
+        }
 
         /** Creates an output file of the task, replacing that of an interrupted attempt. */
         public PacedFile createFile(Path path) throws IOException {
@@ -156,20 +197,6 @@ public final class Throttle {
                 uncheckedBytes = 0;
                 checkTime();
             }
-        }
-
-        /** Records one copied row, which counts against the operator's row limit. */
-        public void recordCopiedRow() {
-            long maxRowsPerSecond = state.controls().maxRowsPerSecond();
-            if (maxRowsPerSecond > 0 && ++unchargedRowCount > maxRowsPerSecond / 1000) {
-                finishSlice();
-            }
-        }
-
-        /** Returns whether the task has run for {@code limitNanos} or the build is paused, so that it should end. */
-        public boolean shouldYield(long limitNanos) {
-            return sliceStartNanos - startNanos >= limitNanos
-                    || state.controls().paused();
         }
 
         @Override
@@ -194,11 +221,7 @@ public final class Throttle {
             Controls controls = observed.controls();
             long nowNanos = System.nanoTime();
             long delayNanos = controls.urgent() ? 0 : pacer.chargeWork(nowNanos - sliceStartNanos, nowNanos);
-            if (controls.maxRowsPerSecond() > 0) {
-                long costNanos = SECONDS.toNanos(unchargedRowCount) / controls.maxRowsPerSecond();
-                delayNanos = Math.max(delayNanos, observed.rowLimiter().reserve(costNanos, nowNanos));
-            }
-            unchargedRowCount = 0;
+
             sleep(observed, delayNanos);
             sliceStartNanos = System.nanoTime();
         }

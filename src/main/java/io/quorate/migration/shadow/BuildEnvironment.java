@@ -42,7 +42,10 @@ record BuildEnvironment(
 
     /** Returns the result of {@code task} once its batch is written. Cancellation ends the wait. */
     <T> T callOnApplyThread(Function<Batch, T> task) {
-        CompletableFuture<T> result = submitToApplyThread(task);
+        return awaitResult(submitToApplyThread(task));
+    }
+
+    <T> T awaitResult(CompletableFuture<T> result) {
         while (true) {
             try {
                 return result.get(CANCELLATION_POLL_MILLIS, MILLISECONDS);

@@ -3,31 +3,32 @@ package io.quorate.migration.shadow;
 import io.quorate.migration.sort.MergeLimits;
 
 /**
- * The sizes that bound the memory of a build and the work that a restart repeats.
+ * The sizes that bound the memory of a build, its pauses of apply, and the work that a restart repeats.
  *
  * @param minTaskBytes the least data for which a key range is divided between tasks
  * @param maxFileBytes the size at which a task starts another table file
  * @param sortBufferBytes the index entries that one worker sorts in memory
  * @param mergeFanIn the most sorted runs that one task reads
- * @param maxDrainEntries the largest delta that the apply thread copies instead of a catch-up round
- * @param maxSnapshotVerificationBytes the largest table that is verified on a snapshot, which a restart discards,
- *     instead of a checkpoint, which costs a flush
- * @param maxConflicts the capacity of the conflict set
+ * @param maxDrainEntries the most delta entries that the apply thread copies between two batches
+ * @param maxTaskSuspects the most suspects that a task holds in memory and in the manifest
+ * @param maxConflicts the number of conflicts at which the build waits for their resolution
  */
 record BuildLimits(
         long minTaskBytes,
         long maxFileBytes,
         long sortBufferBytes,
         int mergeFanIn,
-        long maxDrainEntries,
-        long maxSnapshotVerificationBytes,
+        int maxDrainEntries,
+        int maxTaskSuspects,
         int maxConflicts) {
     private static final long MIB = 1 << 20;
-    private static final int TARGET_TASK_COUNT = 32;
+
+    /** Ten tasks can be open at once, and a restart should repeat at most 1% of the table. */
+    private static final int TARGET_TASK_COUNT = 1000;
 
     static BuildLimits createDefault(int workerCount) {
         long sortBufferBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 12 / workerCount, MIB / 2, 24 * MIB);
-        return new BuildLimits(MIB, 64 * MIB, sortBufferBytes, 2048, 8192, 32 * MIB, 10_000);
+        return new BuildLimits(4 * MIB, 64 * MIB, sortBufferBytes, 2048, 512, 1000, 10_000);
     }
 
     /** A merge reuses the memory of the sort buffers, whose arrays take up to twice the size of their entries. */
@@ -35,7 +36,7 @@ record BuildLimits(
         return new MergeLimits(2 * sortBufferBytes, mergeFanIn, taskBytes);
     }
 
-    /** Returns the size of the key ranges for a keyspace of {@code totalBytes}. */
+    /** Returns the size of the key ranges for a table of {@code totalBytes}. */
     long getTaskBytes(long totalBytes) {
         return Math.clamp(totalBytes / TARGET_TASK_COUNT, minTaskBytes, Math.max(minTaskBytes, maxFileBytes / 2));
     }

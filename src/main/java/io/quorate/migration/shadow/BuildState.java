@@ -2,40 +2,41 @@ package io.quorate.migration.shadow;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * The node-local record of a build. It is stored with the applied data, so a crash takes both back to the same point.
+ * Where apply records the changes of the source table. It is stored with the applied data and the delta, so a crash
+ * takes all three back to the same point. Frontiers only advance.
  *
- * <p>Files are durable at once, so they can be ahead of this record. Each state therefore has a random {@code stepId}
- * that names the tasks that depend on it: a state that a crash discards is never entered again, and its tasks are
- * ignored.
- *
- * @param buildId names the directory of the files that belong to this capture
- * @param generation the generation of the delta that receives changes; the previous one is sealed, and earlier ones
- *     are merged
+ * @param attemptId names the directory of the files that belong to this state
+ * @param captured the source keys whose scan has started; the changes of other rows are not recorded
+ * @param parts by part number
  */
-record BuildState(long buildId, Stage stage, int generation, long stepId) {
-    private static final int FORMAT_VERSION = 1;
+record BuildState(long attemptId, Frontier captured, List<PartState> parts) {
+    private static final int FORMAT_VERSION = 2;
 
-    /** Where apply records the changes of the source table. The names are part of the format. */
-    enum Stage {
-        /** In the delta. */
-        DELTA,
-        /** In the shadow table, removing each changed key from the last generation of the delta. */
-        DRAINING,
-        /** In the shadow table, which holds the whole delta and awaits {@link CollisionRepair}. */
-        REPAIRING,
-        /** In the shadow table, which is complete. */
-        DIRECT;
+    /**
+     * The frontiers in the keys of one part.
+     *
+     * @param started the keys whose table files may be in progress, and whose changes go to the window of the delta
+     * @param direct the keys that are complete in the shadow table, and whose changes go there
+     * @param checked the keys that may have been read back, so that only a check of each write finds a later duplicate.
+     *     During log replay it can be ahead of {@code direct}.
+     */
+    record PartState(Frontier started, Frontier direct, Frontier checked) {}
 
-        boolean isDeltaApplied() {
-            return this == REPAIRING || this == DIRECT;
-        }
-    }
-
-    static BuildState createInitial() {
-        return new BuildState(generateId(), Stage.DELTA, 0, generateId());
+    static BuildState createInitial(ShadowLayout layout) {
+        return new BuildState(
+                ThreadLocalRandom.current().nextLong(Long.MAX_VALUE),
+                Frontier.NO_KEYS,
+                layout.parts().stream()
+                        .map(part -> new PartState(
+                                part.inSourceOrder() ? Frontier.ALL_KEYS : Frontier.NO_KEYS,
+                                Frontier.NO_KEYS,
+                                Frontier.NO_KEYS))
+                        .toList());
     }
 
     static String getMetadataKey(ShadowPlan plan) {
@@ -46,29 +47,66 @@ record BuildState(long buildId, Stage stage, int generation, long stepId) {
         ByteReader reader = new ByteReader(encoded);
         reader.checkFormatVersion("shadow table state", FORMAT_VERSION);
         return new BuildState(
-                reader.readLong(), Stage.valueOf(reader.readString()), reader.readInt(), reader.readLong());
+                reader.readLong(),
+                Frontier.readFrom(reader),
+                reader.readList(() -> new PartState(
+                        Frontier.readFrom(reader), Frontier.readFrom(reader), Frontier.readFrom(reader))));
     }
 
     byte[] encode() {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(FORMAT_VERSION);
-        writer.writeLong(buildId);
-        writer.writeString(stage.name());
-        writer.writeInt(generation);
-        writer.writeLong(stepId);
+        writer.writeLong(attemptId);
+        captured.writeTo(writer);
+        writer.writeList(parts, part -> {
+            part.started().writeTo(writer);
+            part.direct().writeTo(writer);
+            part.checked().writeTo(writer);
+        });
         return writer.toByteArray();
     }
 
-    BuildState sealGeneration() {
-        return new BuildState(buildId, stage, generation + 1, generateId());
+    String getDirectoryName() {
+        return "build-" + attemptId;
     }
 
-    /** Entering {@link Stage#DIRECT} again invalidates the verification. */
-    BuildState enterStage(Stage nextStage) {
-        return new BuildState(buildId, nextStage, generation, generateId());
+    Frontier getDirectFrontier(int partNumber) {
+        return parts.get(partNumber).direct();
     }
 
-    private static long generateId() {
-        return ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    /** Returns the state in which the changes to the range of {@code task} are recorded. */
+    BuildState startTask(Task task) {
+        return switch (task.kind()) {
+            case SCAN -> new BuildState(attemptId, captured.advanceTo(task.to()), parts);
+            case LOAD -> advancePart(task.partNumber(), task.to(), Frontier.NO_KEYS, Frontier.NO_KEYS);
+            case READ_BACK -> advancePart(task.partNumber(), Frontier.NO_KEYS, Frontier.NO_KEYS, task.to());
+            case RESCAN, RESET_VERIFICATION, IMPORT_PARTS, IMPORT_VERIFICATION -> this;
+        };
+    }
+
+    /** Returns the state in which every task of {@code work} has started. */
+    BuildState includeWork(CompletedWork work) {
+        BuildState next = new BuildState(attemptId, captured.advanceTo(work.getScannedFrontier()), parts);
+        for (int number = 0; number < parts.size(); number++) {
+            next = next.advancePart(
+                    number, work.getWrittenFrontier(number), Frontier.NO_KEYS, work.getDigestFrontier(number));
+        }
+        return next;
+    }
+
+    BuildState advanceDirectFrontier(int partNumber, Frontier direct) {
+        return advancePart(partNumber, Frontier.NO_KEYS, direct, Frontier.NO_KEYS);
+    }
+
+    private BuildState advancePart(int partNumber, Frontier started, Frontier direct, Frontier checked) {
+        List<PartState> nextParts = new ArrayList<>(parts);
+        PartState part = parts.get(partNumber);
+        nextParts.set(
+                partNumber,
+                new PartState(
+                        part.started().advanceTo(started),
+                        part.direct().advanceTo(direct),
+                        part.checked().advanceTo(checked)));
+        return new BuildState(attemptId, captured, List.copyOf(nextParts));
     }
 }

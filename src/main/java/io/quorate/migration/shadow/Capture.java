@@ -1,67 +1,108 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.migration.shadow.BuildState.Stage;
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.schema.TableDefinition;
+import io.quorate.store.Applier;
 import io.quorate.store.Batch;
 import io.quorate.store.CaptureHook;
+import io.quorate.store.Keyspace;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
+import io.quorate.store.bulk.BulkReader;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a build that runs on the apply thread: its state, the recording of live writes, and its conflicts.
- * Methods are for the apply thread unless they say otherwise.
+ * The part of a build that runs on the apply thread: its state, the recording of live writes, its digests and its
+ * conflicts. Methods are for the apply thread unless they say otherwise.
  */
 final class Capture implements CaptureHook {
+    /** Bounds the time for which one check of suspects or conflicts holds up apply. */
+    static final int MAX_CHECKS_PER_STEP = 1024;
+
     private final BuildEnvironment environment;
+    private final Applier applier;
     private final ChangeRecorder recorder;
     private final ConflictSet conflicts;
-    private volatile BuildState state;
-    /** The state in which verification passed. The build is verified while this equals {@code state}. */
-    private volatile @Nullable BuildState verifiedState;
+    private final DigestComparison digests;
+    private final RowEntries oldEntries;
+    private final RowEntries newEntries;
+    private final Map<Keyspace, BulkReader> readers = new HashMap<>();
+    private final BulkReader sourceReader;
+    private BuildState state;
 
+    /** The state as of the last written batch. */
+    private volatile BuildState visibleState;
+
+    private volatile boolean verified;
     private volatile int conflictCount;
     private volatile @Nullable RuntimeException failure;
-    private boolean isCheckScheduled;
-    private boolean isInstalled;
+    private long changeCount;
 
+    /** False while the ingested files can be ahead of the applied index. */
+    private boolean isCurrent;
+
+    /** Starts recording. The batch must hold no row changes. */
     Capture(BuildEnvironment environment, ShadowKeyspaces keyspaces, BuildState state) {
         this.environment = environment;
         this.state = state;
-        conflicts = new ConflictSet(
-                environment.store(),
-                environment.layout(),
-                keyspaces,
-                environment.limits().maxConflicts());
-        recorder = new ChangeRecorder(environment.layout(), keyspaces, this::addSuspect);
+        visibleState = state;
+        Store store = environment.store();
+        ShadowLayout layout = environment.layout();
+        applier = store.getApplier();
+        conflicts =
+                new ConflictSet(store, layout, keyspaces, environment.limits().maxConflicts());
+        digests = new DigestComparison(store, layout);
+        recorder = new ChangeRecorder(layout, keyspaces, conflicts::addSuspect);
+        oldEntries = new RowEntries(layout);
+        newEntries = new RowEntries(layout);
+        sourceReader = new BulkReader(store, keyspaces.source());
+        readers.put(keyspaces.source(), sourceReader);
+        Stream.concat(keyspaces.parts().stream(), keyspaces.identicalIndexes().stream())
+                .distinct()
+                .forEach(keyspace -> readers.put(keyspace, new BulkReader(store, keyspace)));
+        applier.setCaptureHook(layout.plan().source().id(), this);
     }
 
-    void install() {
-        isInstalled = true;
-        environment
-                .store()
-                .getApplier()
-                .setCaptureHook(environment.plan().source().id(), this);
+    /** Keeps a restart from resuming the build of {@code plan}. */
+    static void deleteState(ShadowPlan plan, Batch batch) {
+        batch.deleteLocalMetadata(BuildState.getMetadataKey(plan));
+        batch.deleteLocalMetadata(DigestComparison.getMetadataKey(plan));
     }
 
     /** Stops recording, and deletes the state, because the shadow table no longer follows the source. */
     void uninstall(Batch batch) {
-        isInstalled = false;
-        verifiedState = null;
-        environment
-                .store()
-                .getApplier()
-                .setCaptureHook(environment.plan().source().id(), null);
-        batch.deleteLocalMetadata(BuildState.getMetadataKey(environment.plan()));
+        failBuild(new CancellationException("the build has ended"), batch);
+        applier.setCaptureHook(environment.plan().source().id(), null);
+        readers.values().forEach(BulkReader::close);
     }
 
     /** Thread-safe. */
     BuildState getState() {
-        return state;
+        return visibleState;
     }
 
     /** Thread-safe. */
-    boolean isVerified() {
-        return failure == null && state.equals(verifiedState);
+    BulkReader getReader(Keyspace keyspace) {
+        return requireNonNull(readers.get(keyspace));
+    }
+
+    /** Thread-safe. */
+    Collection<BulkReader> listReaders() {
+        return readers.values();
+    }
+
+    /** Returns whether the shadow table is verified, and one step can confirm that it has no conflict. Thread-safe. */
+    boolean isReady() {
+        return verified && conflictCount == 0 && conflicts.getQueuedCount() <= MAX_CHECKS_PER_STEP;
     }
 
     /** Thread-safe. */
@@ -69,7 +110,27 @@ final class Capture implements CaptureHook {
         return conflictCount;
     }
 
-    /** Throws the exception with which a conflict check failed, if any. Thread-safe. */
+    /** Thread-safe. */
+    boolean isConflictSetFull() {
+        return conflictCount >= environment.limits().maxConflicts();
+    }
+
+    /** Thread-safe. */
+    List<SuspectQueue> listCheckableQueues() {
+        return conflicts.listCheckableQueues(visibleState);
+    }
+
+    /** Thread-safe. */
+    long getAddedRowCount() {
+        return digests.getAddedRowCount();
+    }
+
+    /** Thread-safe. */
+    boolean hasFailed() {
+        return failure != null;
+    }
+
+    /** Throws the exception with which recording or a check failed, if any. Thread-safe. */
     void checkNotFailed() {
         RuntimeException cause = failure;
         if (cause != null) {
@@ -77,77 +138,187 @@ final class Capture implements CaptureHook {
         }
     }
 
-    void writeState(BuildState nextState, Batch batch) {
-        if (failure == null) {
-            batch.putLocalMetadata(BuildState.getMetadataKey(environment.plan()), nextState.encode());
-        }
-        state = nextState;
+    /**
+     * Continues from the manifest, which can be ahead of the flushed state, and returns its unmerged results. After a
+     * restart this must precede log replay, which then records the changes to those ranges again.
+     */
+    List<TaskResult> restoreTasks(List<TaskResult> results, CompletedWork work, Batch batch) {
+        List<TaskResult> unmerged = new ArrayList<>();
+        runStep(batch, () -> {
+            unmerged.addAll(digests.restoreTasks(results, work));
+            writeState(state.includeWork(work), batch);
+        });
+        return unmerged;
     }
 
-    void markVerified(BuildState stateAtVerification, Batch batch) {
-        checkConflicts(0, 0, batch);
-        verifiedState = stateAtVerification;
+    /** Records that apply has passed the log index of every task in the manifest. */
+    void markCurrent(Batch batch) {
+        isCurrent = true;
+        runStep(batch, () -> publishConflictCount(batch));
+    }
+
+    /** Records the changes to the range of {@code task} from now on, and returns the view that it must read. */
+    ReadView startTask(Task task, Batch batch) {
+        ReadView view = environment.store().openReadView();
+        runStep(batch, () -> {
+            writeState(state.startTask(task), batch);
+            digests.startTask(task, view.getAppliedIndex());
+        });
+        return view;
+    }
+
+    /** Ends the oldest open task, which the manifest must record. */
+    void mergeResult(TaskResult result, Batch batch) {
+        runStep(batch, () -> {
+            digests.mergeResult(result);
+            addSuspects(result.suspects(), batch);
+            environment.layout().parts().forEach(digests::checkPart);
+        });
+    }
+
+    /** {@code drainStep} completes more keys of a part in {@code batch}, and returns their frontier. */
+    void advanceDirectFrontier(int partNumber, Supplier<Frontier> drainStep, Batch batch) {
+        runStep(batch, () -> writeState(state.advanceDirectFrontier(partNumber, drainStep.get()), batch));
+    }
+
+    /** Returns whether every part matches the source and had no conflict at some call. The batch must be written. */
+    boolean confirmVerified(Batch batch) {
+        if (confirmNoConflicts(batch) && digests.isComplete()) {
+            runStep(batch, () -> {
+                environment.layout().parts().forEach(digests::checkPart);
+                verified = true;
+            });
+        }
+        return verified;
     }
 
     @Override
     public void captureChange(Batch batch, byte[] primaryKey, byte @Nullable [] before, byte @Nullable [] after) {
-        if (failure != null) {
+        changeCount++;
+        if (failure != null || !state.captured().coversKey(primaryKey)) {
             return;
         }
         try {
-            recorder.recordChange(state, batch, primaryKey, before, after);
+            RowEntries removed = convertImage(-1, primaryKey, before, oldEntries);
+            RowEntries added = convertImage(1, primaryKey, after, newEntries);
+            if (after != null && added == null) {
+                conflicts.addSuspect(Suspect.forUnfitRow(primaryKey), batch);
+            }
+            recorder.recordChange(state, removed, added, batch);
         } catch (RuntimeException e) {
             failBuild(e, batch);
         }
     }
 
-    /** A failure must not stop apply. It deletes the state, so that a restart does not resume the build. */
-    private void failBuild(RuntimeException cause, Batch batch) {
-        failure = cause;
-        batch.deleteLocalMetadata(BuildState.getMetadataKey(environment.plan()));
+    @Override
+    public void finishBatch(Batch batch) {
+        if (failure != null) {
+            return;
+        }
+        // The digests come from the same row images as the recorded changes, so only the store's count shows a missed
+        // one.
+        if (changeCount == sourceReader.getChangeCount()) {
+            digests.writeChanges(batch);
+        } else {
+            failBuild(
+                    new IllegalStateException("capture missed a write: change_count=%d, expected %d"
+                            .formatted(changeCount, sourceReader.getChangeCount())),
+                    batch);
+        }
     }
 
     @Override
     public @Nullable TableDefinition getCompleteTarget() {
-        return isVerified() && conflicts.isEmpty() ? environment.plan().target() : null;
+        return verified && conflicts.isEmpty() ? environment.plan().target() : null;
     }
 
-    void addSuspect(Suspect suspect, Batch batch) {
-        conflicts.addSuspect(suspect, batch);
-        if (!isCheckScheduled && (state.stage().isDeltaApplied() || suspect.kind() == Suspect.Kind.UNFIT)) {
-            isCheckScheduled = true;
-            var _ = environment.submitToApplyThread(taskBatch -> {
-                isCheckScheduled = false;
-                return checkConflicts(0, 0, taskBatch);
+    void addSuspects(List<Suspect> suspects, Batch batch) {
+        suspects.forEach(suspect -> conflicts.addSuspect(suspect, batch));
+    }
+
+    /** Returns true only if no suspect holds at the applied index. The batch must be written, and is afterwards. */
+    boolean confirmNoConflicts(Batch batch) {
+        if (conflictCount == 0 && conflicts.getQueuedCount() <= MAX_CHECKS_PER_STEP) {
+            checkOldestSuspects(batch);
+        }
+        return conflicts.isEmpty();
+    }
+
+    /** The batch must be written, and is afterwards. */
+    void checkOldestSuspects(Batch batch) {
+        for (SuspectQueue queue : listCheckableQueues()) {
+            List<SuspectQueue.Element> elements = new ArrayList<>();
+            runCheck(batch, () -> {
+                try (ReadView view = environment.store().openReadView()) {
+                    elements.addAll(queue.listOldest(view, MAX_CHECKS_PER_STEP));
+                }
+            });
+            if (!elements.isEmpty()) {
+                checkQueued(queue, elements, elements.getLast().position() + 1, batch);
+                applier.writeBatch();
+            }
+        }
+    }
+
+    /** See {@link ConflictSet#checkQueued}. */
+    void checkQueued(SuspectQueue queue, List<SuspectQueue.Element> elements, long endPosition, Batch batch) {
+        runCheck(batch, () -> conflicts.checkQueued(queue, elements, endPosition, state, batch));
+    }
+
+    /** See {@link ConflictSet#recheckConflicts}. */
+    List<Conflict> recheckConflicts(int checkLimit, int resultLimit, Batch batch) {
+        List<Conflict> found = new ArrayList<>();
+        runCheck(batch, () -> found.addAll(conflicts.recheckConflicts(checkLimit, resultLimit, state, batch)));
+        return found;
+    }
+
+    /** Returns the entries of {@code image} after adding them to the digests, or null if it is absent or does not fit. */
+    private @Nullable RowEntries convertImage(
+            int sign, byte[] primaryKey, byte @Nullable [] image, RowEntries entries) {
+        if (image == null || entries.convertRow(primaryKey, image) != null) {
+            return null;
+        }
+        digests.recordImage(sign, primaryKey, entries, applier.getCurrentIndex());
+        return entries;
+    }
+
+    private void runCheck(Batch batch, Runnable check) {
+        if (isCurrent) {
+            runStep(batch, () -> {
+                check.run();
+                publishConflictCount(batch);
             });
         }
     }
 
-    /**
-     * Checks every new suspect and up to {@code recheckLimit} conflicts, and returns up to {@code resultLimit} that
-     * hold. The batch must hold no row changes.
-     */
-    List<Conflict> checkConflicts(int recheckLimit, int resultLimit, Batch batch) {
-        if (!isInstalled || failure != null) {
-            return List.of();
+    /** Runs {@code step} unless the build has failed. An exception fails the build, because it must not stop apply. */
+    private void runStep(Batch batch, Runnable step) {
+        if (failure == null) {
+            try {
+                step.run();
+            } catch (RuntimeException e) {
+                failBuild(e, batch);
+            }
         }
-        List<Conflict> found;
-        try {
-            conflicts.checkNewSuspects(state.stage().isDeltaApplied(), batch);
-            found = conflicts.recheckConflicts(recheckLimit, resultLimit, batch);
-        } catch (RuntimeException e) {
-            failBuild(e, batch);
-            return List.of();
-        }
-        if (conflicts.pollOverflow() && state.stage() == Stage.DIRECT) {
-            // Only another verification can find the dropped conflicts.
-            writeState(state.enterStage(Stage.DIRECT), batch);
-        }
+    }
+
+    private void failBuild(RuntimeException cause, Batch batch) {
+        failure = cause;
+        verified = false;
+        deleteState(environment.plan(), batch);
+    }
+
+    private void writeState(BuildState nextState, Batch batch) {
+        batch.putLocalMetadata(BuildState.getMetadataKey(environment.plan()), nextState.encode());
+        state = nextState;
+        batch.runAfterWrite(() -> visibleState = nextState);
+    }
+
+    private void publishConflictCount(Batch batch) {
         int previousCount = conflictCount;
         conflictCount = conflicts.getConfirmedCount();
         if ((previousCount == 0) != (conflictCount == 0)) {
             batch.runAfterWrite(environment.changeListener());
         }
-        return found;
     }
 }

@@ -9,83 +9,104 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The suspects of a build that are not known to be resolved, stored with the applied data. Apply thread only; the
- * checks require that the batch holds no row changes.
+ * The suspects of a build that are not known to be resolved, stored with the applied data. While the confirmed
+ * conflicts are at their capacity, further suspects stay queued, so none is ever dropped. Apply thread only unless a
+ * method says otherwise; the checks require that the batch is written.
  */
 final class ConflictSet {
     private static final byte[] EMPTY_VALUE = {};
 
     private final Store store;
+    private final ShadowLayout layout;
     private final Keyspace keyspace;
     private final SuspectChecker checker;
+    private final ChangeRecorder recorder;
     private final int capacity;
-    private final SequencedSet<Suspect> unchecked = new LinkedHashSet<>();
+    private final SuspectQueue unchecked;
+
+    /** These wait until the key owners are complete, and must not hold up the other suspects. */
+    private final SuspectQueue vacatedKeys;
+
     /** The suspects that were conflicts at their last check, least recently checked first. */
     private final SequencedSet<Suspect> confirmed = new LinkedHashSet<>();
 
-    private boolean overflowed;
-
     ConflictSet(Store store, ShadowLayout layout, ShadowKeyspaces keyspaces, int capacity) {
         this.store = store;
+        this.layout = layout;
         this.capacity = capacity;
         keyspace = keyspaces.conflicts();
         checker = new SuspectChecker(layout, keyspaces);
         try (ReadView view = store.openReadView();
-                Cursor cursor = view.openCursor(keyspace, null, null, false)) {
+                Cursor cursor = view.openCursor(keyspace, null, new byte[] {(byte) SuspectQueue.MIN_PREFIX}, false)) {
             while (cursor.next()) {
-                unchecked.add(Suspect.decode(cursor.getKey()));
+                confirmed.add(Suspect.decode(cursor.getKey()));
             }
+            unchecked = new SuspectQueue(view, keyspace, SuspectQueue.MIN_PREFIX);
+            vacatedKeys = new SuspectQueue(view, keyspace, SuspectQueue.MIN_PREFIX + 1);
         }
+        recorder = new ChangeRecorder(layout, keyspaces, this::addSuspect);
     }
 
     void addSuspect(Suspect suspect, Batch batch) {
-        if (!confirmed.contains(suspect) && unchecked.add(suspect)) {
-            batch.put(keyspace, suspect.encode(), EMPTY_VALUE);
-        }
+        (suspect.kind() == Suspect.Kind.VACATED ? vacatedKeys : unchecked).addSuspect(suspect, batch);
     }
 
     boolean isEmpty() {
-        return unchecked.isEmpty() && confirmed.isEmpty();
+        return getQueuedCount() == 0 && confirmed.isEmpty();
     }
 
     int getConfirmedCount() {
         return confirmed.size();
     }
 
-    /** Returns whether a conflict was dropped for lack of capacity since the previous call. */
-    boolean pollOverflow() {
-        boolean result = overflowed;
-        overflowed = false;
-        return result;
+    /** Thread-safe. */
+    long getQueuedCount() {
+        return unchecked.getLength() + vacatedKeys.getLength();
     }
 
-    /** Checks the new suspects. Those that depend on the shadow table stay unchecked until it is complete. */
-    void checkNewSuspects(boolean isShadowComplete, Batch batch) {
+    /** Returns the queues that can be checked in {@code state}. Checking one can add to the next. Thread-safe. */
+    List<SuspectQueue> listCheckableQueues(BuildState state) {
+        return layout.hasKeyOwners() && state.parts().getLast().direct().coversAllKeys()
+                ? List.of(vacatedKeys, unchecked)
+                : List.of(unchecked);
+    }
+
+    /** Checks those of {@code elements} that are still queued, and dismisses the others before {@code endPosition}. */
+    void checkQueued(
+            SuspectQueue queue, List<SuspectQueue.Element> elements, long endPosition, BuildState state, Batch batch) {
         try (ReadView view = store.openReadView()) {
-            for (Suspect suspect : List.copyOf(unchecked)) {
-                if (isShadowComplete || suspect.kind() == Suspect.Kind.UNFIT) {
-                    unchecked.remove(suspect);
-                    recordResult(suspect, checker.checkSuspect(suspect, view, batch) != null, batch);
+            for (SuspectQueue.Element element : elements) {
+                Suspect suspect = element.suspect();
+                if (confirmed.size() >= capacity) {
+                    queue.removeBefore(element.position(), batch);
+                    return;
+                }
+                if (element.position() >= queue.getHeadPosition()
+                        && checkSuspect(suspect, state, view, batch) != null
+                        && confirmed.add(suspect)) {
+                    batch.put(keyspace, suspect.encode(), EMPTY_VALUE);
                 }
             }
         }
+        queue.removeBefore(endPosition, batch);
     }
 
-    /**
-     * Checks up to {@code checkLimit} confirmed suspects again, and returns the first {@code resultLimit} conflicts.
-     */
-    List<Conflict> recheckConflicts(int checkLimit, int resultLimit, Batch batch) {
+    /** Checks up to {@code checkLimit} confirmed suspects again, and returns the first {@code resultLimit} conflicts. */
+    List<Conflict> recheckConflicts(int checkLimit, int resultLimit, BuildState state, Batch batch) {
         List<Conflict> conflicts = new ArrayList<>();
         try (ReadView view = store.openReadView()) {
             for (int remaining = Math.min(checkLimit, confirmed.size());
                     remaining > 0 && conflicts.size() < resultLimit;
                     remaining--) {
                 Suspect suspect = confirmed.removeFirst();
-                Conflict conflict = checker.checkSuspect(suspect, view, batch);
-                recordResult(suspect, conflict != null, batch);
-                if (conflict != null) {
+                Conflict conflict = checkSuspect(suspect, state, view, batch);
+                if (conflict == null) {
+                    batch.delete(keyspace, suspect.encode());
+                } else {
+                    confirmed.add(suspect);
                     conflicts.add(conflict);
                 }
             }
@@ -93,12 +114,15 @@ final class ConflictSet {
         return conflicts;
     }
 
-    private void recordResult(Suspect suspect, boolean isConflict, Batch batch) {
-        if (isConflict && confirmed.size() < capacity) {
-            confirmed.add(suspect);
-        } else {
-            overflowed |= isConflict;
-            batch.delete(keyspace, suspect.encode());
-        }
+    /** A vacated key is never a conflict: the entries of its other owners are restored instead. */
+    private @Nullable Conflict checkSuspect(Suspect suspect, BuildState state, ReadView view, Batch batch) {
+        return switch (suspect.kind()) {
+            case UNFIT -> checker.checkRow(suspect.key(), view);
+            case DUPLICATE -> checker.checkUniqueness(suspect, state.getDirectFrontier(suspect.partNumber()), view);
+            case VACATED -> {
+                checker.visitOwners(suspect.key(), view, entries -> recorder.recordChange(state, null, entries, batch));
+                yield null;
+            }
+        };
     }
 }

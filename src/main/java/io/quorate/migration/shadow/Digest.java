@@ -4,34 +4,56 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
-import io.quorate.store.entry.EntrySink;
+import java.util.List;
+import java.util.stream.Stream;
 
-/** The count and checksum of a set of entries. The checksum is a sum of 64-bit hashes, so order does not matter. */
-final class Digest implements EntrySink {
+/**
+ * The count and checksum of a set of entries, or of the difference between two sets. The checksum is a sum of 64-bit
+ * hashes, so order does not matter.
+ */
+final class Digest {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
 
     private long entryCount;
     private long checksum;
 
-    @Override
-    public void addEntry(byte[] array, int offset, int keyLength, int valueLength) {
-        entryCount++;
-        checksum += HASHER.hashBytesToLong(array, offset, keyLength + valueLength) ^ keyLength;
+    static long hashEntry(byte[] array, int offset, int keyLength, int valueLength) {
+        return HASHER.hashBytesToLong(array, offset, keyLength + valueLength) ^ keyLength;
     }
 
-    /** Adds a digest that {@link #writeTo} wrote. */
-    void addEncoded(ByteReader reader) {
-        entryCount += reader.readLong();
-        checksum += reader.readLong();
+    static List<Digest> createDigests(int count) {
+        return Stream.generate(Digest::new).limit(count).toList();
     }
 
-    void writeTo(ByteWriter writer) {
-        writer.writeLong(entryCount);
-        writer.writeLong(checksum);
+    static List<Digest> readDigests(ByteReader reader) {
+        return reader.readList(() -> {
+            Digest digest = new Digest();
+            digest.entryCount = reader.readLong();
+            digest.checksum = reader.readLong();
+            return digest;
+        });
     }
 
-    boolean matches(Digest other) {
-        return entryCount == other.entryCount && checksum == other.checksum;
+    static void writeDigests(List<Digest> digests, ByteWriter writer) {
+        writer.writeList(digests, digest -> {
+            writer.writeLong(digest.entryCount);
+            writer.writeLong(digest.checksum);
+        });
+    }
+
+    /** Adds an entry if {@code sign} is 1, and subtracts it if {@code sign} is -1. */
+    void addHash(int sign, long hash) {
+        entryCount += sign;
+        checksum += sign * hash;
+    }
+
+    void addDigest(Digest other) {
+        entryCount += other.entryCount;
+        checksum += other.checksum;
+    }
+
+    boolean isZero() {
+        return entryCount == 0 && checksum == 0;
     }
 
     @Override

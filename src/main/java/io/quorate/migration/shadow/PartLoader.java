@@ -1,111 +1,126 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.migration.shadow.Backfill.Segment;
 import io.quorate.migration.shadow.ShadowLayout.Part;
-import io.quorate.migration.sort.MergeLimits;
 import io.quorate.migration.sort.RunMerger;
 import io.quorate.migration.sort.SortedRun;
-import io.quorate.store.Keyspace;
-import io.quorate.store.bulk.BulkReader;
+import io.quorate.store.ReadView;
+import io.quorate.store.bulk.KeyspaceView;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
+import io.quorate.store.entry.LiveEntryCursor;
+import io.quorate.store.entry.MergingCursor;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
-/** Writes the table files of the parts that the backfill did not, and ingests all files into the shadow table. */
-final class PartLoader {
-    private record PendingPart(Part part, List<SortedRun> runs, List<CompletableFuture<List<Path>>> partitions) {
-        boolean isWritten() {
-            return partitions.stream().allMatch(CompletableFuture::isDone);
-        }
-    }
+/**
+ * Writes the table files of a part that the scan does not produce in key order: from its sorted runs and the backlog of
+ * its changes, or from a source index that has the same entries.
+ */
+final class PartLoader implements Pass {
+    private static final int ENTRIES_PER_LIMITED_ROW = 8;
 
     private final BuildContext context;
-    private final Future<?> captureFlush;
-    private final List<Part> remainingParts;
-    private final RunMerger merger;
+    private final Part part;
+    private final RunMerger.@Nullable Section section;
 
-    /** {@code captureFlush} completes once the flushed files hold every change that the delta lacks. */
-    PartLoader(BuildContext context, Future<?> captureFlush) {
+    /** With a null {@code section}, no run has entries in the remaining keys. */
+    private PartLoader(BuildContext context, Part part, RunMerger.@Nullable Section section) {
         this.context = context;
-        this.captureFlush = captureFlush;
-        merger = new RunMerger(
-                context.tasks().getDirectory(), context.environment().throttle(), context.workers(), context.tasks());
-        remainingParts = context.layout().parts().stream()
-                .filter(part -> !part.inSourceOrder())
-                .toList();
+        this.part = part;
+        this.section = section;
     }
 
-    void loadParts(List<Segment> segments) throws IOException {
-        Queue<PendingPart> pendingParts = new ArrayDeque<>();
-        for (Part part : remainingParts) {
-            pendingParts.add(part.needsSort() ? startMerge(part, segments) : startCopy(part));
-            // A merge in several passes has ended by now, and the next part needs the space of its runs.
-            while (!pendingParts.isEmpty() && pendingParts.element().isWritten()) {
-                finishPart(pendingParts.remove());
-            }
+    /** Requires that the scan is complete. */
+    static void loadPart(BuildContext context, Part part, TaskScheduler scheduler) throws IOException {
+        List<SortedRun> runs = context.work().listRuns(part.number());
+        if (!runs.isEmpty()) {
+            new RunMerger(
+                            context.manifest().getDirectory(),
+                            context.environment().throttle(),
+                            context.workers(),
+                            context)
+                    .visitSections(
+                            "merge-" + part.number(),
+                            runs,
+                            context.limits().getMergeLimits(context.getTaskBytes()),
+                            section -> {
+                                if (!section.ranges().isEmpty()) {
+                                    scheduler.runPass(new PartLoader(context, part, section));
+                                }
+                            });
+            SortedRun.deleteRuns(runs);
         }
-        context.ingestFiles(
-                "scan",
-                context.layout().parts().getFirst(),
-                segments.stream()
-                        .flatMap(segment -> segment.rowFiles().stream())
-                        .toList());
-        for (PendingPart pending : pendingParts) {
-            finishPart(pending);
+        scheduler.runPass(new PartLoader(context, part, null));
+    }
+
+    @Override
+    public Task.Kind getKind() {
+        return Task.Kind.LOAD;
+    }
+
+    @Override
+    public int getPartNumber() {
+        return part.number();
+    }
+
+    @Override
+    public Frontier getCompletedFrontier() {
+        return context.work().getWrittenFrontier(part.number());
+    }
+
+    @Override
+    public Frontier getLimit() {
+        return section == null
+                ? Frontier.ALL_KEYS
+                : new Frontier(section.ranges().getFirst().start());
+    }
+
+    @Override
+    public byte[] findTaskStart(ReadView view, KeyRange remaining) throws IOException {
+        if (!part.needsSort()) {
+            return context.findTaskStart(
+                    KeyspaceView.of(view, context.keyspaces().getIdenticalIndex(part)),
+                    remaining,
+                    ENTRIES_PER_LIMITED_ROW);
+        }
+        byte[] runStart = section == null
+                ? remaining.start()
+                : section.ranges().reversed().stream()
+                        .map(KeyRange::start)
+                        .filter(key -> remaining.isBelowEnd(key, 0, key.length))
+                        .findFirst()
+                        .orElseThrow();
+        KeyRange backlog = DeltaSection.BACKLOG.toDeltaRange(part.number(), new KeyRange(runStart, remaining.end()));
+        return DeltaSection.toShadowKey(
+                context.findTaskStart(KeyspaceView.of(view, context.keyspaces().delta()), backlog, 0));
+    }
+
+    @Override
+    public void runTask(TaskExecution execution) throws IOException {
+        if (!part.needsSort()) {
+            execution.readRange(
+                    context.keyspaces().getIdenticalIndex(part), false, entries -> copyEntries(entries, execution));
+            return;
+        }
+        List<EntryCursor> cursors = new ArrayList<>();
+        cursors.add(DeltaSection.BACKLOG.openCursor(
+                execution.getView(context.keyspaces().delta()), part.number(), execution.getRange()));
+        if (section != null) {
+            cursors.add(section.cursorFactory().apply(execution.getRange()));
+        }
+        try (EntryCursor entries = new LiveEntryCursor(new MergingCursor(cursors))) {
+            copyEntries(entries, execution);
         }
     }
 
-    private void finishPart(PendingPart pending) throws IOException {
-        context.ingestFiles(
-                getTaskPrefix(pending.part()),
-                pending.part(),
-                context.workers().awaitConcatenation(pending.partitions()));
-        SortedRun.deleteRuns(pending.runs());
-    }
-
-    private PendingPart startMerge(Part part, List<Segment> segments) throws IOException {
-        List<SortedRun> runs = segments.stream()
-                .flatMap(segment -> segment.runs().get(part.number()).stream())
-                .toList();
-        long totalBytes = runs.stream().mapToLong(SortedRun::dataBytes).sum();
-        MergeLimits limits =
-                context.limits().getMergeLimits(context.limits().getTaskBytes(remainingParts.size() * totalBytes));
-        return new PendingPart(part, runs, merger.submitMerge(getTaskPrefix(part), runs, limits, this::writePartition));
-    }
-
-    private List<Path> writePartition(RunMerger.Partition partition) throws IOException {
-        List<Path> files = context.writeFiles(partition.name(), (writer, meter) -> {
-            try (EntryCursor entries = partition.cursorFactory().get()) {
-                entries.copyRemainingTo(writer, meter::recordEntry);
+    private static void copyEntries(EntryCursor entries, TaskExecution execution) throws IOException {
+        execution.writeFiles(sink -> {
+            while (entries.advance()) {
+                entries.copyTo(sink);
+                execution.countEntry(entries);
             }
         });
-        addProgress(partition.fraction());
-        return files;
-    }
-
-    private PendingPart startCopy(Part part) throws IOException {
-        Keyspace index = context.keyspaces().getIdenticalIndex(part);
-        BulkReader reader = new BulkReader(context.environment().store(), index, captureFlush);
-        List<KeyRange> ranges = context.planRanges(getTaskPrefix(part), index, null);
-        return new PendingPart(part, List.of(), context.workers().submitAll(ranges, (number, range) -> {
-            List<Path> files =
-                    context.copyRange(getTaskPrefix(part) + "-" + number, reader, range, EntryCursor::copyTo);
-            addProgress(1.0 / ranges.size());
-            return files;
-        }));
-    }
-
-    private void addProgress(double fractionOfPart) {
-        context.progress().addPhaseFraction(fractionOfPart / remainingParts.size());
-    }
-
-    private static String getTaskPrefix(Part part) {
-        return "merge-" + part.number();
     }
 }

@@ -12,7 +12,6 @@ import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.EntrySink;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * rows with this class. Not thread-safe.
  */
 final class RowEntries {
-    private final @Nullable Part[] parts;
+    private final Part[] parts;
     private final @Nullable RowConverter converter;
     private final IndexKeyEncoder encoder;
     private final ByteWriter convertedRow = new ByteWriter();
@@ -32,14 +31,9 @@ final class RowEntries {
     private final int[] uniquePrefixLengths;
 
     RowEntries(ShadowLayout layout) {
-        this(layout, _ -> true);
-    }
 
-    /** The entries of the parts that {@code isNeeded} rejects are empty. */
-    RowEntries(ShadowLayout layout, Predicate<Part> isNeeded) {
         ShadowPlan plan = layout.plan();
-        parts = new @Nullable Part[layout.parts().size()];
-        layout.parts().stream().filter(isNeeded).forEach(part -> parts[part.number()] = part);
+        parts = layout.parts().toArray(Part[]::new);
         converter = layout.rewritesRows() ? plan.createConverter() : null;
         encoder = new IndexKeyEncoder(plan.target());
         offsets = new int[parts.length + 1];
@@ -74,10 +68,7 @@ final class RowEntries {
         }
         entries.reset();
         for (int number = 0; number < parts.length; number++) {
-            Part part = parts[number];
-            if (part != null) {
-                appendEntry(part, sourceKey, sourceKeyLength);
-            }
+            appendEntry(parts[number], sourceKey, sourceKeyLength);
             offsets[number + 1] = entries.length();
         }
         return null;
@@ -101,6 +92,15 @@ final class RowEntries {
 
     void copyEntry(int partNumber, EntrySink sink) throws IOException {
         sink.addEntry(entries.array(), offsets[partNumber], keyLengths[partNumber], getValueLength(partNumber));
+    }
+
+    long hashEntry(int partNumber) {
+        return Digest.hashEntry(
+                entries.array(), offsets[partNumber], keyLengths[partNumber], getValueLength(partNumber));
+    }
+
+    boolean isCovered(int partNumber, Frontier frontier) {
+        return frontier.coversKey(entries.array(), offsets[partNumber], getKeyEnd(partNumber));
     }
 
     void appendKey(int partNumber, ByteWriter output) {

@@ -1,17 +1,23 @@
 package io.quorate.migration.shadow;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
+import io.quorate.migration.sort.Frames;
 import io.quorate.platform.Directories;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.Batch;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.Store;
+import io.quorate.store.StoreException;
+import io.quorate.store.bulk.BulkReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,24 +26,34 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Builds the shadow table of one migration on this node, in the background, and keeps it equal to the converted source
- * until the cut-over. A build resumes after a restart. A build that fails is discarded and repeated once, and again for
- * as long as a committed cut-over waits for it.
+ * until the cut-over. A build resumes after a restart. After an I/O error it repeats only its open tasks. A build whose
+ * data is invalid is discarded and repeated once, and again for as long as a committed cut-over waits for it.
  *
  * <p>Methods are for the apply thread unless they say otherwise.
  */
 public final class ShadowBuilder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShadowBuilder.class);
     private static final int MAX_ATTEMPTS = 2;
-    private static final Duration URGENT_RETRY_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
+
+    /** The delays after consecutive I/O errors. After the last one the build reports a failure, but goes on trying. */
+    private static final List<Duration> EARLY_RETRY_DELAYS =
+            List.of(Duration.ofMillis(100), Duration.ofMillis(500), Duration.ofSeconds(2));
+
     /** Keeps the flush and the drops away from the writes that were held for the cut-over. */
     private static final int CLEANUP_DELAY_MILLIS = 250;
+
+    private record Recovery(CompletedWork work, List<TaskResult> unmergedResults) {}
 
     private record Attempt(ShadowKeyspaces keyspaces, Capture capture) {}
 
@@ -50,6 +66,15 @@ public final class ShadowBuilder implements AutoCloseable {
     private volatile ProgressTracker progress;
     private volatile @Nullable String failure;
 
+    /** Held to add to the manifest, to ingest files and to export them. */
+    private final ReentrantLock fileLock = new ReentrantLock();
+
+    // After the constructor, only the build thread uses these.
+    private boolean isAttemptInvalid;
+    private boolean isStateDurable;
+    private int errorCount;
+    private int taskCountAtLastRun;
+
     ShadowBuilder(BuildEnvironment environment, Path directory) {
         this.environment = environment;
         this.directory = directory;
@@ -60,9 +85,7 @@ public final class ShadowBuilder implements AutoCloseable {
                 .factory());
         byte[] storedState = environment.store().readLocalMetadata(BuildState.getMetadataKey(environment.plan()));
         if (storedState != null) {
-            Capture capture = openAttempt(BuildState.decode(storedState)).capture();
-            capture.install();
-            restoreProgress(capture);
+            resumeAttempt(storedState);
         }
         buildThread.execute(this::runUntilCancelled);
     }
@@ -92,6 +115,32 @@ public final class ShadowBuilder implements AutoCloseable {
         environment.throttle().setControls(paused, maxRowsPerSecond, urgent);
     }
 
+    /** See {@link Throttle#setDiskSpaceLow}. Thread-safe. */
+    public void setDiskSpaceLow(boolean isLow) {
+        environment.throttle().setDiskSpaceLow(isLow);
+    }
+
+    /**
+     * Returns the result of {@code checkpointCreator}, and fills {@code target} with immutable files that continue this
+     * build from that checkpoint of the store, with a new verification. Blocks; not for the apply thread.
+     */
+    public <T> T exportFiles(Path target, Supplier<T> checkpointCreator) {
+        fileLock.lock();
+        try {
+            T checkpoint = checkpointCreator.get();
+            Attempt current = attempt;
+            if (current != null) {
+                String name = current.capture().getState().getDirectoryName();
+                TaskManifest.exportDirectory(directory.resolve(name), target.resolve(name));
+            }
+            return checkpoint;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot export the build in " + directory, e);
+        } finally {
+            fileLock.unlock();
+        }
+    }
+
     /** Thread-safe. */
     public ShadowProgress getProgress() {
         Attempt current = attempt;
@@ -111,13 +160,15 @@ public final class ShadowBuilder implements AutoCloseable {
     /** Returns up to {@code limit} conflicts that hold at the applied index. The batch must be written. */
     public List<Conflict> findConflicts(int limit) {
         Attempt current = attempt;
-        return current == null
-                ? List.of()
-                : current.capture()
-                        .checkConflicts(
-                                Integer.MAX_VALUE,
-                                limit,
-                                environment.store().getApplier().getBatch());
+        if (current == null) {
+            return List.of();
+        }
+        Batch batch = environment.store().getApplier().getBatch();
+        // Resolved conflicts make room for queued suspects.
+        current.capture().recheckConflicts(Capture.MAX_CHECKS_PER_STEP, 1, batch);
+        environment.store().getApplier().writeBatch();
+        current.capture().checkOldestSuspects(batch);
+        return current.capture().recheckConflicts(Capture.MAX_CHECKS_PER_STEP, limit, batch);
     }
 
     /** Ends the build and, in the background, deletes all its data except the keyspaces of the target. */
@@ -149,10 +200,7 @@ public final class ShadowBuilder implements AutoCloseable {
 
     private void endBuild(Batch batch, Predicate<Keyspace> shouldDrop) {
         environment.throttle().cancel();
-        Attempt current = attempt;
-        if (current != null) {
-            current.capture().uninstall(batch);
-        }
+        stopCapture(batch);
         batch.runAfterWrite(() -> {
             if (!buildThread.isShutdown()) {
                 buildThread.execute(() -> cleanUp(shouldDrop));
@@ -178,9 +226,10 @@ public final class ShadowBuilder implements AutoCloseable {
         try {
             while (true) {
                 runAttempts();
+                progress.startPhase(Phase.FAILED);
                 // If the nodes that were ready have lost their shadow tables, no snapshot can replace this build.
                 do {
-                    environment.throttle().sleep(URGENT_RETRY_INTERVAL.toNanos());
+                    environment.throttle().sleep(RETRY_INTERVAL.toNanos());
                 } while (!environment.throttle().isUrgent());
                 progress = new ProgressTracker(environment);
             }
@@ -189,60 +238,113 @@ public final class ShadowBuilder implements AutoCloseable {
         }
     }
 
+    /** Returns once {@link #MAX_ATTEMPTS} attempts were invalid, or one could not be deleted. */
     private void runAttempts() {
-        try {
-            for (int attemptNumber = 1; attemptNumber <= MAX_ATTEMPTS; attemptNumber++) {
+        for (int attemptCount = 0; deleteInvalidAttempt() && attemptCount < MAX_ATTEMPTS; attemptCount++) {
+            while (!isAttemptInvalid) {
                 try {
                     runPipeline();
                 } catch (IOException | RuntimeException e) {
-                    environment.throttle().checkNotCancelled();
-                    LOG.error(
-                            "migration {}: build attempt {} of {} failed",
-                            environment.plan().migrationId(),
-                            attemptNumber,
-                            MAX_ATTEMPTS,
-                            e);
-                    failure = e.toString();
-                    abandonAttempt();
+                    handleFailure(e);
                 }
             }
-        } catch (CancellationException e) {
-            throw e;
-        } catch (RuntimeException e) {
-            LOG.error(
-                    "migration {}: cannot delete the failed build",
-                    environment.plan().migrationId(),
-                    e);
         }
-        progress.startPhase(Phase.FAILED);
+    }
+
+    private void handleFailure(Exception cause) {
+        environment.throttle().checkNotCancelled();
+        failure = cause.toString();
+        Attempt current = attempt;
+        isAttemptInvalid =
+                !isTransient(cause) || (current != null && current.capture().hasFailed());
+        long migrationId = environment.plan().migrationId();
+        if (isAttemptInvalid) {
+            LOG.error("migration {}: the build is invalid and will be discarded", migrationId, cause);
+        } else if (errorCount < EARLY_RETRY_DELAYS.size()) {
+            LOG.warn("migration {}: a build task failed and will be repeated", migrationId, cause);
+            environment.throttle().sleep(EARLY_RETRY_DELAYS.get(errorCount++).toNanos());
+        } else {
+            LOG.error("migration {}: a build task keeps failing: {}", migrationId, failure);
+            progress.startPhase(Phase.FAILED);
+            environment.throttle().sleep(RETRY_INTERVAL.toNanos());
+        }
+    }
+
+    /** Returns whether {@code cause} is an I/O error that leaves the recorded work intact. */
+    private static boolean isTransient(Exception cause) {
+        return switch (cause) {
+            case UncheckedIOException unchecked -> isTransient(requireNonNull(unchecked.getCause()));
+            case Frames.DamagedFrameException _, NoSuchFileException _ -> false;
+            case IOException _ -> true;
+            case StoreException storeFailure -> !storeFailure.isDamage();
+            default -> false;
+        };
     }
 
     private void runPipeline() throws IOException {
-        if (failure != null && attempt != null) {
-            // The deletion of this attempt failed. It has missed writes since then, so it must not be resumed.
-            abandonAttempt();
-        }
         Attempt resumed = attempt;
         Attempt current = resumed == null ? startAttempt() : resumed;
-        try (TaskRunner tasks = openTasks(current.capture());
-                WorkerPool workers = environment.throttle().createWorkerPool();
-                BuildPipeline pipeline = new BuildPipeline(new BuildContext(
-                        environment, current.keyspaces(), current.capture(), tasks, workers, progress))) {
-            pipeline.run();
+        Capture capture = current.capture();
+        if (!isStateDurable) {
+            // Without the state, a restart would discard the files.
+            environment.store().flush();
+            capture.listReaders().forEach(BulkReader::confirmInitialFlush);
+            isStateDurable = true;
+        }
+        try (TaskManifest manifest = openManifest(capture.getState());
+                WorkerPool workers = environment.throttle().createWorkerPool()) {
+            Recovery recovery = restoreTasks(manifest, capture, environment::callOnApplyThread);
+            if (recovery.work().getTaskCount() != taskCountAtLastRun) {
+                taskCountAtLastRun = recovery.work().getTaskCount();
+                errorCount = 0;
+            }
+            new BuildPipeline(new BuildContext(
+                            environment, current.keyspaces(), capture, manifest, recovery.work(), workers, progress))
+                    .run(recovery.unmergedResults());
         }
     }
 
-    private TaskRunner openTasks(Capture capture) throws IOException {
-        return new TaskRunner(
-                environment, directory.resolve("build-" + capture.getState().buildId()));
+    private Recovery restoreTasks(
+            TaskManifest manifest, Capture capture, Function<Function<Batch, Recovery>, Recovery> applyThreadCaller) {
+        List<TaskResult> results = manifest.takeTasks();
+        CompletedWork work = new CompletedWork(environment.layout(), manifest.getDirectory(), results);
+        progress.recordWork(work, 0);
+        return applyThreadCaller.apply(batch -> new Recovery(work, capture.restoreTasks(results, work, batch)));
     }
 
-    private void restoreProgress(Capture capture) {
-        try (TaskRunner tasks = openTasks(capture)) {
-            progress.addCopiedRows(Backfill.countCopiedRows(tasks));
+    private TaskManifest openManifest(BuildState state) throws IOException {
+        return new TaskManifest(directory.resolve(state.getDirectoryName()), fileLock);
+    }
+
+    private void resumeAttempt(byte[] storedState) {
+        Version1State version1 = Version1State.tryDecode(storedState);
+        Batch batch = environment.store().getApplier().getBatch();
+        if (version1 != null && !version1.isComplete()) {
+            LOG.info(
+                    "migration {}: restarting the unfinished build of release 0.1.0",
+                    environment.plan().migrationId());
+            invalidateAttempt(batch);
+            return;
+        }
+        BuildState state =
+                version1 == null ? BuildState.decode(storedState) : version1.convertState(environment.layout());
+        Capture capture = openAttempt(state).capture();
+        isStateDurable = true;
+        try (TaskManifest manifest = openManifest(state)) {
+            if (version1 != null) {
+                version1.convertManifest(manifest);
+            }
+            restoreTasks(manifest, capture, task -> task.apply(batch));
         } catch (IOException | UncheckedIOException e) {
-            LOG.warn("cannot read the progress of the build in {}", directory, e);
+            // Without the manifest, log replay cannot tell which changes to record.
+            LOG.error("cannot resume the build in {}", directory, e);
+            invalidateAttempt(batch);
         }
+    }
+
+    private void invalidateAttempt(Batch batch) {
+        isAttemptInvalid = true;
+        stopCapture(batch);
     }
 
     private Attempt startAttempt() {
@@ -251,12 +353,15 @@ public final class ShadowBuilder implements AutoCloseable {
         try (ShadowKeyspaces existing = ShadowKeyspaces.open(environment.store(), environment.layout())) {
             existing.listWritten().stream().filter(Keyspace::hasData).forEach(Keyspace::drop);
         }
-        Attempt started = openAttempt(BuildState.createInitial());
-        environment.runOnApplyThread(batch -> {
-            started.capture().install();
-            started.capture().writeState(started.capture().getState(), batch);
+        // Creates the dropped keyspaces again, so that the apply thread need not.
+        ShadowKeyspaces.open(environment.store(), environment.layout()).close();
+        isStateDurable = false;
+        return environment.callOnApplyThread(batch -> {
+            BuildState state = BuildState.createInitial(environment.layout());
+            Attempt started = openAttempt(state);
+            batch.putLocalMetadata(BuildState.getMetadataKey(environment.plan()), state.encode());
+            return started;
         });
-        return started;
     }
 
     private Attempt openAttempt(BuildState state) {
@@ -267,13 +372,32 @@ public final class ShadowBuilder implements AutoCloseable {
         return opened;
     }
 
-    private void abandonAttempt() {
+    private void stopCapture(Batch batch) {
         Attempt current = attempt;
         if (current != null) {
-            environment.runOnApplyThread(current.capture()::uninstall);
+            current.capture().uninstall(batch);
+        } else {
+            Capture.deleteState(environment.plan(), batch);
         }
-        progress = new ProgressTracker(environment);
-        deleteAttempt(_ -> true);
+    }
+
+    /** Returns false if an invalid attempt remains. */
+    private boolean deleteInvalidAttempt() {
+        try {
+            if (isAttemptInvalid) {
+                environment.runOnApplyThread(this::stopCapture);
+                progress = new ProgressTracker(environment);
+                deleteAttempt(_ -> true);
+                isAttemptInvalid = false;
+            }
+        } catch (RuntimeException e) {
+            environment.throttle().checkNotCancelled();
+            LOG.error(
+                    "migration {}: cannot delete the failed build",
+                    environment.plan().migrationId(),
+                    e);
+        }
+        return !isAttemptInvalid;
     }
 
     private void deleteAttempt(Predicate<Keyspace> shouldDrop) {

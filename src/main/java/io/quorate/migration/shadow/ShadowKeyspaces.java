@@ -7,25 +7,15 @@ import io.quorate.store.Store;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Holds a reference to every keyspace that a build reads or writes.
- *
- * @param firstDelta generation 0 of the delta, which receives most changes and is read once, after a flush
- * @param laterDelta the other generations
- */
+/** Holds a reference to every keyspace that a build reads or writes. */
 record ShadowKeyspaces(
-        Keyspace source,
-        Keyspace firstDelta,
-        Keyspace laterDelta,
-        Keyspace conflicts,
-        List<Keyspace> parts,
-        List<Keyspace> identicalIndexes)
+        Keyspace source, Keyspace delta, Keyspace conflicts, List<Keyspace> parts, List<Keyspace> identicalIndexes)
         implements AutoCloseable {
     /** Opens the keyspaces, and creates the missing ones. */
     static ShadowKeyspaces open(Store store, ShadowLayout layout) {
         ShadowPlan plan = layout.plan();
         List<KeyspaceName> fixedNames = List.of(
                 new KeyspaceName.Index(plan.source().primaryKey().keyspaceId()),
-                new KeyspaceName.Local(plan.migrationId(), KeyspaceName.Local.WRITE_OPTIMIZED_LABEL),
                 new KeyspaceName.Local(plan.migrationId(), "delta"),
                 new KeyspaceName.Local(plan.migrationId(), "conflicts"));
         List<Keyspace> opened = store.openKeyspaces(
@@ -39,13 +29,8 @@ record ShadowKeyspaces(
                 opened.get(0),
                 opened.get(1),
                 opened.get(2),
-                opened.get(3),
                 opened.subList(fixedNames.size(), opened.size()),
                 identicalIndexes);
-    }
-
-    Keyspace getDelta(int generation) {
-        return generation == 0 ? firstDelta : laterDelta;
     }
 
     Keyspace getKeyspace(Part part) {
@@ -61,8 +46,7 @@ record ShadowKeyspaces(
 
     /** Returns all keyspaces but those of the source table. */
     List<Keyspace> listWritten() {
-        return Stream.concat(Stream.of(firstDelta, laterDelta, conflicts), parts.stream())
-                .toList();
+        return Stream.concat(Stream.of(delta, conflicts), parts.stream()).toList();
     }
 
     @Override

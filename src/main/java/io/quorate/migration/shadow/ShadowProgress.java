@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of one node's build.
  *
+ * @param copiedRowCount the completed work, as the number of rows that it would take through all phases
  * @param fraction the completed part of all phases, from 0 to 1
  * @param conflictCount the known conflicts, some of which may no longer hold
  * @param failure the cause of {@link Phase#FAILED}, or of the rebuild in progress
@@ -21,12 +22,13 @@ public record ShadowProgress(
     public enum Phase {
         BACKFILL,
         MERGE,
+        /** Only nodes of release 0.1.0 report this phase. */
         CATCH_UP,
         VERIFY,
         /** The build waits for the conflict set to become empty. */
         BLOCKED,
         READY,
-        /** The build and one rebuild failed. A committed cut-over causes a snapshot request and further rebuilds. */
+        /** A task keeps failing, or the build and one rebuild were invalid. A committed cut-over causes a snapshot request. */
         FAILED
     }
 }

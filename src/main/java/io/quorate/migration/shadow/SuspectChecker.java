@@ -7,15 +7,15 @@ import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.codec.IndexKeyEncoder;
 import io.quorate.schema.codec.KeyCodec;
-import io.quorate.store.Batch;
 import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a {@link Suspect} is a conflict on the current data. Apply thread only. */
+/** Decides whether a {@link Suspect} is a conflict in a read view. Not thread-safe. */
 final class SuspectChecker {
     private final ShadowLayout layout;
     private final ShadowKeyspaces keyspaces;
@@ -27,24 +27,27 @@ final class SuspectChecker {
         entries = new RowEntries(layout);
     }
 
-    /**
-     * Returns the conflict that holds in {@code view}, if any. A vacated key is repaired in {@code batch} instead. Only
-     * an unfit row can be checked before the shadow table is complete.
-     */
-    @Nullable
-    Conflict checkSuspect(Suspect suspect, ReadView view, Batch batch) {
+    /** Returns false if {@code suspect} needs neither a check nor a repair. A later write would report it again. */
+    boolean mayHold(Suspect suspect, ReadView view) {
         Part part = layout.parts().get(suspect.partNumber());
         return switch (suspect.kind()) {
-            case UNFIT -> checkRow(suspect.key(), view);
-            case DUPLICATE -> checkUniqueness(part, suspect.key(), view);
-            case VACATED -> {
-                findKeySuffixes(part, suspect.key(), view).forEach(owner -> restoreEntries(owner, view, batch));
-                yield null;
-            }
+            case UNFIT -> checkRow(suspect.key(), view) != null;
+            case DUPLICATE ->
+                findKeySuffixes(part, suspect.key(), Frontier.ALL_KEYS, view).size() > 1;
+            case VACATED -> !findOwners(suspect.key(), view).isEmpty();
         };
     }
 
-    private @Nullable Conflict checkRow(byte[] sourceKey, ReadView view) {
+    /** Passes the entries of the first two source rows with the new primary key {@code key} to {@code visitor}. */
+    void visitOwners(byte[] key, ReadView view, Consumer<RowEntries> visitor) {
+        for (byte[] sourceKey : findOwners(key, view)) {
+            convertSourceRow(sourceKey, view);
+            visitor.accept(entries);
+        }
+    }
+
+    @Nullable
+    Conflict checkRow(byte[] sourceKey, ReadView view) {
         byte[] row = view.get(keyspaces.source(), sourceKey);
         if (row == null) {
             return null;
@@ -53,15 +56,18 @@ final class SuspectChecker {
         return error == null ? null : Conflict.forUnfitRow(layout.plan(), row, error);
     }
 
-    private @Nullable Conflict checkUniqueness(Part part, byte[] prefix, ReadView view) {
-        List<byte[]> rowKeys = findKeySuffixes(part, prefix, view);
+    /** Considers only the entries within {@code direct}, because the others can be outdated. */
+    @Nullable
+    Conflict checkUniqueness(Suspect suspect, Frontier direct, ReadView view) {
+        Part part = layout.parts().get(suspect.partNumber());
+        List<byte[]> rowKeys = findKeySuffixes(part, suspect.key(), direct, view);
         if (rowKeys.size() < 2) {
             return null;
         }
         byte[] rowKey = rowKeys.getLast();
         if (part.kind() == Kind.INDEX && layout.hasKeyOwners()) {
             // A collision may have deleted the shadow row, so describe the source row.
-            rowKey = findKeySuffixes(layout.parts().getLast(), rowKey, view).getFirst();
+            rowKey = findOwners(rowKey, view).getFirst();
         } else if (part.kind() == Kind.INDEX && layout.rewritesRows()) {
             byte[] shadowRow = requireNonNull(view.get(keyspaces.parts().getFirst(), rowKey));
             IndexKeyEncoder encoder = new IndexKeyEncoder(layout.plan().target());
@@ -73,11 +79,8 @@ final class SuspectChecker {
         return Conflict.forDuplicate(layout.plan(), part, row, entries.describeKey(part.indexNumber()));
     }
 
-    private void restoreEntries(byte[] sourceKey, ReadView view, Batch batch) {
-        convertSourceRow(sourceKey, view);
-        for (Part part : layout.parts()) {
-            entries.putEntry(part.number(), keyspaces.getKeyspace(part), batch);
-        }
+    private List<byte[]> findOwners(byte[] key, ReadView view) {
+        return findKeySuffixes(layout.parts().getLast(), key, Frontier.ALL_KEYS, view);
     }
 
     /** Converts and returns a source row that has shadow entries, and therefore exists and fits. */
@@ -89,11 +92,14 @@ final class SuspectChecker {
         return row;
     }
 
-    /** Returns what follows {@code prefix} in the first two keys that start with it. */
-    private List<byte[]> findKeySuffixes(Part part, byte[] prefix, ReadView view) {
+    /** Returns what follows {@code prefix} in the first two keys within {@code frontier} that start with it. */
+    private List<byte[]> findKeySuffixes(Part part, byte[] prefix, Frontier frontier, ReadView view) {
+        byte[] start = frontier.coversKey(prefix)
+                ? prefix
+                : frontier.getRangeFrom(Frontier.NO_KEYS).start();
         List<byte[]> suffixes = new ArrayList<>(2);
         try (Cursor cursor =
-                view.openCursor(keyspaces.getKeyspace(part), prefix, KeyCodec.getPrefixEnd(prefix), false)) {
+                view.openCursor(keyspaces.getKeyspace(part), start, KeyCodec.getPrefixEnd(prefix), false)) {
             while (suffixes.size() < 2 && cursor.next()) {
                 byte[] key = cursor.getKey();
                 suffixes.add(Arrays.copyOfRange(key, prefix.length, key.length));

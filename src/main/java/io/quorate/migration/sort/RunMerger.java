@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
@@ -39,7 +40,22 @@ public final class RunMerger {
         T run(Partition partition) throws IOException;
     }
 
-    private record Input(String name, List<SortedRun> runs, double fraction) {}
+    /** Consumes a key range whose runs one task can read. */
+    @FunctionalInterface
+    public interface SectionConsumer {
+        /** The runs of an intermediate section are deleted on return, so a resumed merge must not read them again. */
+        void consumeSection(Section section) throws IOException;
+    }
+
+    /** Consecutive ranges, each of the size of one task. {@code cursorFactory} also accepts any other range. */
+    public record Section(
+            String name,
+            double fraction,
+            boolean isIntermediate,
+            List<KeyRange> ranges,
+            Function<KeyRange, EntryCursor> cursorFactory) {}
+
+    private record Input(String name, List<SortedRun> runs, double fraction, boolean isIntermediate) {}
 
     private final Path directory;
     private final Throttle throttle;
@@ -61,33 +77,50 @@ public final class RunMerger {
      */
     public <T> List<CompletableFuture<T>> submitMerge(
             String name, List<SortedRun> runs, MergeLimits limits, PartitionJob<T> job) throws IOException {
-        return submitMerge(new Input(name, runs, 1), limits, job);
+        List<CompletableFuture<T>> results = new ArrayList<>();
+        visitSections(name, runs, limits, section -> {
+            List<CompletableFuture<T>> sectionResults = workers.submitAll(
+                    section.ranges(),
+                    (number, range) -> job.run(new Partition(
+                            section.name() + "-" + number,
+                            section.fraction() / section.ranges().size(),
+                            () -> section.cursorFactory().apply(range))));
+            if (section.isIntermediate()) {
+                workers.awaitAll(sectionResults);
+            }
+            results.addAll(0, sectionResults);
+        });
+        return results;
     }
 
-    private <T> List<CompletableFuture<T>> submitMerge(Input input, MergeLimits limits, PartitionJob<T> job)
+    /** Passes the sections of {@code runs} to {@code consumer} on the calling thread, from the highest keys down. */
+    public void visitSections(String name, List<SortedRun> runs, MergeLimits limits, SectionConsumer consumer)
             throws IOException {
+        visitSections(new Input(name, runs, 1, false), limits, consumer);
+    }
+
+    private void visitSections(Input input, MergeLimits limits, SectionConsumer consumer) throws IOException {
         ByteReader plan = steps.runStep(input.name() + "-plan", result -> writePlan(input, limits, result));
         int groupSize = plan.readVarInt();
         List<KeyRange> ranges = KeyRange.readRanges(plan);
         double fraction = input.fraction() / ranges.size();
         if (groupSize >= input.runs().size()) {
-            return workers.submitAll(
+            consumer.consumeSection(new Section(
+                    input.name(),
+                    input.fraction(),
+                    input.isIntermediate(),
                     ranges,
-                    (number, range) -> job.run(
-                            new Partition(input.name() + "-" + number, fraction, () -> openRuns(input.runs(), range))));
+                    range -> openRuns(input.runs(), range)));
+            return;
         }
         List<List<SortedRun>> groups =
                 input.runs().stream().gather(Gatherers.windowFixed(groupSize)).toList();
-        List<CompletableFuture<T>> results = new ArrayList<>();
-        for (int number = 0; number < ranges.size(); number++) {
+        for (int number = ranges.size() - 1; number >= 0; number--) {
             String name = input.name() + "-" + number;
             List<SortedRun> combined = combineGroups(name, groups, ranges.get(number));
-            List<CompletableFuture<T>> rangeResults = submitMerge(new Input(name, combined, fraction), limits, job);
-            workers.awaitAll(rangeResults);
+            visitSections(new Input(name, combined, fraction, true), limits, consumer);
             SortedRun.deleteRuns(combined);
-            results.addAll(rangeResults);
         }
-        return results;
     }
 
     /** The plan includes the group size, because {@code limits} can differ after a restart. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** Writes one or more entries, given in key order, as a {@link SortedRun}. */
 public final class RunWriter implements EntrySink, Closeable {
@@ -20,12 +21,17 @@ public final class RunWriter implements EntrySink, Closeable {
     private final ByteWriter lastKey = new ByteWriter();
     private final List<SortedRun.IndexEntry> indexEntries = new ArrayList<>();
     private long frameCount;
+    private int frameLimit;
     private int maxFrameBytes;
     private long framesPerIndexEntry = 1;
 
     /** Takes ownership of {@code file}. */
     public RunWriter(PacedFile file) {
         this.file = file;
+        // Otherwise runs of equal size would have their index entries at the same quantiles, and none between them.
+        frameLimit = new SplittableRandom(
+                        String.valueOf(file.getPath().getFileName()).hashCode())
+                .nextInt(FRAME_BYTES);
     }
 
     @Override
@@ -41,7 +47,8 @@ public final class RunWriter implements EntrySink, Closeable {
         frame.writeBytes(array, offset + sharedLength, suffixLength + valueLength);
         lastKey.truncate(sharedLength);
         lastKey.writeBytes(array, offset + sharedLength, suffixLength);
-        if (frame.length() >= FRAME_BYTES) {
+        if (frame.length() >= frameLimit) {
+            frameLimit = FRAME_BYTES;
             writeFrame();
         }
     }

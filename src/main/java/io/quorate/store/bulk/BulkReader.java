@@ -3,56 +3,94 @@ package io.quorate.store.bulk;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
+import io.quorate.store.WriteTracker;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.sst.BlockChecksumException;
 import io.quorate.store.sst.FlushedFiles;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
-import java.util.Objects;
-import java.util.concurrent.Future;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 
 /**
- * Reads ranges of a live keyspace, each as of some time after a flush began. Once that flush has ended it reads the
- * table files directly, which is faster than a RocksDB iterator. Thread-safe.
+ * Reads ranges of a live keyspace at the snapshot of a read view. It merges the memtables with the table files, which
+ * it reads directly, at less than half the cost of a RocksDB iterator (journal/table-files.md). A keyspace has at most
+ * one open reader. Thread-safe unless a method says otherwise.
  */
-public final class BulkReader {
-    /** Consumes a range. After an exception it may be called again, from the start of the range. */
+public final class BulkReader implements AutoCloseable {
     @FunctionalInterface
     public interface RangeConsumer {
         void consumeEntries(EntryCursor entries) throws IOException;
     }
 
-    private final Store store;
-    private final Keyspace keyspace;
-    private final Future<?> flush;
-    private volatile @Nullable FlushedFiles flushedFiles;
+    private record FileList(long treeVersion, FlushedFiles files) {}
 
-    public BulkReader(Store store, Keyspace keyspace, Future<?> flush) {
-        this.store = store;
+    /** While {@code memtables} is open, no compaction deletes one of {@code files}. */
+    private record Sources(EntryCursor memtables, List<byte[]> deletedKeys, FlushedFiles files) {}
+
+    private final Keyspace keyspace;
+    private final RecentDeletions deletions;
+    private @Nullable FileList fileList;
+
+    /** For the apply thread, between batches. Reads use a RocksDB iterator until earlier deletions are flushed. */
+    public BulkReader(Store store, Keyspace keyspace) {
         this.keyspace = keyspace;
-        this.flush = flush;
+        deletions = new RecentDeletions(store.getApplier());
+        keyspace.setWriteTracker(deletions);
+        if (!keyspace.hasUnflushedDeletions()) {
+            deletions.confirmInitialFlush();
+        }
     }
 
-    public void readRange(KeyRange range, RangeConsumer consumer) throws IOException {
-        if (flush.state() == Future.State.SUCCESS) {
-            FlushedFiles files = Objects.requireNonNullElseGet(
-                    flushedFiles, () -> new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle()));
-            flushedFiles = files;
-            try (EntryCursor entries = files.openCursor(range, Long.MAX_VALUE)) {
-                consumer.consumeEntries(entries);
-                return;
-            } catch (NoSuchFileException | EOFException | BlockChecksumException e) {
-                // A compaction replaced a file, which is deleted in steps, or RocksDB must confirm that it is damaged.
-                // The next range lists the files again.
-                flushedFiles = null;
-            }
+    public Keyspace getKeyspace() {
+        return keyspace;
+    }
+
+    /** Returns the number of puts and deletions since this reader was opened. Apply thread only. */
+    public long getChangeCount() {
+        return deletions.getChangeCount();
+    }
+
+    /** Records the end of a flush that began after this reader was opened. */
+    public synchronized void confirmInitialFlush() {
+        deletions.confirmInitialFlush();
+    }
+
+    /** Releases the memory for deletions that are flushed. Call it regularly with {@link Store#getFlushedIndex}. */
+    public synchronized void recordFlushedIndex(long flushedIndex) {
+        deletions.removeFlushedKeys(flushedIndex);
+    }
+
+    /** {@code view} must have been opened after this reader. */
+    public void readRange(ReadView view, KeyRange range, RangeConsumer consumer) throws IOException {
+        Sources sources = openSources(view, range);
+        if (sources == null) {
+            readWithIterator(view, range, consumer);
+            return;
         }
-        try (ReadView view = store.openReadView();
-                EntryCursor entries = KeyspaceView.of(view, keyspace).openCursor(range)) {
+        try (EntryCursor memtables = sources.memtables()) {
+            EntryCursor tombstones = new TombstoneCursor(sources.deletedKeys().stream()
+                    .filter(key -> view.get(keyspace, key) == null)
+                    .toList());
+            try (EntryCursor entries = sources.files()
+                    .openCursor(
+                            List.of(memtables, tombstones),
+                            range,
+                            view.getSnapshot().getSequenceNumber())) {
+                consumer.consumeEntries(entries);
+            }
+        } catch (BlockChecksumException e) {
+            // Only a failure of RocksDB's own read marks the store as damaged.
+            readWithIterator(view, range, entries -> entries.copyRemainingTo((_, _, _, _) -> {}, _ -> {}));
+            throw e;
+        }
+    }
+
+    /** Like {@link #readRange}, but entirely through RocksDB, as a check on the direct reads. */
+    public void readWithIterator(ReadView view, KeyRange range, RangeConsumer consumer) throws IOException {
+        try (EntryCursor entries = KeyspaceView.of(view, keyspace).openCursor(range)) {
             consumer.consumeEntries(entries);
         } catch (IOException e) {
             if (e.getCause() instanceof RocksDBException cause) {
@@ -60,5 +98,29 @@ public final class BulkReader {
             }
             throw e;
         }
+    }
+
+    /** Returns null if deletions are missing, or if a flush or compaction ended during the call. */
+    private synchronized @Nullable Sources openSources(ReadView view, KeyRange range) {
+        List<byte[]> deletedKeys = deletions.listKeys(range);
+        if (deletedKeys == null) {
+            return null;
+        }
+        long treeVersion = keyspace.getTreeVersion();
+        if (fileList == null || fileList.treeVersion() != treeVersion) {
+            fileList = new FileList(treeVersion, new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle()));
+        }
+        KeyspaceCursor memtables = new KeyspaceCursor(KeyspaceView.of(view, keyspace), range, ReadTier.MEMTABLE_TIER);
+        if (keyspace.getTreeVersion() != treeVersion) {
+            memtables.close();
+            return null;
+        }
+        return new Sources(memtables, deletedKeys, fileList.files());
+    }
+
+    /** Reads of views that were opened earlier stay valid. */
+    @Override
+    public void close() {
+        keyspace.setWriteTracker(WriteTracker.NONE);
     }
 }

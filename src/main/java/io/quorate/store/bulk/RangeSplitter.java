@@ -1,17 +1,14 @@
 package io.quorate.store.bulk;
 
-import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
-import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
-
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
@@ -24,6 +21,11 @@ public final class RangeSplitter {
     private static final int MAX_DEPTH = 96;
     /** Ranges are assembled from subranges of at most this fraction of their size. */
     private static final int SUBRANGES_PER_RANGE = 4;
+
+    @FunctionalInterface
+    private interface Search<T> {
+        T run(RangeSplitter splitter) throws IOException;
+    }
 
     private final KeyspaceView view;
     private final RocksIterator iterator;
@@ -43,14 +45,79 @@ public final class RangeSplitter {
      */
     public static List<KeyRange> splitKeyspace(
             KeyspaceView view, @Nullable KeyRange bounds, LongUnaryOperator toRangeBytes) throws IOException {
+        return runSearch(view, bounds, splitter -> splitter.splitAllKeys(toRangeBytes));
+    }
+
+    /** Returns the start of the last range within {@code bounds} that has about {@code maxBytes} or less. */
+    public static byte[] findLastRangeStart(KeyspaceView view, KeyRange bounds, long maxBytes) throws IOException {
+        return runSearch(view, bounds, splitter -> splitter.bisectLastRange(maxBytes))
+                .orElse(bounds.start());
+    }
+
+    /** Like {@link #findLastRangeStart}, but reads the range, so that it can also limit the number of entries. */
+    public static byte[] countBackFromEnd(KeyspaceView view, KeyRange bounds, long maxBytes, long maxEntryCount)
+            throws IOException {
+        return runSearch(view, bounds, splitter -> splitter.countBack(maxBytes, maxEntryCount))
+                .orElse(bounds.start());
+    }
+
+    private static <T> T runSearch(KeyspaceView view, @Nullable KeyRange bounds, Search<T> search) throws IOException {
         try (Slice lowerBound = bounds == null ? null : new Slice(bounds.start());
                 Slice upperBound = bounds == null || bounds.end() == null ? null : new Slice(bounds.end());
                 ReadOptions options = view.createReadOptions()
                         .setIterateLowerBound(lowerBound)
                         .setIterateUpperBound(upperBound);
                 RocksIterator iterator = view.database().newIterator(view.handle(), options)) {
-            return new RangeSplitter(view, iterator).splitAllKeys(toRangeBytes);
+            return search.run(new RangeSplitter(view, iterator));
         }
+    }
+
+    /** Returns nothing if all keys fit in the range. */
+    private Optional<byte[]> countBack(long maxBytes, long maxEntryCount) throws IOException {
+        byte[] start = null;
+        long byteCount = 0;
+        iterator.seekToLast();
+        for (long entryCount = 0; KeyspaceCursor.hasEntry(iterator); entryCount++) {
+            if (start != null && (entryCount >= maxEntryCount || byteCount >= maxBytes)) {
+                return Optional.of(start);
+            }
+            start = iterator.key();
+            byteCount += start.length + iterator.value().length;
+            iterator.prev();
+        }
+        return Optional.empty();
+    }
+
+    /** Returns nothing if all keys fit in the range. */
+    private Optional<byte[]> bisectLastRange(long maxBytes) throws IOException {
+        iterator.seekToFirst();
+        if (!KeyspaceCursor.hasEntry(iterator)) {
+            return Optional.empty();
+        }
+        byte[] low = readKey();
+        iterator.seekToLast();
+        byte[] lastKey = readKey();
+        if (estimateBytes(low, lastKey) <= maxBytes) {
+            return Optional.empty();
+        }
+        // Invariant: the range from low is too large, and start is the first key above high, or lastKey.
+        byte[] high = lastKey;
+        byte[] start = lastKey;
+        while (Arrays.compareUnsigned(low, high) < 0) {
+            iterator.seek(computeMidpoint(low, high));
+            byte[] middle = readKey();
+            long byteCount = estimateBytes(middle, lastKey);
+            if (byteCount > maxBytes + maxBytes / SUBRANGES_PER_RANGE) {
+                low = middle;
+            } else if (byteCount >= maxBytes - maxBytes / SUBRANGES_PER_RANGE) {
+                return Optional.of(middle);
+            } else {
+                start = middle;
+                iterator.prev();
+                high = readKey();
+            }
+        }
+        return Optional.of(start);
     }
 
     private List<KeyRange> splitAllKeys(LongUnaryOperator toRangeBytes) throws IOException {
@@ -108,11 +175,6 @@ public final class RangeSplitter {
     }
 
     private long estimateBytes(byte[] firstKey, byte[] lastKey) {
-        try (Slice start = new Slice(firstKey);
-                Slice end = new Slice(KeyRange.getSuccessor(lastKey))) {
-            return view.database()
-                    .getApproximateSizes(
-                            view.handle(), List.of(new Range(start, end)), INCLUDE_FILES, INCLUDE_MEMTABLES)[0];
-        }
+        return view.estimateBytes(firstKey, KeyRange.getSuccessor(lastKey));
     }
 }

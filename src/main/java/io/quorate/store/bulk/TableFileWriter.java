@@ -1,22 +1,23 @@
 package io.quorate.store.bulk;
 
-import io.quorate.schema.ByteWriter;
 import io.quorate.store.entry.EntrySink;
 import io.quorate.store.sst.OutputFile;
 import io.quorate.store.sst.SstWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes entries, given in key order, to files that a keyspace can ingest. Of equal keys it keeps the first. */
-public final class TableFileWriter implements EntrySink, ChangeSink, AutoCloseable {
+public final class TableFileWriter implements EntrySink, AutoCloseable {
     private final Path pathPrefix;
     private final long maxFileBytes;
     private final OutputFile.Factory fileFactory;
     private final List<String> fileNames = new ArrayList<>();
     private @Nullable SstWriter file;
+    private byte @Nullable [] firstKey;
 
     public TableFileWriter(Path pathPrefix, long maxFileBytes, OutputFile.Factory fileFactory) {
         this.fileFactory = fileFactory;
@@ -26,24 +27,18 @@ public final class TableFileWriter implements EntrySink, ChangeSink, AutoCloseab
 
     @Override
     public void addEntry(byte[] array, int offset, int keyLength, int valueLength) throws IOException {
-        addEntry(array, offset, keyLength, offset + keyLength, valueLength);
+        selectFile(array, offset, keyLength).addEntry(array, offset, keyLength, offset + keyLength, valueLength);
     }
 
-    @Override
-    public void addEntry(byte[] array, int keyOffset, int keyLength, int valueOffset, int valueLength)
-            throws IOException {
-        selectFile(array, keyOffset, keyLength).addEntry(array, keyOffset, keyLength, valueOffset, valueLength);
+    /** Returns the lowest key, or null if no entry was added. */
+    public byte @Nullable [] getFirstKey() {
+        return firstKey;
     }
 
-    @Override
-    public void addTombstone(byte[] array, int keyOffset, int keyLength) throws IOException {
-        selectFile(array, keyOffset, keyLength).addTombstone(array, keyOffset, keyLength);
-    }
-
-    /** Makes the contents of the files durable, and appends the list of their names to {@code result}. */
-    public void finish(ByteWriter result) throws IOException {
+    /** Makes the contents of the files durable, and returns their names. */
+    public List<String> finish() throws IOException {
         finishFile();
-        result.writeList(fileNames, result::writeString);
+        return fileNames;
     }
 
     @Override
@@ -55,6 +50,9 @@ public final class TableFileWriter implements EntrySink, ChangeSink, AutoCloseab
 
     private SstWriter selectFile(byte[] array, int keyOffset, int keyLength) throws IOException {
         if (file == null || (file.getSize() >= maxFileBytes && !file.isLastKey(array, keyOffset, keyLength))) {
+            if (file == null) {
+                firstKey = Arrays.copyOfRange(array, keyOffset, keyOffset + keyLength);
+            }
             finishFile();
             fileNames.add(pathPrefix.getFileName() + "-" + fileNames.size() + ".sst");
             file = new SstWriter(fileFactory.createFile(pathPrefix.resolveSibling(fileNames.getLast())));

@@ -5,6 +5,7 @@ import io.quorate.schema.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Operations on the leading bytes of keys, for sorting and for prefix compression. */
 public final class KeyPrefix {
@@ -46,14 +47,15 @@ public final class KeyPrefix {
     }
 
     /**
-     * Returns the first eight of {@code length} bytes in big-endian order, padded with zeros. The array must extend
-     * at least eight bytes past the key.
+     * Returns the first eight of {@code length} bytes in big-endian order, padded with zeros.
      */
     public static long readPrefix(byte[] array, int offset, int length) {
         if (length <= 0) {
             return 0;
         }
-        long prefix = (long) LONG.get(array, offset);
+        long prefix = offset + Long.BYTES <= array.length
+                ? (long) LONG.get(array, offset)
+                : (long) LONG.get(Arrays.copyOfRange(array, offset, offset + Long.BYTES), 0);
         return length >= Long.BYTES ? prefix : prefix & ~(-1L >>> (length * Byte.SIZE));
     }
 }

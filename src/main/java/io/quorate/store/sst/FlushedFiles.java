@@ -2,6 +2,7 @@ package io.quorate.store.sst;
 
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
+import io.quorate.store.entry.LiveEntryCursor;
 import io.quorate.store.entry.MergingCursor;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,11 +31,12 @@ public final class FlushedFiles {
     }
 
     /**
-     * Opens a cursor that ignores the writes after {@code maxSequence}. If a compaction has replaced one of the files, this method can throw
+     * Opens a cursor that ignores the writes after {@code maxSequence}, and in which the entries of {@code newerCursors}
+     * replace those of the files. If a compaction has replaced one of the files, this method can throw
      * {@link java.nio.file.NoSuchFileException}, and the cursor {@link java.io.EOFException}.
      */
-    public EntryCursor openCursor(KeyRange range, long maxSequence) throws IOException {
-        List<LevelCursor> cursors = new ArrayList<>();
+    public EntryCursor openCursor(List<EntryCursor> newerCursors, KeyRange range, long maxSequence) throws IOException {
+        List<EntryCursor> cursors = new ArrayList<>(newerCursors);
         try {
             for (List<SstFileMetaData> level : levels) {
                 List<SstFileMetaData> overlapping = level.stream()

@@ -36,6 +36,7 @@ class ShadowBuilderPropertyTest {
     private int maxStepsPerCrash;
     private CrashTrigger crashTrigger;
     private int crashCount;
+    private int remainingExports;
 
     static LongStream generateSeeds() {
         long firstSeed = Long.getLong("shadow.first.seed", 1);
@@ -70,6 +71,17 @@ class ShadowBuilderPropertyTest {
         assertThat(crashCount).isGreaterThan(5);
     }
 
+    @ParameterizedTest
+    @MethodSource("generateFewSeeds")
+    void matchesModelWhenItContinuesFromExports(long seed) throws IOException {
+        random = new Random((seed << 32) ^ 0x9E3779B97F4A7C15L);
+        workerCount = 3;
+        maxStepsPerCrash = 300;
+        remainingExports = 4;
+
+        runMigration(random.nextBoolean());
+    }
+
     /** Few unrestricted changes leave an index identical. */
     @ParameterizedTest
     @MethodSource("generateFewSeeds")
@@ -95,13 +107,12 @@ class ShadowBuilderPropertyTest {
                         .orElseThrow());
     }
 
-    private void runMigration(boolean verifiesOnCheckpoint) throws IOException {
+    private void runMigration(boolean queuesSuspectsEarly) throws IOException {
         RandomLayouts layouts = new RandomLayouts(random);
-        runMigration(verifiesOnCheckpoint, layouts.generateSource(), layouts::generateTarget);
+        runMigration(queuesSuspectsEarly, layouts.generateSource(), layouts::generateTarget);
     }
 
-    private void runMigration(
-            boolean verifiesOnCheckpoint, TableDefinition table, UnaryOperator<TableDefinition> change)
+    private void runMigration(boolean queuesSuspectsEarly, TableDefinition table, UnaryOperator<TableDefinition> change)
             throws IOException {
         scenario = new BuildScenario(directory, random, table, change, random.nextBoolean());
         limits = new BuildLimits(
@@ -110,7 +121,7 @@ class ShadowBuilderPropertyTest {
                 16 << 10,
                 2 + random.nextInt(4),
                 random.nextBoolean() ? 4 : 1000,
-                verifiesOnCheckpoint ? -1 : Long.MAX_VALUE,
+                queuesSuspectsEarly ? 2 : 1000,
                 random.nextBoolean() ? 3 : 1000);
         scenario.writer.insertRows(random.nextInt(10) == 0 ? 0 : 800);
         scenario.node.getStore().flush();
@@ -158,6 +169,10 @@ class ShadowBuilderPropertyTest {
             }
             if (crashTrigger.hasFired()) {
                 restartNode();
+            } else if (remainingExports > 0 && random.nextInt(60) == 0) {
+                remainingExports--;
+                scenario.node.replaceStoreWithExport();
+                openBuilder();
             }
             scenario.sleepBriefly();
         }

@@ -1,22 +1,28 @@
 package io.quorate.migration.shadow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
+import io.quorate.platform.Directories;
+import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.KeyCodec;
+import io.quorate.store.Batch;
 import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -30,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
@@ -39,6 +46,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDBException;
@@ -99,6 +107,19 @@ class ShadowBuilderTest {
     }
 
     @Test
+    void findsDuplicateThatIsReplayedIntoARangeThatWasVerifiedBeforeTheCrash() {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+        writeChange(null, encodeRow(5000, 17));
+        node.crashAndReopenStore();
+
+        node.openBuilderAndReplayAtOnce(scenario.plan, new Throttle(new Pacer(2)));
+
+        scenario.waitUntil(() -> getPhase().compareTo(Phase.BLOCKED) >= 0);
+        assertThat(findConflicts()).extracting(Conflict::row).containsExactly("5000");
+    }
+
+    @Test
     void namesRowAndColumnThatDoNotFit() {
         writeChange(encodeRow(42, 42), new ModelTable(node.getSource()).encodeRow(Map.of(0, "42")));
         openBuilder(() -> {});
@@ -110,17 +131,137 @@ class ShadowBuilderTest {
         });
     }
 
-    @Test
-    void rebuildsAfterVerificationMismatch() {
-        openBuilder(createCorruptingListener(1));
+    /** A change that the build does not record, between the copy of a range and its verification. */
+    private enum Corruption {
+        EXTRA_ROW,
+        LOST_ROW,
+        STALE_ROW,
+        LOST_INDEX_CHANGE,
+        MISSED_CAPTURE
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "EXTRA_ROW, index/100 failed, entry_count=-1",
+        "LOST_ROW, index/100 failed, entry_count=1",
+        "STALE_ROW, index/100 failed, entry_count=0",
+        "LOST_INDEX_CHANGE, index/101 failed, entry_count=0",
+        "MISSED_CAPTURE, capture missed a write, change_count=0"
+    })
+    void rebuildsAfterVerificationMismatch(Corruption corruption, String expectedCause, String expectedValue) {
+        openBuilder(createCorruptingListener(corruption, 1));
+
         scenario.waitUntil(node::confirmReady);
 
-        assertThat(node.getBuilder().getProgress().failure()).contains("entry_count=1001", "expected entry_count=1000");
+        assertThat(node.getBuilder().getProgress().failure()).contains(expectedCause, expectedValue);
+        assertThat(countShadowRows()).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void repeatsOnlyTheFailedStepAfterAnIoError() {
+        AtomicReference<String[]> attemptsAtError = new AtomicReference<>();
+        openBuilder(() -> {
+            if (getPhase() == Phase.MERGE
+                    && attemptsAtError.compareAndSet(
+                            null, node.getBuildDirectory().toFile().list())) {
+                throw new UncheckedIOException(new IOException("injected error"));
+            }
+        });
+
+        scenario.waitUntil(node::confirmReady);
+
+        assertThat(node.getBuilder().getProgress().failure()).contains("injected error");
+        assertThat(node.getBuildDirectory().toFile().list()).isEqualTo(attemptsAtError.get());
+    }
+
+    @Test
+    void keepsItsWorkAndWaitsWhileDiskSpaceIsLow() throws InterruptedException {
+        AtomicBoolean hasPaused = new AtomicBoolean();
+        openBuilder(() -> {
+            if (getPhase() == Phase.MERGE && !hasPaused.get()) {
+                throttle.setDiskSpaceLow(true);
+                hasPaused.set(true);
+            }
+        });
+        scenario.waitUntil(hasPaused::get);
+        long copiedRowCount = node.getBuilder().getProgress().copiedRowCount();
+        Thread.sleep(300);
+
+        assertThat(node.getBuilder().getProgress().copiedRowCount())
+                .isPositive()
+                .isEqualTo(copiedRowCount);
+        assertThat(node.getBuilder().getProgress().waitReason()).contains("low disk space");
+        throttle.setDiskSpaceLow(false);
+        scenario.waitUntil(node::confirmReady);
+        assertThat(node.getBuilder().getProgress().failure()).isNull();
+    }
+
+    @Test
+    void staysWithinTheRowLimitUntilItIsReady() {
+        int rowsPerSecond = 400;
+        long startNanos = System.nanoTime();
+        throttle.setControls(false, rowsPerSecond, false);
+        openBuilder(() -> {});
+
+        scenario.waitUntil(() -> {
+            ShadowProgress progress = node.getBuilder().getProgress();
+            double allowedRows = rowsPerSecond * (System.nanoTime() - startNanos) / 1e9;
+            assertThat((double) progress.copiedRowCount())
+                    .isLessThanOrEqualTo(allowedRows + 1)
+                    .isCloseTo(progress.fraction() * ROW_COUNT, within(1.0));
+            return progress.phase() == Phase.READY;
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DIRECT, true, true", "DIRECT, false, true", "DRAINING, false, false"})
+    void continuesABuildOfVersion1(String stage, boolean isVerified, boolean keepsShadowTable) throws IOException {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+        Path attemptDirectory = replaceStateWithVersion1(stage, isVerified);
+        Throttle pausedThrottle = new Throttle(new Pacer(2));
+        pausedThrottle.setControls(true, 0, false);
+        node.openBuilder(scenario.plan, BuildLimits.createDefault(2), pausedThrottle, () -> {});
+        writeChange(null, encodeRow(5000, 5000));
+
+        if (!isVerified) {
+            assertThat(node.confirmReady()).isFalse();
+            pausedThrottle.setControls(true, 0, true);
+        }
+        scenario.waitUntil(node::confirmReady);
+
+        assertThat(node.getBuilder().getProgress().failure()).isNull();
+        assertThat(Files.exists(attemptDirectory)).isEqualTo(keepsShadowTable);
+        assertThat(countShadowRows()).isEqualTo(ROW_COUNT + 1);
+    }
+
+    /** Restarts the store with the records that release 0.1.0 keeps in {@code stage}, and returns their directory. */
+    private Path replaceStateWithVersion1(String stage, boolean isVerified) throws IOException {
+        ByteWriter state = new ByteWriter();
+        state.writeByte(1);
+        state.writeLong(7);
+        state.writeString(stage);
+        state.writeInt(0);
+        state.writeLong(8);
+        node.submit(batch -> {
+                    Capture.deleteState(scenario.plan, batch);
+                    batch.putLocalMetadata("shadow/1", state.toByteArray());
+                    return true;
+                })
+                .join();
+        node.getStore().flush();
+        node.crashAndReopenStore();
+        Directories.deleteRecursively(node.getBuildDirectory());
+        try (TaskManifest manifest =
+                new TaskManifest(node.getBuildDirectory().resolve("build-7"), new ReentrantLock())) {
+            manifest.runStep(isVerified ? "verify-8" : "verify-6", _ -> {});
+            return manifest.getDirectory();
+        }
     }
 
     @Test
     void failsAndReclaimsSpaceAfterSecondMismatch() {
-        openBuilder(createCorruptingListener(2));
+        openBuilder(createCorruptingListener(Corruption.EXTRA_ROW, 2));
         waitForPhase(Phase.FAILED);
 
         assertThat(node.confirmReady()).isFalse();
@@ -129,7 +270,7 @@ class ShadowBuilderTest {
 
     @Test
     void repeatsFailedBuildOnceCutOverIsCommitted() {
-        openBuilder(createCorruptingListener(2));
+        openBuilder(createCorruptingListener(Corruption.EXTRA_ROW, 2));
         waitForPhase(Phase.FAILED);
 
         throttle.setControls(false, 0, true);
@@ -188,7 +329,7 @@ class ShadowBuilderTest {
         Runnable damage = () -> assertDoesNotThrow(() -> Files.write(path, contents, StandardOpenOption.WRITE));
 
         if (damagedDuringBuild) {
-            // The listener first runs once the ranges of the scan are planned.
+            // The listener first runs once the bounds of the source are recorded.
             AtomicBoolean isDamaged = new AtomicBoolean();
             openBuilder(() -> {
                 if (!isDamaged.getAndSet(true)) {
@@ -278,21 +419,50 @@ class ShadowBuilderTest {
         assertBuildIsDeleted();
     }
 
-    /** Returns a listener that adds a row to the shadow table before each of the first verifications. */
-    private Runnable createCorruptingListener(int corruptionCount) {
+    /** Returns a listener that corrupts each of the first attempts once their one range of rows is ingested. */
+    private Runnable createCorruptingListener(Corruption corruption, int corruptionCount) {
         AtomicReference<Phase> previousPhase = new AtomicReference<>();
         AtomicInteger remaining = new AtomicInteger(corruptionCount);
         return () -> {
-            scenario.waitUntil(() -> node.getBuilder() != null);
-            Phase phase = node.getBuilder().getProgress().phase();
-            if (previousPhase.getAndSet(phase) != phase && phase == Phase.VERIFY && remaining.getAndDecrement() > 0) {
-                node.submit(batch -> {
-                            batch.put(openShadowRows(), new byte[] {1}, encodeRow(-1, -1));
-                            return true;
-                        })
-                        .join();
+            Phase phase = getPhase();
+            if (previousPhase.getAndSet(phase) != phase && phase == Phase.MERGE && remaining.getAndDecrement() > 0) {
+                corruptBuild(corruption);
             }
         };
+    }
+
+    private void corruptBuild(Corruption corruption) {
+        if (corruption == Corruption.LOST_INDEX_CHANGE) {
+            writeChange(encodeRow(7, 7), encodeRow(7, -7));
+        }
+        byte[] key = new KeyCodec(node.getSource(), node.getSource().primaryKey()).encodeKey(new Object[] {7L, 7L});
+        try (ShadowKeyspaces keyspaces = ShadowKeyspaces.open(node.getStore(), ShadowLayout.fromPlan(scenario.plan))) {
+            node.submit(batch -> {
+                        switch (corruption) {
+                            case EXTRA_ROW -> batch.put(openShadowRows(), new byte[] {1}, encodeRow(-1, -1));
+                            case LOST_ROW -> batch.delete(openShadowRows(), key);
+                            case STALE_ROW -> batch.put(openShadowRows(), key, encodeRow(7, -7));
+                            case LOST_INDEX_CHANGE -> deleteAllEntries(keyspaces.delta(), batch);
+                            case MISSED_CAPTURE -> batch.put(keyspaces.source(), key, encodeRow(7, -7));
+                        }
+                        return true;
+                    })
+                    .join();
+        }
+    }
+
+    private void deleteAllEntries(Keyspace keyspace, Batch batch) {
+        try (ReadView view = node.getStore().openReadView();
+                Cursor cursor = view.openCursor(keyspace, null, null, false)) {
+            while (cursor.next()) {
+                batch.delete(keyspace, cursor.getKey());
+            }
+        }
+    }
+
+    private Phase getPhase() {
+        scenario.waitUntil(() -> node.getBuilder() != null);
+        return node.getBuilder().getProgress().phase();
     }
 
     private static void assertSyncedAtEachManifestWrite(List<RecordedEvent> eventsOfThread) {

@@ -8,6 +8,7 @@ import io.quorate.schema.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,6 +22,6 @@ class TaskManifestTest {
         Frames.finishFrame(frame);
         Files.write(directory.resolve("manifest"), frame.toByteArray());
 
-        assertRefusesNewerVersion("migration manifest", () -> new TaskManifest(directory));
+        assertRefusesNewerVersion("migration manifest", () -> new TaskManifest(directory, new ReentrantLock()));
     }
 }

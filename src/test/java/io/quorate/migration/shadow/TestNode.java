@@ -3,6 +3,7 @@ package io.quorate.migration.shadow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.migration.pacing.Throttle;
+import io.quorate.platform.Directories;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.ApplyExecutor;
@@ -12,12 +13,15 @@ import io.quorate.store.Store;
 import io.quorate.store.StoreOptions;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.CatalogEntry;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** A real store with one table, an apply thread, and a log in memory that survives the store's crashes. */
@@ -26,14 +30,21 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
     static final String APPLY_THREAD_NAME = "apply";
 
     private final Path directory;
+    private final StoreOptions options;
     private final List<byte[]> log = new ArrayList<>();
     private final ExecutorService applyThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name(APPLY_THREAD_NAME).factory());
     private final TableDefinition source;
+    private final AtomicInteger maxTaskBatchBytes = new AtomicInteger();
     private volatile Store store;
     private volatile ShadowBuilder builder;
 
     TestNode(Path directory, TableDefinition table) {
+        this(directory, table, StoreOptions.SMALL);
+    }
+
+    TestNode(Path directory, TableDefinition table, StoreOptions options) {
+        this.options = options;
         this.directory = directory;
         store = openStore();
         List<CatalogChange> changes = List.of(
@@ -81,11 +92,45 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
 
     /** Opens the builder, and then replays the log while the builder runs, as a restarted node does. */
     void openBuilder(ShadowPlan plan, BuildLimits limits, Throttle throttle, Runnable changeListener) {
-        BuildEnvironment environment =
-                new BuildEnvironment(store, this, ShadowLayout.fromPlan(plan), limits, throttle, changeListener);
+        BuildEnvironment environment = new BuildEnvironment(
+                store, this::submitMeasured, ShadowLayout.fromPlan(plan), limits, throttle, changeListener);
         builder =
                 submit(_ -> new ShadowBuilder(environment, getBuildDirectory())).join();
         applyLog();
+    }
+
+    /** Opens the builder, and replays the whole log before the builder can use the apply thread. */
+    void openBuilderAndReplayAtOnce(ShadowPlan plan, Throttle throttle) {
+        BuildEnvironment environment = new BuildEnvironment(
+                store, this, ShadowLayout.fromPlan(plan), BuildLimits.createDefault(2), throttle, () -> {});
+        builder = submit(_ -> {
+                    ShadowBuilder opened = new ShadowBuilder(environment, getBuildDirectory());
+                    for (int index = (int) store.getAppliedIndex() + 1; index <= log.size(); index++) {
+                        store.getApplier().apply(index, log.get(index - 1));
+                    }
+                    return opened;
+                })
+                .join();
+    }
+
+    /** Returns the size of the largest batch that the builder has written on the apply thread. */
+    int getMaxTaskBatchBytes() {
+        return maxTaskBatchBytes.get();
+    }
+
+    /** Continues from an export of the running build, as the receiver of a snapshot does. */
+    void replaceStoreWithExport() throws IOException {
+        Path checkpoint = directory.resolve("checkpoint");
+        Path files = Files.createDirectory(directory.resolve("export"));
+        builder.exportFiles(files, () -> store.createCheckpoint(checkpoint));
+        closeStore();
+        Path generation = directory.resolve("store", "generation-1");
+        assertThat(generation).exists();
+        Directories.deleteRecursively(generation);
+        Files.move(checkpoint, generation);
+        Directories.deleteRecursively(Files.createDirectories(getBuildDirectory()));
+        Files.move(files, getBuildDirectory());
+        store = openStore();
     }
 
     /** Loses everything that the store has not flushed. */
@@ -100,8 +145,16 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
         applyThread.close();
     }
 
+    private <T> CompletableFuture<T> submitMeasured(Function<Batch, T> task) {
+        return submit(batch -> {
+            T result = task.apply(batch);
+            maxTaskBatchBytes.accumulateAndGet(batch.getSizeBytes(), Math::max);
+            return result;
+        });
+    }
+
     private Store openStore() {
-        return Store.open(directory.resolve("store"), StoreOptions.SMALL);
+        return Store.open(directory.resolve("store"), options);
     }
 
     private void closeStore() {

@@ -10,6 +10,7 @@ import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.StoreOptions;
+import io.quorate.store.bulk.BulkReader;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
@@ -86,6 +87,29 @@ class TableFilesTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void readsEachSnapshotExactlyFromMemtablesAndFiles(int seed) throws IOException {
+        random.setSeed(seed * 104_729L);
+        List<List<Map.Entry<String, String>>> expectedByView = new ArrayList<>();
+        try (BulkReader reader = new BulkReader(store, keyspace)) {
+            for (int round = 0; round < 12; round++) {
+                writeChangesAndOpenView();
+                expectedByView.add(List.copyOf(new TreeMap<>(expected).entrySet()));
+                if (random.nextBoolean()) {
+                    reader.recordFlushedIndex(store.flush());
+                }
+
+                for (int viewNumber : List.of(round, random.nextInt(round + 1))) {
+                    reader.readRange(
+                            openViews.get(viewNumber),
+                            KeyRange.ALL_KEYS,
+                            cursor -> assertThat(readEntries(cursor)).isEqualTo(expectedByView.get(viewNumber)));
+                }
+            }
+        }
+    }
+
     @Test
     void refusesDamagedBlock() throws IOException, RocksDBException {
         ingestChanges();
@@ -109,12 +133,16 @@ class TableFilesTest {
     }
 
     private List<Map.Entry<String, String>> readEntries(KeyRange range) throws IOException {
+        try (EntryCursor cursor = new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle())
+                .openCursor(List.of(), range, Long.MAX_VALUE)) {
+            return readEntries(cursor);
+        }
+    }
+
+    private static List<Map.Entry<String, String>> readEntries(EntryCursor cursor) throws IOException {
         List<Map.Entry<String, String>> entries = new ArrayList<>();
-        try (EntryCursor cursor =
-                new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle()).openCursor(range, Long.MAX_VALUE)) {
-            while (cursor.advance()) {
-                entries.add(Map.entry(HEX.formatHex(cursor.copyKey()), HEX.formatHex(cursor.copyValue())));
-            }
+        while (cursor.advance()) {
+            entries.add(Map.entry(HEX.formatHex(cursor.copyKey()), HEX.formatHex(cursor.copyValue())));
         }
         return entries;
     }
@@ -122,19 +150,23 @@ class TableFilesTest {
     /** Open views make RocksDB keep superseded versions in its files. */
     private void flushSeveralVersions() {
         for (int version = 0; version < 3; version++) {
-            store.getApplier().runTask(batch -> {
-                generateChanges().forEach((key, value) -> {
-                    if (value == null) {
-                        batch.delete(keyspace, HEX.parseHex(key));
-                    } else {
-                        batch.put(keyspace, HEX.parseHex(key), HEX.parseHex(value));
-                    }
-                });
-                return true;
-            });
-            openViews.add(store.openReadView());
+            writeChangesAndOpenView();
         }
         store.flush();
+    }
+
+    private void writeChangesAndOpenView() {
+        store.getApplier().runTask(batch -> {
+            generateChanges().forEach((key, value) -> {
+                if (value == null) {
+                    batch.delete(keyspace, HEX.parseHex(key));
+                } else {
+                    batch.put(keyspace, HEX.parseHex(key), HEX.parseHex(value));
+                }
+            });
+            return true;
+        });
+        openViews.add(store.openReadView());
     }
 
     private void ingestChanges() throws IOException, RocksDBException {

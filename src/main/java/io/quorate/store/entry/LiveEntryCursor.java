@@ -1,18 +1,15 @@
-package io.quorate.store.sst;
+package io.quorate.store.entry;
 
 import io.quorate.schema.ByteWriter;
-import io.quorate.store.entry.EntryCursor;
-import io.quorate.store.entry.KeyPrefix;
-import io.quorate.store.entry.MergingCursor;
 import java.io.IOException;
 
 /** Keeps the newest version of each key, unless it is a tombstone. */
-final class LiveEntryCursor extends EntryCursor {
+public final class LiveEntryCursor extends EntryCursor {
     private final MergingCursor versions;
     private final ByteWriter previousKey = new ByteWriter();
 
     /** Takes ownership of {@code versions}, which yields the versions of each key from the newest. */
-    LiveEntryCursor(MergingCursor versions) {
+    public LiveEntryCursor(MergingCursor versions) {
         this.versions = versions;
     }
 

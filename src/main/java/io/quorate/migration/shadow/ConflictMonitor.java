@@ -1,0 +1,87 @@
+package io.quorate.migration.shadow;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.quorate.store.ReadView;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the conflict set current on a thread of its own. It dismisses most suspects on a snapshot, so that their seeks
+ * do not delay apply, and removes the conflicts that clients have resolved.
+ */
+final class ConflictMonitor implements AutoCloseable {
+    private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
+    private static final int SUSPECTS_PER_STEP = 256;
+    private static final int CONFLICTS_PER_STEP = 25;
+
+    private final BuildEnvironment environment;
+    private final Capture capture;
+    private final SuspectChecker checker;
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("conflict-check").daemon().factory());
+    private volatile @Nullable RuntimeException failure;
+    private volatile boolean closed;
+
+    ConflictMonitor(BuildContext context) {
+        environment = context.environment();
+        capture = context.capture();
+        checker = new SuspectChecker(context.layout(), context.keyspaces());
+        executor.execute(this::runUntilClosed);
+    }
+
+    void checkNotFailed() {
+        RuntimeException cause = failure;
+        if (cause != null) {
+            throw cause;
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        executor.close();
+    }
+
+    private void runUntilClosed() {
+        try {
+            while (!closed) {
+                boolean hasMoreWork = removeResolvedConflicts();
+                for (SuspectQueue queue : capture.listCheckableQueues()) {
+                    hasMoreWork |= !capture.isConflictSetFull() && screenSuspects(queue);
+                }
+                environment.throttle().sleep(hasMoreWork ? 0 : POLL_NANOS);
+            }
+        } catch (RuntimeException e) {
+            failure = e;
+        }
+    }
+
+    private boolean removeResolvedConflicts() {
+        int previousCount = capture.getConflictCount();
+        if (previousCount > 0) {
+            environment.runOnApplyThread(
+                    batch -> capture.recheckConflicts(CONFLICTS_PER_STEP, CONFLICTS_PER_STEP, batch));
+        }
+        return capture.getConflictCount() < previousCount;
+    }
+
+    /** Returns whether more suspects may be waiting. */
+    private boolean screenSuspects(SuspectQueue queue) {
+        List<SuspectQueue.Element> elements;
+        List<SuspectQueue.Element> remaining;
+        try (ReadView view = environment.store().openReadView()) {
+            elements = queue.listOldest(view, SUSPECTS_PER_STEP);
+            remaining = elements.stream()
+                    .filter(element -> checker.mayHold(element.suspect(), view))
+                    .toList();
+        }
+        if (!elements.isEmpty()) {
+            environment.runOnApplyThread(batch ->
+                    capture.checkQueued(queue, remaining, elements.getLast().position() + 1, batch));
+        }
+        return elements.size() == SUSPECTS_PER_STEP;
+    }
+}

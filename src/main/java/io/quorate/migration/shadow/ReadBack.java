@@ -1,0 +1,90 @@
+package io.quorate.migration.shadow;
+
+import io.quorate.migration.shadow.ShadowLayout.Part;
+import io.quorate.store.Keyspace;
+import io.quorate.store.ReadView;
+import io.quorate.store.bulk.KeyspaceView;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
+import java.io.IOException;
+
+/** Reads each range of a part once it is complete, while its pages are cached, for its digest and its duplicate keys. */
+final class ReadBack implements Pass {
+    private final BuildContext context;
+    private final Part part;
+    private final Keyspace keyspace;
+
+    ReadBack(BuildContext context, Part part) {
+        this.context = context;
+        this.part = part;
+        keyspace = context.keyspaces().getKeyspace(part);
+    }
+
+    @Override
+    public Task.Kind getKind() {
+        return Task.Kind.READ_BACK;
+    }
+
+    @Override
+    public int getPartNumber() {
+        return part.number();
+    }
+
+    @Override
+    public Frontier getCompletedFrontier() {
+        return context.work().getDigestFrontier(part.number());
+    }
+
+    @Override
+    public Frontier getLimit() {
+        boolean mayHaveCollisions = requiresNoConflicts()
+                && (context.capture().getConflictCount() > 0
+                        || !context.work()
+                                .getDigestFrontier(
+                                        context.layout().parts().getLast().number())
+                                .coversAllKeys());
+        return mayHaveCollisions
+                ? Frontier.NO_KEYS
+                : context.capture().getState().getDirectFrontier(part.number());
+    }
+
+    /** Rows with the same new primary key share entries, so the digests of such a range would not match. */
+    @Override
+    public boolean requiresNoConflicts() {
+        return context.layout().hasKeyOwners() && part.kind() != ShadowLayout.Kind.KEY_OWNERS;
+    }
+
+    @Override
+    public byte[] findTaskStart(ReadView view, KeyRange remaining) throws IOException {
+        return context.findTaskStart(KeyspaceView.of(view, keyspace), remaining, 0);
+    }
+
+    @Override
+    public void runTask(TaskExecution execution) throws IOException {
+        Digest digest = execution.getDigest(part.number());
+        DuplicateDetector detector = new DuplicateDetector(context.layout(), part);
+        execution.readRange(keyspace, execution.isIteratorSample(), entries -> {
+            while (entries.advance()) {
+                digest.addHash(
+                        -1, Digest.hashEntry(entries.getArray(), 0, entries.getKeyLength(), entries.getValueLength()));
+                checkUniqueness(entries, detector, execution);
+                execution.countEntry(entries);
+            }
+        });
+        byte[] end = execution.getRange().end();
+        if (end != null && part.mayHaveDuplicates()) {
+            // Two duplicates can lie on either side of a range boundary.
+            try (EntryCursor following = execution.getView(keyspace).openCursor(new KeyRange(end, null))) {
+                if (following.advance()) {
+                    checkUniqueness(following, detector, execution);
+                }
+            }
+        }
+    }
+
+    private void checkUniqueness(EntryCursor entry, DuplicateDetector detector, TaskExecution execution) {
+        if (part.mayHaveDuplicates() && detector.addKey(entry.getArray(), entry.getKeyLength())) {
+            execution.addSuspect(new Suspect(Suspect.Kind.DUPLICATE, part.number(), detector.copyPrefix()));
+        }
+    }
+}

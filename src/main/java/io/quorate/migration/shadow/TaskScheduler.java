@@ -1,0 +1,202 @@
+package io.quorate.migration.shadow;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.quorate.migration.pacing.Throttle.WorkMeter;
+import io.quorate.store.ReadView;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+
+/**
+ * Moves a sliding window of tasks along a pass. It starts them on the workers, records them in order, completes their
+ * ranges, and reads those back before it goes on. Build thread only.
+ */
+final class TaskScheduler {
+    private static final long POLL_MILLIS = 10;
+
+    /** Finished tasks can wait for an earlier one without leaving their workers idle. */
+    private static final int SPARE_TASK_COUNT = 2;
+
+    private static final int ROWS_PER_SECOND_PER_TASK = 50_000;
+
+    private record OpenTask(Task task, CompletableFuture<TaskResult> result) {}
+
+    private final BuildContext context;
+    private final BuildEnvironment environment;
+    private final Capture capture;
+    private final CompletedWork work;
+    private final ConflictMonitor conflictMonitor;
+    private final InitialSource initialSource;
+    private final CatchUp catchUp;
+    private final List<ReadBack> readBacks;
+    private final Deque<OpenTask> openTasks = new ArrayDeque<>();
+    private final Semaphore finishedTasks = new Semaphore(0);
+
+    TaskScheduler(BuildContext context, ConflictMonitor conflictMonitor, InitialSource initialSource) {
+        this.context = context;
+        this.conflictMonitor = conflictMonitor;
+        this.initialSource = initialSource;
+        environment = context.environment();
+        capture = context.capture();
+        work = context.work();
+        catchUp = new CatchUp(context);
+        readBacks = context.layout().parts().stream()
+                .map(part -> new ReadBack(context, part))
+                .toList();
+    }
+
+    /** Returns once {@code pass} has reached its limit and its ranges are complete. Their read-back can be pending. */
+    void runPass(Pass pass) throws IOException {
+        List<Pass> passes =
+                Stream.<Pass>concat(readBacks.stream(), Stream.of(pass)).toList();
+        while (hasUnrecordedWork(pass)) {
+            advancePasses(passes);
+        }
+        catchUp.completeRanges(true);
+    }
+
+    /** Takes one step of the remaining read-backs, or waits briefly if there is none. */
+    void advanceReadBacks() throws IOException {
+        advancePasses(readBacks);
+    }
+
+    private static boolean hasUnrecordedWork(Pass pass) {
+        return pass.getLimit().isAheadOf(pass.getCompletedFrontier());
+    }
+
+    private void advancePasses(List<? extends Pass> passes) throws IOException {
+        environment.throttle().checkNotCancelled();
+        capture.checkNotFailed();
+        conflictMonitor.checkNotFailed();
+        for (Pass pass : passes) {
+            while (tryStartTask(pass)) {
+                capture.checkNotFailed();
+            }
+        }
+        catchUp.completeRanges(false);
+        long flushedIndex = environment.store().getFlushedIndex();
+        capture.listReaders().forEach(reader -> reader.recordFlushedIndex(flushedIndex));
+        waitForFinishedTask();
+        recordFinishedTasks();
+    }
+
+    private boolean tryStartTask(Pass pass) throws IOException {
+        Frontier from = getStartedFrontier(pass);
+        Frontier limit = pass.getLimit();
+        if (!limit.isAheadOf(from)
+                || openTasks.size() >= getMaxOpenTaskCount()
+                || capture.isConflictSetFull()
+                || !environment.throttle().canStartTask()) {
+            return false;
+        }
+        Task task;
+        try (ReadView view = context.openReadView()) {
+            Frontier to = new Frontier(pass.findTaskStart(view, limit.getRangeFrom(from)));
+            task = new Task(work.getTaskCount() + openTasks.size(), pass.getKind(), pass.getPartNumber(), from, to);
+        }
+        Optional<ReadView> view = startOnApplyThread(pass, task);
+        view.ifPresent(taskView -> submitTask(pass, task, taskView));
+        return view.isPresent();
+    }
+
+    /** A slow build completes a few tasks soon instead of many late, so that it stays close to its row limit. */
+    private long getMaxOpenTaskCount() {
+        long maxCount = environment.throttle().getWorkerCount() + (long) SPARE_TASK_COUNT;
+        long maxRowsPerSecond = environment.throttle().getMaxRowsPerSecond();
+        return maxRowsPerSecond == 0 ? maxCount : Math.min(maxCount, 1 + maxRowsPerSecond / ROWS_PER_SECOND_PER_TASK);
+    }
+
+    private Frontier getStartedFrontier(Pass pass) {
+        return openTasks.stream()
+                .map(OpenTask::task)
+                .filter(task -> task.kind() == pass.getKind() && task.partNumber() == pass.getPartNumber())
+                .map(Task::to)
+                .reduce(pass.getCompletedFrontier(), Frontier::advanceTo);
+    }
+
+    private Optional<ReadView> startOnApplyThread(Pass pass, Task task) {
+        CompletableFuture<Optional<ReadView>> view = environment.submitToApplyThread(
+                batch -> pass.requiresNoConflicts() && !capture.confirmNoConflicts(batch)
+                        ? Optional.empty()
+                        : Optional.of(capture.startTask(task, batch)));
+        try {
+            return environment.awaitResult(view);
+        } catch (CancellationException e) {
+            var _ = view.thenAccept(opened -> opened.ifPresent(ReadView::close));
+            throw e;
+        }
+    }
+
+    /** Takes ownership of {@code view}. */
+    private void submitTask(Pass pass, Task task, ReadView view) {
+        WorkMeter meter = environment.throttle().startAdmittedTask();
+        double rowsPerEntry = getRowsPerEntry(task);
+        CompletableFuture<TaskResult> result = context.workers().submit(() -> {
+            meter.restartClock();
+            TaskExecution execution = new TaskExecution(context, task, view, meter);
+            pass.runTask(execution);
+            return execution.finishTask(rowsPerEntry);
+        });
+        var _ = result.whenComplete((_, _) -> {
+            view.close();
+            meter.close();
+            finishedTasks.release();
+        });
+        openTasks.add(new OpenTask(task, result));
+    }
+
+    /** Progress counts the scanned rows, whereas a part that is loaded later also has the rows inserted since. */
+    private double getRowsPerEntry(Task task) {
+        if (task.partNumber() == Task.SOURCE
+                || context.layout().parts().get(task.partNumber()).inSourceOrder()) {
+            return 1;
+        }
+        return (double) work.getScannedRowCount() / Math.max(1, work.getScannedRowCount() + capture.getAddedRowCount());
+    }
+
+    private void waitForFinishedTask() {
+        try {
+            if (finishedTasks.tryAcquire(POLL_MILLIS, MILLISECONDS)) {
+                finishedTasks.drainPermits();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("the build thread was interrupted");
+        }
+    }
+
+    private void recordFinishedTasks() throws IOException {
+        List<CompletableFuture<TaskResult>> finished = new ArrayList<>();
+        while (!openTasks.isEmpty() && openTasks.getFirst().result().isDone()) {
+            finished.add(openTasks.removeFirst().result());
+        }
+        if (finished.isEmpty()) {
+            return;
+        }
+        List<TaskResult> results = context.workers().awaitAll(finished);
+        environment.throttle().checkNotCancelled();
+        context.manifest().recordTasks(results);
+        results.forEach(this::addProgress);
+        environment.changeListener().run();
+        var _ = environment.submitToApplyThread(batch -> {
+            results.forEach(result -> capture.mergeResult(result, batch));
+            return true;
+        });
+    }
+
+    private void addProgress(TaskResult result) {
+        double previousRows = work.getPeakRowEquivalent();
+        work.addResult(result);
+        Task task = result.task();
+        boolean isLimited = task.kind() != Task.Kind.SCAN || !initialSource.isBelowAllRows(task.getRange());
+        context.progress().recordWork(work, isLimited ? work.getPeakRowEquivalent() - previousRows : 0);
+    }
+}
