@@ -21,7 +21,8 @@ public interface StatementContext {
             String host,
             @Nullable String database,
             long elapsedSeconds,
-            @Nullable String statement) {}
+            @Nullable String statement,
+            @Nullable String lockWait) {}
 
     SessionOptions getOptions();
 

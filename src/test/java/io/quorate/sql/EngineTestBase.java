@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TableDefinition;
+import io.quorate.testing.ClusterFixture;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +49,15 @@ abstract class EngineTestBase {
     static void assertNoReply(CompletableFuture<?>... replies) {
         assertThatThrownBy(() -> CompletableFuture.anyOf(replies).get(150, TimeUnit.MILLISECONDS))
                 .isInstanceOf(TimeoutException.class);
+    }
+
+    /** Waits until the process list shows {@code expectedState}. The three sessions have the ids 1, 2 and 3. */
+    void waitForState(long connectionId, String expectedState) {
+        TestSession observer = engine.openSession();
+        ClusterFixture.waitUntil(
+                "connection " + connectionId + " has the state " + expectedState,
+                () -> observer.execute("SELECT state FROM information_schema.processlist WHERE id = " + connectionId)
+                        .equals(expectedState));
     }
 
     /** Replaces the definition of {@code t} as a cut-over does; the change must keep the stored rows valid. */

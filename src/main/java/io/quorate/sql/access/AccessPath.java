@@ -31,6 +31,7 @@ public final class AccessPath {
     private final Direction direction;
     private final boolean covering;
     private final boolean uniqueLookup;
+    private final boolean uniqueKeyLookup;
 
     /** This path and the others that an execution probes before it chooses one, or empty. Set during planning. */
     private List<AccessPath> candidates = List.of();
@@ -53,6 +54,10 @@ public final class AccessPath {
                                         && KeyCodec.isDecodable(
                                                 table.getColumn(position).type())));
         uniqueLookup = templates.stream().allMatch(RangeTemplate::unique);
+        uniqueKeyLookup = uniqueLookup
+                && templates.stream()
+                        .allMatch(template ->
+                                template.equalities().size() == table.getColumnPositions(indexNumber).length);
         this.direction = uniqueLookup && hasSinglePrefix() ? Direction.ASCENDING : direction;
     }
 
@@ -104,6 +109,15 @@ public final class AccessPath {
 
     boolean isUniqueLookup() {
         return uniqueLookup;
+    }
+
+    /** Returns whether the path looks up values of exactly the columns of a unique index. */
+    boolean isUniqueKeyLookup() {
+        return uniqueKeyLookup;
+    }
+
+    boolean hasCandidates() {
+        return !candidates.isEmpty();
     }
 
     boolean isPrimaryLookup() {

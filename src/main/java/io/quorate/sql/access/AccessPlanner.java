@@ -12,8 +12,8 @@ import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
+import io.quorate.sql.transaction.RowLocker;
 import io.quorate.sql.transaction.TableLayout;
-import io.quorate.sql.transaction.TableWrites;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -186,7 +186,7 @@ public final class AccessPlanner {
         }
         double entryCost = path.isCovering()
                 ? COVERING_ENTRY_COST
-                : path.getIndexNumber() == TableLayout.PRIMARY ? 1 : TableWrites.LOOKUP_WORK;
+                : path.getIndexNumber() == TableLayout.PRIMARY ? 1 : RowLocker.LOOKUP_WORK;
         boolean hasPrefixPart = table.getIndex(path.getIndexNumber()).hasPrefixPart();
         double scanCost = estimateRowCount(path) * entryCost * (hasPrefixPart ? PREFIX_ENTRIES_PER_MATCH : 1);
         if (!path.isOrdered()) {

@@ -4,14 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.sql.SqlLimits;
 import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.transaction.RowLocker;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
 import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
-import io.quorate.store.StoreException;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -60,7 +59,7 @@ public final class IndexScan {
     }
 
     private boolean scanRange(KeyRange range) {
-        context.recordWork(TableWrites.LOOKUP_WORK);
+        context.recordWork(RowLocker.LOOKUP_WORK);
         if (writes != null) {
             uncommittedRows =
                     writes.scanUncommittedRows(path.getIndexNumber(), range.start(), range.end(), path.isDescending());
@@ -103,7 +102,7 @@ public final class IndexScan {
             }
         }
         return indexNumber == TableLayout.PRIMARY
-                ? visitImage(requireNonNull(readImage(cursor::getValue)))
+                ? visitImage(requireNonNull(readImage(cursor::getValue, context)))
                 : visitSecondaryKey(cursor.getKey());
     }
 
@@ -112,24 +111,17 @@ public final class IndexScan {
             @Nullable Object[] values = path.decodeKey(key);
             return !path.getFilter().isTrue(values, context) || visitor.visitRow(values, key);
         }
-        context.recordWork(TableWrites.LOOKUP_WORK);
-        byte[] image = readRow(table.extractPrimaryKey(path.getIndexNumber(), key));
-        if (image == null) {
-            throw new StoreException("index %s of table %s has an entry without a row: key=%s"
-                    .formatted(
-                            table.getIndex(path.getIndexNumber()).name(),
-                            table.getDefinition().getQualifiedName(),
-                            HexFormat.of().formatHex(key)));
-        }
-        return visitImage(image);
+        context.recordWork(RowLocker.LOOKUP_WORK);
+        return visitImage(
+                requireNonNull(readImage(() -> table.readIndexedRow(view, path.getIndexNumber(), key), context)));
     }
 
     private byte @Nullable [] readRow(byte[] primaryKey) {
-        return readImage(() -> view.get(table.getIndex(TableLayout.PRIMARY).keyspaceId(), primaryKey));
+        return readImage(() -> view.get(table.getIndex(TableLayout.PRIMARY).keyspaceId(), primaryKey), context);
     }
 
     /** The size of a row is unknown until it is read, so a statement that must wait for its memory reads it twice. */
-    private byte @Nullable [] readImage(Supplier<byte @Nullable []> reader) {
+    static byte @Nullable [] readImage(Supplier<byte @Nullable []> reader, EvaluationContext context) {
         byte[] image = reader.get();
         long neededBytes = image == null ? 0 : (long) IMAGE_COPY_COUNT * image.length;
         if (!context.getStatementMemory().tryReserveWorkingBytes(neededBytes)) {

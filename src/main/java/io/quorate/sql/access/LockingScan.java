@@ -1,113 +1,117 @@
 package io.quorate.sql.access;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.sql.expression.EvaluationContext;
-import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.transaction.LockedRow;
-import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.LockingCursor;
+import io.quorate.sql.transaction.RowLocker;
+import io.quorate.sql.transaction.ScanRange;
 import io.quorate.sql.transaction.TableWrites;
+import io.quorate.sql.transaction.Transaction;
 import io.quorate.store.ReadView;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
- * Locks the rows that match an access path, and returns their newest versions.
- *
- * <p>A lookup by primary key locks each key first, whether or not it exists, and so reads pending images without
- * waiting. Any other path finds its rows in the applied data. If one of them has changed by the time it is locked, the
- * scan locks the rest and starts again, so its result is always the set of matching rows at one applied index.
+ * One execution of an access path on the newest versions of the rows, pending ones included. It waits for the rows that
+ * other transactions have locked or are inserting. At REPEATABLE READ, it locks every key that it reads, whether or not
+ * a row has that key or matches.
  */
 public final class LockingScan {
     private final AccessPath path;
-    private final TableWrites writes;
+    private final List<KeyRange> ranges;
+    private final RowLocker locker;
+    private final Transaction transaction;
     private final Statement.Locking mode;
-    private final long maxRowCount;
     private final EvaluationContext context;
-    private final MemoryAccount memory;
-    private final List<LockedRow> rows = new ArrayList<>();
-    private long rowBytes;
-    private boolean outdated;
+    private boolean missedWrite;
 
-    public LockingScan(
-            AccessPath path,
-            TableWrites writes,
-            Statement.Locking mode,
-            long maxRowCount,
-            EvaluationContext context,
-            MemoryAccount memory) {
-        this.path = path;
-        this.writes = writes;
+    public LockingScan(AccessPath path, TableWrites writes, Statement.Locking mode, EvaluationContext context) {
+        this.path = path.hasCandidates() ? selectCandidate(path, writes, context) : path;
         this.mode = mode;
-        this.maxRowCount = maxRowCount;
         this.context = context;
-        this.memory = memory;
+        ranges = this.path.buildRanges(context);
+        locker = writes.getLocker();
+        transaction = locker.getTransaction();
     }
 
-    public List<LockedRow> lockRows() {
-        List<KeyRange> ranges = path.isPrimaryLookup() ? path.buildRanges(context) : null;
-        // A lookup with too many combinations of values has ranges of key prefixes instead of whole keys.
-        if (ranges != null && ranges.stream().allMatch(KeyRange::unique)) {
-            lockPrimaryKeys(ranges);
-        } else if (maxRowCount > 0) {
-            writes.awaitAcknowledgedWrites();
-            while (!tryScan()) {
-                writes.awaitDependencies();
-                rows.clear();
-                memory.addBytes(-rowBytes);
-                rowBytes = 0;
-            }
-        }
-        return rows;
-    }
-
-    private void lockPrimaryKeys(List<KeyRange> ranges) {
-        for (KeyRange range : ranges) {
-            if (rows.size() == maxRowCount) {
-                return;
-            }
-            LockedRow row = lockRow(range.start());
-            if (row != null && path.getFilter().isTrue(row.getValues(), context)) {
-                addRow(row);
-            }
-        }
-    }
-
-    private boolean tryScan() {
-        outdated = false;
+    private static AccessPath selectCandidate(AccessPath path, TableWrites writes, EvaluationContext context) {
         try (ReadView view = writes.openLatestView()) {
-            IndexScan.scanRows(path, view, writes, context, this::lockCandidate);
+            return path.selectCandidate(view, context);
         }
-        return !outdated;
     }
 
-    private boolean lockCandidate(@Nullable Object[] values, byte[] image) {
-        LockedRow row = lockRow(path.getTable().getKeyCodec(TableLayout.PRIMARY).encodeKey(values));
-        if (row != null && (Arrays.equals(row.getImage(), image) || isOnlyMatch(row))) {
-            addRow(row);
-        } else {
-            outdated |= row != null || mode.lockWait() != Statement.LockWait.SKIP_LOCKED;
+    /**
+     * Passes the matching rows to {@code visitor} until it returns false, and returns whether it never did. The flags
+     * are those of {@link LockingCursor.Request}.
+     */
+    public boolean visitRows(boolean locksRows, boolean semiConsistent, Predicate<LockedRow> visitor) {
+        missedWrite = false;
+        if (isKeyLookup()) {
+            return visitKeys(visitor);
         }
-        return rows.size() < maxRowCount;
+        LockingCursor.Request request = new LockingCursor.Request(
+                path.getIndexNumber(),
+                mode,
+                reader -> requireNonNull(IndexScan.readImage(reader, context)),
+                image -> path.decodeIfMatching(image, context),
+                locksRows,
+                semiConsistent);
+        try {
+            return ranges.stream().allMatch(range -> visitRange(request, range, visitor));
+        } finally {
+            missedWrite = transaction.endScan();
+        }
     }
 
-    /** Lets writes of one row by a unique key use its pending image, as those by its primary key do. */
-    private boolean isOnlyMatch(LockedRow row) {
-        return path.isUniqueLookup()
-                && path.hasSinglePrefix()
-                && path.getFilter().isTrue(row.getValues(), context);
+    /**
+     * Returns whether another transaction may have written a key after the last {@link #visitRows} had passed it, which
+     * is possible only at READ COMMITTED.
+     */
+    public boolean hasMissedWrite() {
+        return missedWrite;
     }
 
-    private @Nullable LockedRow lockRow(byte[] primaryKey) {
-        context.recordWork(TableWrites.LOOKUP_WORK);
-        return writes.lockRow(primaryKey, mode);
+    /** A lookup with too many combinations of values has ranges of key prefixes instead of whole keys. */
+    private boolean isKeyLookup() {
+        for (KeyRange range : ranges) {
+            if (!range.unique()) {
+                return false;
+            }
+        }
+        return path.isUniqueKeyLookup();
     }
 
-    private void addRow(LockedRow row) {
-        long bytes = MemoryAccount.estimateRowBytes(row.getValues());
-        rowBytes += bytes;
-        memory.addBytes(bytes);
-        rows.add(row);
+    private boolean visitKeys(Predicate<LockedRow> visitor) {
+        boolean hasUnlockedKey = false;
+        for (KeyRange range : ranges) {
+            context.recordWork(RowLocker.LOOKUP_WORK);
+            missedWrite = hasUnlockedKey;
+            int lockPosition = transaction.getLockPosition();
+            LockedRow row = locker.lockRowByUniqueKey(path.getIndexNumber(), range.start(), mode);
+            if (row != null && path.getFilter().isTrue(row.getValues(), context)) {
+                if (!visitor.test(row)) {
+                    return false;
+                }
+            } else if (!transaction.isRepeatableRead()) {
+                transaction.releaseLocksAfter(lockPosition);
+                hasUnlockedKey = true;
+            }
+        }
+        return true;
+    }
+
+    private boolean visitRange(LockingCursor.Request request, KeyRange range, Predicate<LockedRow> visitor) {
+        try (LockingCursor cursor =
+                new LockingCursor(locker, request, new ScanRange(range.start(), range.end(), path.isDescending()))) {
+            for (LockedRow row = cursor.readRow(); row != null; row = cursor.readRow()) {
+                if (!visitor.test(row)) {
+                    return false;
+                }
+            }
+            return true;
+        }
     }
 }

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -157,7 +158,7 @@ record SystemRows(Store store, ReadView view, StatementContext context) {
                 .set("DB", session.database())
                 .set("COMMAND", isIdle ? "Sleep" : "Query")
                 .set("TIME", session.elapsedSeconds())
-                .set("STATE", isIdle ? "" : "executing")
+                .set("STATE", isIdle ? "" : Objects.requireNonNullElse(session.lockWait(), "executing"))
                 .set("INFO", session.statement());
     }
 }

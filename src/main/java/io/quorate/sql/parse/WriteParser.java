@@ -1,7 +1,5 @@
 package io.quorate.sql.parse;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.syntax.Node;
@@ -88,10 +86,7 @@ record WriteParser(TokenCursor cursor) {
         }
         if (queries.isQueryAt(0)) {
             Statement.Select query = queries.readQuery();
-            return new InsertSource(
-                    columns,
-                    List.of(),
-                    query.withLocking(requireNonNullElse(query.locking(), Statement.Locking.FOR_SHARE)));
+            return new InsertSource(columns, List.of(), query);
         }
         cursor.readKeyword("VALUES", "VALUE");
         return new InsertSource(columns, cursor.readList(() -> readTuple(this::readValue)), null);

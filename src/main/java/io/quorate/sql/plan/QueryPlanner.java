@@ -6,14 +6,12 @@ import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.AccessPlanner;
 import io.quorate.sql.access.AccessRequest;
 import io.quorate.sql.access.IndexScan;
-import io.quorate.sql.access.LockingScan;
 import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
-import io.quorate.sql.transaction.LockedRow;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.Transaction;
 import java.util.ArrayList;
@@ -37,6 +35,7 @@ public final class QueryPlanner {
     /** The outputs, followed by the sort expressions that are not among them. */
     private final List<Expression> projection;
 
+    private final List<Expression> sortExpressions = new ArrayList<>();
     private final Ordering ordering;
 
     private QueryPlanner(
@@ -74,23 +73,23 @@ public final class QueryPlanner {
     }
 
     public static QueryPlan planQuery(Statement.Select query, PlanningContext planning) {
-        return planQuery(query, planning, Conversions::toOutput);
+        return planQuery(query, planning, false);
     }
 
-    private static QueryPlan planQuery(
-            Statement.Select query, PlanningContext planning, UnaryOperator<Expression> outputConversion) {
+    private static QueryPlan planQuery(Statement.Select query, PlanningContext planning, boolean isInsertSource) {
+        UnaryOperator<Expression> outputConversion = isInsertSource ? ClientText::guardOperand : Conversions::toOutput;
         if (!(query.from() instanceof TableSource.Named source)
                 || planning.metadata().isSystemDatabase(planning.resolveDatabase(source))) {
             return planRelationQuery(query, planning, null, outputConversion);
         }
         TableLayout table = planning.resolveUserTable(source);
         return new QueryPlanner(query, Scope.ofTable(planning, table, source.alias()), table, outputConversion)
-                .planTableQuery(table, source);
+                .planTableQuery(table, source, isInsertSource);
     }
 
     /** Plans the query of an INSERT, whose decimals keep all their digits until they are stored. */
     public static QueryPlan planInsertSource(Statement.Select query, PlanningContext planning) {
-        return planQuery(query, planning, ClientText::guardOperand);
+        return planQuery(query, planning, true);
     }
 
     /** Plans a query that must not read a user table. */
@@ -125,32 +124,29 @@ public final class QueryPlanner {
             position = projection.size();
             projection.add(aggregation.createBinder("order clause").bindNode(node));
         }
+        sortExpressions.add(projection.get(position));
         return Expression.ofColumn(projection.get(position).type(), true, position);
     }
 
-    private QueryPlan planTableQuery(TableLayout table, TableSource.Named source) {
+    private QueryPlan planTableQuery(TableLayout table, TableSource.Named source, boolean isInsertSource) {
         boolean grouped = aggregation.isGrouped();
         List<Statement.OrderItem> order = grouped ? aggregation.listGroupOrder() : orderBy;
-        AccessPath path =
-                planAccess(table, source, query.selection().where(), order, limit.count() != null && !grouped);
-        Statement.Locking locking = query.locking();
-        List<AccessPath> extremumPaths = locking != null ? List.of() : planExtremumLookups(table, source);
+        boolean[] columns = query.locking() != null || isInsertSource ? null : scope.getUsedColumns();
+        AccessPath path = planAccess(
+                table,
+                new AccessRequest(
+                        query.selection().where(), order, limit.count() != null && !grouped, columns, source.hints()));
+        List<AccessPath> extremumPaths = planExtremumLookups(table, source, columns);
         RowSource rows;
         if (!extremumPaths.isEmpty()) {
             path = extremumPaths.getFirst();
+            Limit firstRow = new Limit(Node.Literal.of(1L), null);
             rows = RowSource.concatenate(extremumPaths.stream()
-                    .map(QueryPlanner::createScan)
-                    .map(new Limit(Node.Literal.of(1L), null)::applyTo)
+                    .map(extremumPath -> firstRow.applyTo(createRead(extremumPath, firstRow, isInsertSource)))
                     .toList());
-        } else if (locking != null) {
-            rows = createLockingScan(
-                    path,
-                    locking,
-                    path.isOrdered() && !grouped && !query.distinct() && having == null
-                            ? limit
-                            : new Limit(null, null));
         } else {
-            rows = createScan(path);
+            boolean limitsTableRows = !grouped && !query.distinct() && having == null;
+            rows = createRead(path, limitsTableRows ? limit : new Limit(null, null), isInsertSource);
         }
         return assemblePlan(
                 rows,
@@ -164,37 +160,49 @@ public final class QueryPlanner {
     }
 
     /** Returns a path whose first row has the value of each MIN and MAX, if the query computes nothing else. */
-    private List<AccessPath> planExtremumLookups(TableLayout table, TableSource.Named source) {
+    private List<AccessPath> planExtremumLookups(
+            TableLayout table, TableSource.Named source, boolean @Nullable [] columns) {
         Node where = query.selection().where();
         List<AccessPath> paths = aggregation.listExtremumOrders().stream()
                 .map(order -> {
                     Node notNull = Node.Call.of("NOT", Node.Call.of("ISNULL", order.expression()));
                     return planAccess(
                             table,
-                            source,
-                            where == null ? notNull : Node.Call.of("AND", where, notNull),
-                            List.of(order),
-                            true);
+                            new AccessRequest(
+                                    where == null ? notNull : Node.Call.of("AND", where, notNull),
+                                    List.of(order),
+                                    true,
+                                    columns,
+                                    source.hints()));
                 })
                 .toList();
         return paths.stream().allMatch(AccessPath::isOrdered) ? paths : List.of();
     }
 
-    private AccessPath planAccess(
-            TableLayout table,
-            TableSource.Named source,
-            @Nullable Node where,
-            List<Statement.OrderItem> order,
-            boolean limited) {
-        return AccessPlanner.planAccess(
-                table,
-                scope.createBinder("where clause"),
-                new AccessRequest(
-                        where,
-                        order,
-                        limited,
-                        query.locking() == null ? scope.getUsedColumns() : null,
-                        source.hints()));
+    private AccessPath planAccess(TableLayout table, AccessRequest request) {
+        return AccessPlanner.planAccess(table, scope.createBinder("where clause"), request);
+    }
+
+    /**
+     * Returns the rows of {@code path}, of which the query uses those within {@code rowLimit}. As in MySQL, the query
+     * of an INSERT takes shared locks at REPEATABLE READ unless it has a locking clause.
+     */
+    private RowSource createRead(AccessPath path, Limit rowLimit, boolean isInsertSource) {
+        Statement.Locking locking = query.locking();
+        RowSource snapshotRead = createScan(path);
+        if (locking == null && !isInsertSource) {
+            return snapshotRead;
+        }
+        RowSource lockingRead = new LockingRead(
+                path,
+                locking != null ? locking : Statement.Locking.FOR_SHARE,
+                path.isOrdered() || rowLimit.count() == null ? null : new Ordering(sortExpressions, orderBy),
+                rowLimit,
+                false);
+        return locking != null
+                ? lockingRead
+                : (context, consumer) -> (context.getTransaction().isRepeatableRead() ? lockingRead : snapshotRead)
+                        .produceRows(context, consumer);
     }
 
     private static RowSource createScan(AccessPath path) {
@@ -207,17 +215,6 @@ public final class QueryPlanner {
                     context,
                     (values, _) -> consumer.test(values));
         };
-    }
-
-    private static RowSource createLockingScan(AccessPath path, Statement.Locking locking, Limit scanLimit) {
-        return RowSource.fromList(context -> new LockingScan(
-                        path,
-                        context.openWrites(path.getTable()),
-                        locking,
-                        scanLimit.getEnd(context),
-                        context,
-                        context.getMemory())
-                .lockRows().stream().map(LockedRow::getValues).toList());
     }
 
     private boolean needsSort(boolean inputOrdered) {

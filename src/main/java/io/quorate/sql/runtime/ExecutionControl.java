@@ -30,7 +30,6 @@ public final class ExecutionControl {
     /** The slots of which a statement that moved only for its disk reads takes one if it proves to be long. */
     private @Nullable WorkerSlots deferredSlots;
 
-    private @Nullable CompletableFuture<?> visibilityBarrier;
     private long work;
     private long nextCheckWork = MAX_INLINE_WORK;
     private long timeoutNanos = Long.MAX_VALUE;
@@ -210,14 +209,6 @@ public final class ExecutionControl {
             throw Suspension.waitFor(future);
         }
         awaitResult(future);
-    }
-
-    /** Waits for the first {@code barrier} that the statement passes, so that later writes cannot delay it forever. */
-    public void awaitVisibility(CompletableFuture<?> barrier) {
-        if (visibilityBarrier == null) {
-            visibilityBarrier = barrier;
-        }
-        awaitOrSuspend(visibilityBarrier);
     }
 
     public void checkCancellation() {

@@ -6,6 +6,7 @@ import io.quorate.sql.Role;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.plan.Plan;
 import io.quorate.sql.plan.QueryPlan;
+import io.quorate.sql.plan.RowSource;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.Transaction;
@@ -88,7 +89,11 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         ResultBuffer results = runner.results;
         results.beginResultSet(plan.columns());
         if (maxRowCount > 0) {
-            plan.rows().produceRows(execution, row -> {
+            // A locking query sends no row before it has all its locks, because a deadlock can restart it.
+            RowSource rows = select.locking() == null
+                    ? plan.rows()
+                    : RowSource.fromList(context -> plan.rows().collectRows(context, maxRowCount));
+            rows.produceRows(execution, row -> {
                 results.addRow(row);
                 return results.getRowCount() < maxRowCount;
             });

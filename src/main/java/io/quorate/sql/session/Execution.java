@@ -126,7 +126,7 @@ final class Execution implements ExecutionContext, StatementContext {
 
     /** Commits the open transaction before this statement, under the sequence number that precedes its own. */
     void commitImplicitly() {
-        if (session.transactions.hasWrites()) {
+        if (session.transactions.holdsRowLocks()) {
             control.requireWorker();
         }
         awaitCommit(session.transactions.commit(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
+import io.quorate.sql.SessionOptions;
 import io.quorate.sql.SqlLimits;
 import io.quorate.sql.TableHold;
 import io.quorate.sql.runtime.ExecutionControl;
@@ -12,6 +13,7 @@ import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
+import io.quorate.sql.transaction.LockOwner;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.transaction.TransactionManager;
 import io.quorate.store.payload.SessionResult;
@@ -34,6 +36,7 @@ final class SessionTransactions {
         }
     }
 
+    final LockOwner lockOwner;
     private final TransactionManager manager;
     private final SessionState state;
     private final Executor eventLoop;
@@ -53,7 +56,8 @@ final class SessionTransactions {
     private @Nullable Boolean nextRepeatableRead;
     private @Nullable Boolean nextReadOnly;
 
-    SessionTransactions(EngineServices services, SessionState state, Executor eventLoop) {
+    SessionTransactions(EngineServices services, SessionState state, SessionOptions options) {
+        lockOwner = new LockOwner(options.connectionId());
         workers = services.workers;
         manager = services.getTransactions();
         savepointMemory = new MemoryAccount(
@@ -62,7 +66,7 @@ final class SessionTransactions {
                 ErrorCode.OUT_OF_RESOURCES,
                 "The transaction has too many savepoints; release unused ones");
         this.state = state;
-        this.eventLoop = eventLoop;
+        eventLoop = options.eventLoop();
     }
 
     boolean isMultiStatement() {
@@ -81,8 +85,26 @@ final class SessionTransactions {
                 || nextReadOnly != null;
     }
 
-    boolean hasWrites() {
-        return transaction != null && transaction.getUndoPosition() > 0;
+    boolean holdsRowLocks() {
+        return transaction != null && transaction.hasLocks();
+    }
+
+    /** Returns whether the session is under LOCK TABLES or FLUSH TABLES WITH READ LOCK. */
+    boolean holdsSessionLocks() {
+        return holdsTableLocks() || lockedSnapshot != null;
+    }
+
+    boolean holdsLocks() {
+        return holdsSessionLocks() || holdsRowLocks();
+    }
+
+    /** Returns what SET TRANSACTION has set for the next transaction, or null. */
+    Statement.@Nullable SetNextTransaction getNextCharacteristics() {
+        String isolation =
+                nextRepeatableRead == null ? null : nextRepeatableRead ? "REPEATABLE-READ" : "READ-COMMITTED";
+        return isolation == null && nextReadOnly == null
+                ? null
+                : new Statement.SetNextTransaction(isolation, nextReadOnly);
     }
 
     boolean hasSnapshot() {
@@ -101,7 +123,7 @@ final class SessionTransactions {
     Transaction beginTransaction(boolean continuesAfterStatement, @Nullable Boolean readOnly) {
         transaction = new Transaction(
                 manager,
-                this,
+                lockOwner,
                 requireNonNullElse(nextRepeatableRead, state.getSettings().isRepeatableRead()),
                 readOnly != null ? readOnly : isNextReadOnly());
         multiStatement = continuesAfterStatement;
@@ -212,7 +234,7 @@ final class SessionTransactions {
     void lockSnapshot(List<TableLock> locks) {
         unlockTables();
         tableLocks = locks;
-        lockedSnapshot = new Transaction(manager, this, true, true);
+        lockedSnapshot = new Transaction(manager, lockOwner, true, true);
         lockedSnapshot.openSnapshot();
     }
 
@@ -226,7 +248,7 @@ final class SessionTransactions {
                     .forEach(lock -> tableHolds.add(manager.getGate()
                             .lockTable(
                                     lock.table().id(),
-                                    this,
+                                    lockOwner,
                                     !lock.exclusive(),
                                     control,
                                     state.getSettings().getLockWaitTimeout())));

@@ -44,7 +44,7 @@ final class SqlSession implements Session {
         this.services = services;
         this.options = options;
         this.state = new SessionState(services.memoryPool);
-        this.transactions = new SessionTransactions(services, state, options.eventLoop());
+        this.transactions = new SessionTransactions(services, state, options);
     }
 
     @Override
@@ -73,7 +73,7 @@ final class SqlSession implements Session {
 
     /** Returns whether statements of other sessions can be waiting for this session. */
     boolean holdsLocks() {
-        return transactions.hasWrites() || transactions.holdsTableLocks() || holdsNamedLocks();
+        return transactions.holdsLocks() || holdsNamedLocks();
     }
 
     /** Called on the event loop directly before the terminal call of the statement. */
@@ -180,7 +180,8 @@ final class SqlSession implements Session {
                 options.host(),
                 getDatabase(),
                 TimeUnit.MILLISECONDS.toSeconds(System.currentTimeMillis() - lastActivityMillis),
-                running == null ? null : running.describeStatement());
+                running == null ? null : running.describeStatement(),
+                services.getTransactions().describeWait(transactions.lockOwner));
     }
 
     @Override

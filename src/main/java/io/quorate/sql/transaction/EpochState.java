@@ -1,21 +1,36 @@
 package io.quorate.sql.transaction;
 
 import io.quorate.store.Store;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.stream.Stream;
 
 /** The in-memory state of a primary. A step-down discards it, and with it every lock and pending image. */
 record EpochState(
         long epoch,
         long startNanos,
         LockTable locks,
+        List<RangeLockTable> rangeLockPartitions,
         UniqueKeyFilters filters,
         ConcurrentMap<Long, AutoIncrementCounter> counters) {
+    private static final int RANGE_LOCK_PARTITION_COUNT = 256;
+
     static EpochState create(long epoch, Store store) {
         LockTable locks = new LockTable();
-
         return new EpochState(
-                epoch, System.nanoTime(), locks, new UniqueKeyFilters(store, locks), new ConcurrentHashMap<>());
+                epoch,
+                System.nanoTime(),
+                locks,
+                Stream.generate(RangeLockTable::new)
+                        .limit(RANGE_LOCK_PARTITION_COUNT)
+                        .toList(),
+                new UniqueKeyFilters(store, locks),
+                new ConcurrentHashMap<>());
+    }
+
+    RangeLockTable getRangeLocks(TableLayout table) {
+        return rangeLockPartitions.get(Math.floorMod(table.getDefinition().id(), RANGE_LOCK_PARTITION_COUNT));
     }
 
     AutoIncrementCounter getCounter(TableLayout table, Store store) {

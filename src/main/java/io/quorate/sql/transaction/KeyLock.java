@@ -50,8 +50,8 @@ final class KeyLock {
     /** The value that the exclusive holder has written, or null. Used only by that holder. */
     byte @Nullable [] uncommittedValue;
 
-    /** The number of {@link #uncommittedValue} in the holder's {@link UncommittedRows}. */
-    int uncommittedVersion;
+    /** The version of {@link #uncommittedValue} in the holder's {@link UncommittedRows}. */
+    UncommittedRows.@Nullable Version uncommittedVersion;
 
     private volatile @Nullable PendingCommit pendingCommit;
     private List<Transaction> holders = List.of();
@@ -64,7 +64,13 @@ final class KeyLock {
         this.key = key;
     }
 
-    synchronized Acquisition tryAcquire(Transaction transaction, boolean exclusiveRequest) {
+    /** Returns the value for a holder, which must have read it. */
+    byte[] getValue() {
+        return uncommittedValue != null ? uncommittedValue : requireNonNull(submittedValue);
+    }
+
+    synchronized Acquisition tryAcquire(Transaction transaction, LockMode mode) {
+        boolean exclusiveRequest = mode.isExclusive(submittedValue);
         if (retired) {
             return Acquisition.RETIRED;
         }
@@ -85,8 +91,18 @@ final class KeyLock {
         return Acquisition.ACQUIRED;
     }
 
-    synchronized List<Transaction> listBlockers(Transaction transaction, boolean exclusiveRequest) {
-        return exclusive || exclusiveRequest ? listOtherHolders(transaction) : List.of();
+    /** Makes the hold of the caller, which has not written the key, a shared one. */
+    synchronized void downgrade() {
+        exclusive = false;
+        signalWaiters();
+    }
+
+    synchronized List<Transaction> listBlockers(Transaction transaction, LockMode mode) {
+        return exclusive || mode.isExclusive(submittedValue) ? listOtherHolders(transaction) : List.of();
+    }
+
+    synchronized boolean isShared() {
+        return !exclusive && !holders.isEmpty();
     }
 
     synchronized boolean isModifiedBy(Transaction transaction) {
@@ -94,14 +110,13 @@ final class KeyLock {
     }
 
     /** Returns a future that completes when the request should be tried again; {@link #removeWaiter} must follow. */
-    synchronized CompletableFuture<Boolean> addWaiter(
-            Transaction transaction, boolean exclusiveRequest, boolean first) {
+    synchronized CompletableFuture<Boolean> addWaiter(Transaction transaction, LockMode mode, boolean first) {
         CompletableFuture<Boolean> signal = new CompletableFuture<>();
         waiterCount++;
         if (releaseSignals == null) {
             releaseSignals = new ArrayDeque<>();
         }
-        if (listBlockers(transaction, exclusiveRequest).isEmpty()) {
+        if (listBlockers(transaction, mode).isEmpty()) {
             signal.complete(true);
         } else if (first) {
             releaseSignals.addFirst(signal);
@@ -121,8 +136,8 @@ final class KeyLock {
         return retireIfUnused();
     }
 
-    /** Lets the other waiters try again after a waiter has acquired the lock in shared mode. */
-    synchronized void signalWaiters() {
+    /** Wakes the first waiter of a free lock, and all waiters of a shared one. */
+    private void signalWaiters() {
         while (releaseSignals != null && !releaseSignals.isEmpty()) {
             releaseSignals.removeFirst().complete(true);
             if (holders.isEmpty()) {
@@ -143,6 +158,7 @@ final class KeyLock {
             }
         }
         uncommittedValue = null;
+        uncommittedVersion = null;
         holders = holders.size() == 1 ? List.of() : listOtherHolders(transaction);
         signalWaiters();
         return retireIfUnused();

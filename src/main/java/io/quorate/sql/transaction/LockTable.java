@@ -7,16 +7,12 @@ import io.quorate.schema.SqlException;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.syntax.Statement;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,45 +23,80 @@ import org.jspecify.annotations.Nullable;
  */
 final class LockTable {
     /** An autocommit statement holds a lock for a few microseconds, which is less than a move to a worker costs. */
-    private static final long MAX_SPIN_NANOS = 30_000;
+    static final long MAX_SPIN_NANOS = 30_000;
+
+    static final String WAIT_STATE = "Waiting for row lock";
 
     /** One acquisition. */
     record Request(
             Transaction transaction,
             KeyLock.Key key,
-            Statement.Locking mode,
+            LockMode mode,
+            Statement.LockWait lockWait,
             ExecutionControl control,
             Duration timeout) {}
 
-    private record Wait(KeyLock lock, boolean exclusive, CompletableFuture<Boolean> signal) {}
-
     private final Map<KeyLock.Key, KeyLock> locks = new ConcurrentHashMap<>(1 << 12);
 
-    /** The edges of the wait-for graph. Guarded by itself. */
-    private final Map<Transaction, Wait> waits = new HashMap<>();
+    final PriorityRequests priorityRequests = new PriorityRequests();
+
+    /** Returns whether a request with a conflict waits, as opposed to skipping its key. Throws under NOWAIT. */
+    static boolean mayWait(Statement.LockWait lockWait) {
+        if (lockWait == Statement.LockWait.NOWAIT) {
+            throw new SqlException(
+                    ErrorCode.LOCK_NOWAIT,
+                    "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set.");
+        }
+        return lockWait == Statement.LockWait.WAIT;
+    }
 
     /** Returns the acquired lock, or null if the request skips locked keys. */
     @Nullable
     KeyLock acquireLock(Request request) {
         KeyLock lock = tryAcquire(request);
-        if (lock != null || request.mode().lockWait() == Statement.LockWait.SKIP_LOCKED) {
+        if (lock != null || !mayWait(request.lockWait())) {
             return lock;
         }
-        if (request.mode().lockWait() == Statement.LockWait.NOWAIT) {
-            throw new SqlException(
-                    ErrorCode.LOCK_NOWAIT,
-                    "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set.");
-        }
+        request.transaction().recordConflict();
         long startNanos = System.nanoTime();
         while (lock == null && System.nanoTime() - startNanos < MAX_SPIN_NANOS) {
             Thread.onSpinWait();
             lock = tryAcquire(request);
         }
-        for (boolean hasWaited = false; lock == null; hasWaited = true) {
-            request.control().requireWorker();
-            lock = waitAndRetry(request, request.timeout().toNanos() - (System.nanoTime() - startNanos), hasWaited);
+        return lock != null
+                ? lock
+                : awaitLock(request, startNanos + request.timeout().toNanos());
+    }
+
+    private KeyLock awaitLock(Request request, long deadlineNanos) {
+        request.control().requireWorker();
+        Transaction transaction = request.transaction();
+        PriorityRequests.Request priority = null;
+        try {
+            KeyLock lock = null;
+            for (boolean hasWaited = false; lock == null; hasWaited = true) {
+                KeyLock contended = locks.computeIfAbsent(request.key(), KeyLock::new);
+                Supplier<List<Transaction>> blockers = () -> contended.listBlockers(transaction, request.mode());
+                if (hasWaited && priority == null && contended.isShared()) {
+                    priority = priorityRequests.addRequest(transaction, List.of(request.key()), blockers);
+                }
+                CompletableFuture<Boolean> signal = contended.addWaiter(transaction, request.mode(), hasWaited);
+                try {
+                    transaction.awaitSignal(
+                            transaction.createWait(WAIT_STATE, blockers, signal),
+                            request.control(),
+                            deadlineNanos - System.nanoTime());
+                    lock = tryAcquire(request);
+                } finally {
+                    removeIfRetired(contended.removeWaiter(signal), contended);
+                }
+            }
+            return lock;
+        } finally {
+            if (priority != null) {
+                priority.close();
+            }
         }
-        return lock;
     }
 
     @Nullable
@@ -90,86 +121,23 @@ final class LockTable {
         removeIfRetired(lock.finishCommit(commit), lock);
     }
 
-    /** Makes every waiting request check its epoch. */
-    void wakeAllWaiters() {
-        synchronized (waits) {
-            waits.values().forEach(wait -> wait.signal().complete(true));
-        }
-    }
-
     private @Nullable KeyLock tryAcquire(Request request) {
         while (true) {
             KeyLock created = new KeyLock(request.key());
             KeyLock lock = requireNonNullElse(locks.putIfAbsent(request.key(), created), created);
-            switch (lock.tryAcquire(request.transaction(), request.mode().exclusive())) {
+            switch (lock.tryAcquire(request.transaction(), request.mode())) {
                 case ACQUIRED -> {
                     request.transaction().addLock(lock);
                     return lock;
                 }
                 case ALREADY_HELD -> {
-                    request.transaction().addDependency(lock);
+                    request.transaction().addDependency(lock.getPendingCommit());
                     return lock;
                 }
                 case CONFLICT -> {
                     return null;
                 }
                 case RETIRED -> removeIfRetired(true, lock);
-            }
-        }
-    }
-
-    private @Nullable KeyLock waitAndRetry(Request request, long remainingNanos, boolean hasWaited) {
-        KeyLock contended = locks.computeIfAbsent(request.key(), KeyLock::new);
-        boolean exclusive = request.mode().exclusive();
-        Wait wait = new Wait(contended, exclusive, contended.addWaiter(request.transaction(), exclusive, hasWaited));
-        try {
-            awaitSignal(request, wait, remainingNanos);
-            KeyLock lock = tryAcquire(request);
-            if (lock != null && !exclusive) {
-                lock.signalWaiters();
-            }
-            return lock;
-        } finally {
-            removeIfRetired(contended.removeWaiter(wait.signal()), contended);
-        }
-    }
-
-    private void awaitSignal(Request request, Wait wait, long remainingNanos) {
-        try {
-            synchronized (waits) {
-                waits.put(request.transaction(), wait);
-                checkDeadlock(request.transaction());
-            }
-            request.transaction().checkEpoch();
-            if (!request.control().awaitCompletion(wait.signal(), remainingNanos)) {
-                throw createTimeoutError();
-            }
-        } finally {
-            synchronized (waits) {
-                waits.remove(request.transaction());
-            }
-        }
-    }
-
-    static SqlException createTimeoutError() {
-        return new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT, "Lock wait timeout exceeded; try restarting transaction");
-    }
-
-    /** Only a new wait can close a cycle, because a transaction that acquires a lock is not waiting. */
-    private void checkDeadlock(Transaction requester) {
-        Set<Transaction> visited = new HashSet<>();
-        Deque<Transaction> frontier = new ArrayDeque<>(List.of(requester));
-        while (!frontier.isEmpty()) {
-            Transaction waiter = frontier.pop();
-            Wait wait = waits.get(waiter);
-            if (wait != null) {
-                wait.lock().listBlockers(waiter, wait.exclusive()).stream()
-                        .filter(visited::add)
-                        .forEach(frontier::push);
-            }
-            if (visited.contains(requester)) {
-                throw new SqlException(
-                        ErrorCode.DEADLOCK, "Deadlock found when trying to get lock; try restarting transaction");
             }
         }
     }

@@ -92,16 +92,16 @@ public final class RowNumbering {
     }
 
     private CompletableFuture<Integer> commitBatch(Batch batch) {
-        Transaction transaction = new Transaction(manager, this, false, false);
+        Transaction transaction = new Transaction(manager, new LockOwner(0), false, false);
         List<byte[]> skippedKeys = new ArrayList<>();
         try {
             TableWrites writes = transaction.openWrites(table, epoch, new ExecutionControl(), Duration.ZERO);
             for (byte[] key : batch.unnumberedKeys()) {
-                LockedRow row = writes.lockRow(key, SKIP_LOCKED);
+                LockedRow row = writes.getLocker().lockRow(key, SKIP_LOCKED);
                 if (row == null) {
                     skippedKeys.add(key);
                 } else {
-                    writes.writeRow(row, row.getValues());
+                    writes.writeRow(row, row.getValues(), false);
                 }
             }
         } catch (Suspension tableIsLocked) {

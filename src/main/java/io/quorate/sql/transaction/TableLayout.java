@@ -6,8 +6,11 @@ import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowCodec;
+import io.quorate.store.ReadView;
+import io.quorate.store.StoreException;
 import io.quorate.store.catalog.Catalog;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +104,19 @@ public final class TableLayout {
         return indexNumber == PRIMARY
                 ? storedKey
                 : Arrays.copyOfRange(storedKey, getIndexColumnsLength(indexNumber, storedKey), storedKey.length);
+    }
+
+    /** Returns the row to which an entry of a secondary index in {@code view} refers. */
+    public byte[] readIndexedRow(ReadView view, int indexNumber, byte[] storedKey) {
+        byte[] image = view.get(getIndex(PRIMARY).keyspaceId(), extractPrimaryKey(indexNumber, storedKey));
+        if (image == null) {
+            throw new StoreException("index %s of table %s has an entry without a row: key=%s"
+                    .formatted(
+                            getIndex(indexNumber).name(),
+                            definition.getQualifiedName(),
+                            HexFormat.of().formatHex(storedKey)));
+        }
+        return image;
     }
 
     int getIndexColumnsLength(int indexNumber, byte[] storedKey) {

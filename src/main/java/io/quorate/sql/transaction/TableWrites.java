@@ -1,17 +1,14 @@
 package io.quorate.sql.transaction;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.value.Numbers;
 import io.quorate.sql.SqlLimits;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.syntax.Statement;
-import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.payload.WriteEntryBuilder;
@@ -28,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * key is free exactly if that value is absent.
  */
 public final class TableWrites {
-    /** The cost of a point read in units of one scanned row. */
-    public static final int LOOKUP_WORK = 4;
-
     /** The row with {@code primaryKey} already has the key that a write needs in an index. */
     public record Conflict(int indexNumber, byte[] primaryKey) {}
 
@@ -41,8 +35,7 @@ public final class TableWrites {
     private final Store store;
     private final UncommittedRows uncommittedRows;
     private @Nullable AutoIncrementCounter counter;
-    private @Nullable ExecutionControl control;
-    private Duration lockTimeout = Duration.ZERO;
+    private @Nullable RowLocker locker;
 
     TableWrites(
             Transaction transaction, TableLayout table, WriteGate.Writer writer, EpochState epochState, Store store) {
@@ -51,7 +44,7 @@ public final class TableWrites {
         this.writer = writer;
         this.epochState = epochState;
         this.store = store;
-        this.uncommittedRows = new UncommittedRows(table);
+        this.uncommittedRows = writer.rows;
     }
 
     public TableLayout getTable() {
@@ -65,9 +58,9 @@ public final class TableWrites {
         return counter;
     }
 
-    /** Must precede a scan of the latest view, which lacks the writes that are acknowledged but not yet applied. */
-    public void awaitAcknowledgedWrites() {
-        requireNonNull(control).awaitVisibility(transaction.getVisibilityBarrier());
+    /** Returns the locker of the current statement. */
+    public RowLocker getLocker() {
+        return requireNonNull(locker);
     }
 
     /** Opens a view of everything that has been applied, which the caller must close. */
@@ -85,97 +78,131 @@ public final class TableWrites {
         return view;
     }
 
-    /** Locks a primary key, and returns its row unless there is none or it is skipped. */
-    public @Nullable LockedRow lockRow(byte[] primaryKey, Statement.Locking mode) {
-        KeyLock lock = acquireLock(TableLayout.PRIMARY, primaryKey, mode);
-        if (lock == null) {
-            return null;
+    /**
+     * Inserts a row, or replaces {@code previous} with it. Returns the first conflict, in which case nothing changes.
+     * The conflicting key stays locked: exclusively if the caller {@code changesDuplicate}, and otherwise shared.
+     */
+    public @Nullable Conflict writeRow(
+            @Nullable LockedRow previous, @Nullable Object[] values, boolean changesDuplicate) {
+        LockMode mode = changesDuplicate ? LockMode.EXCLUSIVE : LockMode.EXCLUSIVE_IF_ABSENT;
+        int lockPosition = transaction.getLockPosition();
+        @Nullable KeyLock[] removed = new @Nullable KeyLock[table.getIndexCount()];
+        @Nullable KeyLock[] added = new @Nullable KeyLock[table.getIndexCount()];
+        byte[] image = null;
+        while (true) {
+            int duplicateIndex = lockChangedKeys(previous, values, mode, removed, added);
+            if (duplicateIndex >= 0) {
+                KeyLock duplicate = requireNonNull(added[duplicateIndex]);
+                // Which row an upsert changes depends on the absence of its earlier keys.
+                if (!changesDuplicate || !transaction.isRepeatableRead()) {
+                    transaction.releaseLocksAfter(lockPosition, duplicate::equals);
+                }
+                return new Conflict(
+                        duplicateIndex,
+                        duplicateIndex == TableLayout.PRIMARY ? duplicate.key.bytes() : duplicate.getValue());
+            }
+            image = image != null ? image : encodeRow(previous, values);
+            if (tryWrite(previous, image, removed, added, lockPosition)) {
+                return null;
+            }
+            transaction.releaseLocksAfter(lockPosition);
+            getLocker().awaitRanges(new RowKeys(table, image), true);
         }
-        byte[] image = readValue(TableLayout.PRIMARY, lock);
-        return image.length == 0
-                ? null
-                : new LockedRow(lock, image, table.getRowCodec().decodeRow(image));
     }
 
-    /** Blocks until the pending images under the acquired locks are applied. */
-    public void awaitDependencies() {
-        requireNonNull(control).requireWorker();
-        control.awaitResult(transaction.drainDependencies());
+    public void deleteRow(LockedRow row) {
+        @Nullable KeyLock[] removed = new @Nullable KeyLock[table.getIndexCount()];
+        for (int number = 1; number < removed.length; number++) {
+            removed[number] =
+                    table.getIndex(number).unique() ? lockUniqueKey(number, row.getValues(), LockMode.EXCLUSIVE) : null;
+        }
+        // A deletion adds no key to any range, so it cannot fail.
+        var _ = tryWrite(
+                row, KeyLock.ABSENT, removed, new @Nullable KeyLock[removed.length], transaction.getLockPosition());
     }
 
     /**
-     * Inserts a row, or replaces {@code previous} with it. Returns the first conflict, in which case nothing changes.
+     * Stores the locks of the unique keys that a write removes and adds in the arrays, by index number. Returns the
+     * number of the first index in which another row has the added key, or -1.
      */
-    public @Nullable Conflict writeRow(@Nullable LockedRow previous, @Nullable Object[] values) {
+    private int lockChangedKeys(
+            @Nullable LockedRow previous,
+            @Nullable Object[] values,
+            LockMode mode,
+            @Nullable KeyLock[] removed,
+            @Nullable KeyLock[] added) {
         boolean samePrimaryKey =
                 previous != null && table.haveSameValues(TableLayout.PRIMARY, previous.getValues(), values);
-        @Nullable KeyLock[] removed = new @Nullable KeyLock[table.getIndexCount()];
-        @Nullable KeyLock[] added = new @Nullable KeyLock[table.getIndexCount()];
         for (int number = 0; number < added.length; number++) {
             if (table.getIndex(number).unique()
                     && !(samePrimaryKey
                             && table.haveSameValues(
                                     number, requireNonNull(previous).getValues(), values))) {
-                removed[number] = lockUniqueKey(number, previous == null ? null : previous.getValues());
-                KeyLock lock = lockUniqueKey(number, values);
-                byte[] owner = lock == null || lock.equals(removed[number]) ? KeyLock.ABSENT : readValue(number, lock);
-                if (owner.length > 0) {
-                    return new Conflict(
-                            number,
-                            number == TableLayout.PRIMARY
-                                    ? requireNonNull(lock).key.bytes()
-                                    : owner);
+                removed[number] =
+                        lockUniqueKey(number, previous == null ? null : previous.getValues(), LockMode.EXCLUSIVE);
+                KeyLock lock = lockUniqueKey(number, values, mode);
+                added[number] = lock;
+                if (lock != null && !lock.equals(removed[number]) && lock.getValue().length > 0) {
+                    return number;
                 }
                 if (lock != null && number != TableLayout.PRIMARY) {
-                    getFilter(number).addKey(lock.key.bytes());
+                    getLocker().getFilter(number).addKey(lock.key.bytes());
                 }
-                added[number] = lock;
             }
         }
-        KeyLock rowLock = samePrimaryKey ? requireNonNull(previous).lock : requireNonNull(added[TableLayout.PRIMARY]);
-        added[TableLayout.PRIMARY] = null;
-        writeValues(removed, KeyLock.ABSENT);
-        writeValues(added, rowLock.key.bytes());
-        transaction.writeValue(this, rowLock, encodeRow(previous, values));
-        return null;
+        return -1;
     }
 
-    public void deleteRow(LockedRow row) {
-        @Nullable KeyLock[] removed = new @Nullable KeyLock[table.getIndexCount()];
-        removed[TableLayout.PRIMARY] = row.lock;
-        for (int number = 1; number < removed.length; number++) {
-            removed[number] = table.getIndex(number).unique() ? lockUniqueKey(number, row.getValues()) : null;
+    /**
+     * Records a change whose keys are locked, unless {@code image} is in a range that another transaction has locked.
+     * A scan registers its range before it takes the monitor of these rows, so one of the two sees the other.
+     */
+    private boolean tryWrite(
+            @Nullable LockedRow previous,
+            byte[] image,
+            @Nullable KeyLock[] removed,
+            @Nullable KeyLock[] added,
+            int lockPosition) {
+        RangeLockTable ranges = getLocker().ranges;
+        KeyLock newRowLock = added[TableLayout.PRIMARY];
+        KeyLock rowLock = newRowLock != null ? newRowLock : requireNonNull(requireNonNull(previous).lock);
+        synchronized (uncommittedRows) {
+            if (!ranges.isEmpty()
+                    && !ranges.tryPublishWrite(
+                            transaction,
+                            new RowKeys(table, previous == null ? null : previous.getImage()),
+                            new RowKeys(table, image))) {
+                return false;
+            }
+            writeValue(TableLayout.PRIMARY, removed[TableLayout.PRIMARY], KeyLock.ABSENT, lockPosition);
+            writeValue(TableLayout.PRIMARY, rowLock, image, lockPosition);
+            for (int number = 1; number < removed.length; number++) {
+                writeValue(number, removed[number], KeyLock.ABSENT, lockPosition);
+                writeValue(number, added[number], rowLock.key.bytes(), lockPosition);
+            }
+            return true;
         }
-        writeValues(removed, KeyLock.ABSENT);
     }
 
     /** Returns whether this transaction has changed or deleted the row, so that its stored version is hidden. */
     public boolean isModified(byte[] primaryKey) {
-        KeyLock lock = epochState.locks().findLock(createKey(TableLayout.PRIMARY, primaryKey));
+        KeyLock lock = epochState.locks().findLock(getLocker().createKey(TableLayout.PRIMARY, primaryKey));
         return lock != null && lock.isModifiedBy(transaction);
     }
 
     /** Returns the index keys and images of this transaction's rows from {@code start} to {@code end}, exclusive. */
     public Iterator<Map.Entry<byte[], byte[]>> scanUncommittedRows(
             int indexNumber, byte[] start, byte[] end, boolean descending) {
-        return uncommittedRows.scanIndex(indexNumber, start, end, descending);
+        return uncommittedRows.scanIndex(table, indexNumber, new ScanRange(start, end, descending));
     }
 
-    void beginStatement(ExecutionControl statementControl, Duration statementLockTimeout) {
-        control = statementControl;
-        lockTimeout = statementLockTimeout;
+    void beginStatement(ExecutionControl control, Duration lockTimeout) {
+        locker = new RowLocker(transaction, this, epochState, control, lockTimeout);
     }
 
     void checkNotAborted() {
         if (writer.isAborted()) {
             throw Transaction.createLayoutError(table);
-        }
-    }
-
-    void setValue(KeyLock lock, byte @Nullable [] value) {
-        lock.uncommittedValue = value;
-        if (lock.key.keyspaceId() == table.getIndex(TableLayout.PRIMARY).keyspaceId()) {
-            uncommittedRows.recordVersion(lock);
         }
     }
 
@@ -217,57 +244,15 @@ public final class TableWrites {
         return image;
     }
 
-    private void writeValues(@Nullable KeyLock[] locks, byte[] value) {
-        for (KeyLock lock : locks) {
-            if (lock != null) {
-                transaction.writeValue(this, lock, value);
-            }
+    private void writeValue(int indexNumber, @Nullable KeyLock lock, byte[] value, int lockPosition) {
+        if (lock != null) {
+            transaction.writeValue(
+                    indexNumber == TableLayout.PRIMARY ? uncommittedRows : null, lock, value, lockPosition);
         }
     }
 
-    private @Nullable KeyLock lockUniqueKey(int indexNumber, @Nullable Object @Nullable [] values) {
+    private @Nullable KeyLock lockUniqueKey(int indexNumber, @Nullable Object @Nullable [] values, LockMode mode) {
         byte[] key = table.encodeUniqueKey(indexNumber, values);
-        return key == null ? null : acquireLock(indexNumber, key, Statement.Locking.FOR_UPDATE);
-    }
-
-    private @Nullable KeyLock acquireLock(int indexNumber, byte[] key, Statement.Locking mode) {
-        return epochState
-                .locks()
-                .acquireLock(new LockTable.Request(
-                        transaction, createKey(indexNumber, key), mode, requireNonNull(control), lockTimeout));
-    }
-
-    private UniqueKeyFilter getFilter(int indexNumber) {
-        return epochState.filters().getFilter(table, indexNumber);
-    }
-
-    private KeyLock.Key createKey(int indexNumber, byte[] key) {
-        return new KeyLock.Key(table.getIndex(indexNumber).keyspaceId(), key);
-    }
-
-    private byte[] readValue(int indexNumber, KeyLock lock) {
-        byte[] value = lock.uncommittedValue != null ? lock.uncommittedValue : lock.submittedValue;
-        if (value == null) {
-            value = readStoredValue(indexNumber, lock.key);
-            lock.submittedValue = value;
-            transaction.addMemory(value.length);
-        }
-        return value;
-    }
-
-    /** The view must be newer than the lock, or it could miss a commit whose pending image has been removed. */
-    private byte[] readStoredValue(int indexNumber, KeyLock.Key key) {
-        try (ReadView view = openLatestView()) {
-            if (indexNumber == TableLayout.PRIMARY) {
-                return requireNonNullElse(view.get(key.keyspaceId(), key.bytes()), KeyLock.ABSENT);
-            }
-            if (!getFilter(indexNumber).mayContain(key.bytes())) {
-                return KeyLock.ABSENT;
-            }
-            try (Cursor cursor =
-                    view.openCursor(key.keyspaceId(), key.bytes(), KeyCodec.getPrefixEnd(key.bytes()), false)) {
-                return cursor.next() ? table.extractPrimaryKey(indexNumber, cursor.getKey()) : KeyLock.ABSENT;
-            }
-        }
+        return key == null ? null : getLocker().lockKey(indexNumber, key, mode, Statement.LockWait.WAIT);
     }
 }

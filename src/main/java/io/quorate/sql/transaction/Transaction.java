@@ -14,10 +14,15 @@ import io.quorate.store.payload.SessionResult;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +42,12 @@ public final class Transaction {
 
     static final String SIZE_ERROR = "Transaction is too large; change or lock fewer rows in each transaction";
 
-    private record UndoRecord(TableWrites table, KeyLock lock, byte @Nullable [] previousValue) {}
+    /**
+     * @param rows null for the key of a secondary index
+     * @param insertion whether the key was absent and was locked only for this write
+     */
+    private record UndoRecord(
+            @Nullable UncommittedRows rows, KeyLock lock, byte @Nullable [] previousValue, boolean insertion) {}
 
     /** Follows the submitted entry. Its images stay pending until it is applied, also after an early reply. */
     private final class Commit implements CommitService.Callback {
@@ -63,23 +73,29 @@ public final class Transaction {
     }
 
     private final TransactionManager manager;
-    private final Object session;
+    private final LockOwner owner;
     private final boolean repeatableRead;
     private final boolean readOnly;
     private final MemoryAccount memory;
     private final List<KeyLock> locks = new ArrayList<>();
     private final List<TableWrites> tables = new ArrayList<>();
     private final List<UndoRecord> undoLog = new ArrayList<>();
-    private final List<PendingCommit> dependencies = new ArrayList<>();
+    private final List<RangeLock> ranges = new ArrayList<>();
+    private @Nullable Set<PendingCommit> dependencies;
+
+    /** Created before the first range is published. */
+    private @Nullable CompletableFuture<Boolean> rangeRelease;
+
+    private volatile @Nullable PendingCommit pendingCommit;
+    private int conflictCount;
     private long epoch;
     private boolean hasLargeCommitPermit;
     private @Nullable EpochState epochState;
     private @Nullable ReadView snapshot;
 
-    /** {@code session} identifies the owner of table locks. */
-    public Transaction(TransactionManager manager, Object session, boolean repeatableRead, boolean readOnly) {
+    public Transaction(TransactionManager manager, LockOwner owner, boolean repeatableRead, boolean readOnly) {
         this.manager = manager;
-        this.session = session;
+        this.owner = owner;
         this.repeatableRead = repeatableRead;
         this.readOnly = readOnly;
         memory = new MemoryAccount(
@@ -94,9 +110,19 @@ public final class Transaction {
         return readOnly;
     }
 
+    public boolean isRepeatableRead() {
+        return repeatableRead;
+    }
+
+    /** Returns whether the transaction has run a write or a locking read. */
+    public boolean hasLocks() {
+        return !tables.isEmpty();
+    }
+
     /** A large transaction runs and ends on a worker thread. */
     public boolean isLarge() {
-        return locks.size() > MAX_INLINE_LOCK_COUNT || memory.getUsedBytes() > MAX_CONCURRENT_COMMIT_BYTES;
+        return locks.size() + ranges.size() > MAX_INLINE_LOCK_COUNT
+                || memory.getUsedBytes() > MAX_CONCURRENT_COMMIT_BYTES;
     }
 
     public boolean hasSnapshot() {
@@ -155,7 +181,7 @@ public final class Transaction {
         TableWrites writes = findWrites(table);
         if (writes == null) {
             WriteGate.Writer writer =
-                    manager.getGate().enterTable(table.getDefinition().id(), session, control, lockTimeout);
+                    manager.getGate().enterTable(table.getDefinition().id(), owner, control, lockTimeout);
             try {
                 checkLayout(table);
             } catch (Suspension | SqlException e) {
@@ -196,12 +222,78 @@ public final class Transaction {
         return undoLog.size();
     }
 
-    /** Undoes the writes after {@code position}, and keeps their locks. */
+    /** Undoes the writes after {@code position}. As in InnoDB, only the locks of inserted keys are released. */
     public void rollbackTo(int position) {
+        Set<KeyLock> insertedKeys = new HashSet<>();
         while (undoLog.size() > position) {
             UndoRecord record = undoLog.removeLast();
-            record.table().setValue(record.lock(), record.previousValue());
+            record.lock().uncommittedValue = record.previousValue();
+            if (record.rows() != null) {
+                record.rows().undoLastVersion();
+            }
+            if (record.insertion()) {
+                insertedKeys.add(record.lock());
+            }
         }
+        int lockPosition = locks.size();
+        for (int foundCount = 0; foundCount < insertedKeys.size(); ) {
+            foundCount += insertedKeys.contains(locks.get(--lockPosition)) ? 1 : 0;
+        }
+        releaseLocksAfter(lockPosition, lock -> !insertedKeys.contains(lock));
+    }
+
+    /** Returns a position for {@link #releaseLocksAfter}. It rises with every key that becomes locked. */
+    public int getLockPosition() {
+        return locks.size();
+    }
+
+    /** Releases the key locks after {@code position}, under which nothing may have been written. */
+    public void releaseLocksAfter(int position) {
+        releaseLocksAfter(position, _ -> false);
+    }
+
+    void releaseLocksAfter(int position, Predicate<KeyLock> isRetained) {
+        int retainedEnd = position;
+        long releasedBytes = 0;
+        for (int index = position; index < locks.size(); index++) {
+            KeyLock lock = locks.get(index);
+            if (isRetained.test(lock)) {
+                locks.set(retainedEnd++, lock);
+            } else {
+                releasedBytes += estimateBytes(lock);
+                requireNonNull(epochState).locks().releaseLock(lock, this, null);
+            }
+        }
+        if (retainedEnd < locks.size()) {
+            locks.subList(retainedEnd, locks.size()).clear();
+            memory.addBytes(-releasedBytes);
+        }
+    }
+
+    /** Like {@link #releaseLocksAfter(int)}, but keeps the locks of {@code rows}. */
+    public void releaseOtherLocksAfter(int position, List<LockedRow> rows) {
+        Set<KeyLock> retained =
+                rows.stream().map(row -> requireNonNull(row.lock)).collect(Collectors.toSet());
+        releaseLocksAfter(position, retained::contains);
+    }
+
+    /** Returns how many lock requests have had to wait. */
+    public int getConflictCount() {
+        return conflictCount;
+    }
+
+    /**
+     * At READ COMMITTED, removes the ranges of the closed cursors, and returns whether another transaction has written
+     * in a part that they had passed.
+     */
+    public boolean endScan() {
+        boolean missedWrite = false;
+        while (!repeatableRead && !ranges.isEmpty()) {
+            RangeLock range = ranges.getLast();
+            removeRange(range);
+            missedWrite |= range.hasMissedWrite();
+        }
+        return missedWrite;
     }
 
     /** Returns a future of the pending commits whose locks were acquired since the last call. */
@@ -219,11 +311,11 @@ public final class Transaction {
     }
 
     private CompletableFuture<@Nullable Void> drainDependencies(Function<PendingCommit, CompletableFuture<?>> stage) {
-        if (dependencies.isEmpty()) {
+        if (dependencies == null) {
             return ExecutionControl.COMPLETED;
         }
         CompletableFuture<?>[] commits = dependencies.stream().map(stage).toArray(CompletableFuture<?>[]::new);
-        dependencies.clear();
+        dependencies = null;
         return CompletableFuture.allOf(commits).exceptionally(_ -> {
             // The outcome of the other commit may be unknown, but this transaction has submitted nothing.
             throw manager.commitService.createWriteRefusal();
@@ -231,6 +323,7 @@ public final class Transaction {
     }
 
     public void rollback() {
+        removeRanges();
         release(null);
         releaseMemory();
         tables.forEach(TableWrites::leaveGate);
@@ -238,16 +331,15 @@ public final class Transaction {
 
     /** Ends the transaction, also if this method throws. A submitted commit completes on {@code executor}. */
     public CompletableFuture<@Nullable Void> commit(@Nullable SessionResult sessionResult, Executor executor) {
+        if (undoLog.isEmpty()) {
+            return commitWithoutEntry();
+        }
         byte[] payload;
         try {
-            payload = undoLog.isEmpty() ? null : buildPayload(sessionResult);
+            payload = buildPayload(sessionResult);
         } catch (RuntimeException e) {
             rollback();
             throw e;
-        }
-        if (payload == null) {
-            rollback();
-            return ExecutionControl.COMPLETED;
         }
         Commit commit = new Commit(executor);
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
@@ -256,6 +348,20 @@ public final class Transaction {
             release(commit.pending);
         }
         return commit.pending.acknowledged;
+    }
+
+    /** Succeeds only if the locks of the transaction have held until now, because its client may have relied on them. */
+    private CompletableFuture<@Nullable Void> commitWithoutEntry() {
+        try {
+            if (!hasLocks()) {
+                return ExecutionControl.COMPLETED;
+            }
+            checkEpoch();
+            tables.forEach(TableWrites::checkNotAborted);
+            return CommitService.adaptCallback(callback -> manager.commitService.confirmEpoch(epoch, callback));
+        } finally {
+            rollback();
+        }
     }
 
     private byte[] buildPayload(@Nullable SessionResult sessionResult) {
@@ -276,6 +382,7 @@ public final class Transaction {
 
     private void finishCommit(PendingCommit commit, @Nullable SqlException error) {
         synchronized (this) {
+            removeRanges();
             releaseMemory();
             tables.forEach(TableWrites::leaveGate);
             // A failed commit stays pending until its epoch's locks are discarded, so every reader of its images fails.
@@ -288,11 +395,25 @@ public final class Transaction {
         ExecutionControl.completeFuture(commit.applied, error);
     }
 
+    /** The ranges of a commit remain until it is applied, and make those who pass them depend on it. */
     private void release(@Nullable PendingCommit commit) {
+        if (rangeRelease != null) {
+            pendingCommit = commit;
+        }
         for (KeyLock lock : locks) {
             requireNonNull(epochState).locks().releaseLock(lock, this, commit);
         }
+        if (rangeRelease != null) {
+            rangeRelease.complete(true);
+        }
         closeSnapshot();
+    }
+
+    private void removeRanges() {
+        while (!ranges.isEmpty()) {
+            RangeLock range = ranges.removeLast();
+            range.table.removeRange(range);
+        }
     }
 
     private void releaseMemory() {
@@ -310,30 +431,89 @@ public final class Transaction {
         }
     }
 
-    CompletableFuture<?> getVisibilityBarrier() {
-        return manager.getVisibilityBarrier();
+    WaitForGraph getWaits() {
+        return manager.waits;
+    }
+
+    WaitForGraph.Wait createWait(
+            String state, Supplier<List<Transaction>> blockers, CompletableFuture<Boolean> signal) {
+        return new WaitForGraph.Wait(
+                owner,
+                state,
+                () -> blockers.get().stream().map(blocker -> blocker.owner).toList(),
+                signal);
+    }
+
+    void awaitSignal(WaitForGraph.Wait wait, ExecutionControl control, long timeoutNanos) {
+        manager.waits.awaitSignal(wait, this::checkEpoch, control, timeoutNanos);
+    }
+
+    WriteGate getGate() {
+        return manager.getGate();
+    }
+
+    /** Returns the submitted commit of a transaction with ranges, or null while those are locked. Thread-safe. */
+    @Nullable
+    PendingCommit getPendingCommit() {
+        return pendingCommit;
+    }
+
+    /** Returns a future that completes when the ranges are no longer locked. Thread-safe once one has been found. */
+    CompletableFuture<Boolean> getRangeRelease() {
+        return requireNonNull(rangeRelease);
+    }
+
+    void addRange(RangeLock range) {
+        if (rangeRelease == null) {
+            rangeRelease = new CompletableFuture<>();
+        }
+        addMemory(range.estimateBytes());
+        ranges.add(range);
+        range.table.addRange(range);
+    }
+
+    void removeRange(RangeLock range) {
+        ranges.remove(ranges.lastIndexOf(range));
+        range.table.removeRange(range);
+        addMemory(-range.estimateBytes());
     }
 
     void addLock(KeyLock lock) {
         locks.add(lock);
-        addDependency(lock);
-        addMemory(LOCK_BYTES + lock.key.bytes().length);
+        addDependency(lock.getPendingCommit());
+        addMemory(estimateBytes(lock));
     }
 
-    void addDependency(KeyLock lock) {
-        PendingCommit commit = lock.getPendingCommit();
+    private static int estimateBytes(KeyLock lock) {
+        byte[] value = lock.submittedValue;
+        return LOCK_BYTES + lock.key.bytes().length + (value == null ? 0 : value.length);
+    }
+
+    void addDependency(@Nullable PendingCommit commit) {
         if (commit != null) {
+            dependencies = dependencies != null ? dependencies : HashSet.newHashSet(2);
             dependencies.add(commit);
         }
+    }
+
+    void recordConflict() {
+        conflictCount++;
     }
 
     void addMemory(int bytes) {
         memory.addBytes(bytes);
     }
 
-    void writeValue(TableWrites table, KeyLock lock, byte[] value) {
+    /** {@code lockPosition} precedes the locks that were acquired for this write. */
+    void writeValue(@Nullable UncommittedRows rows, KeyLock lock, byte[] value, int lockPosition) {
         addMemory(WRITE_BYTES + value.length);
-        undoLog.add(new UndoRecord(table, lock, lock.uncommittedValue));
-        table.setValue(lock, value);
+        boolean insertion = lock.getValue().length == 0
+                && lock.uncommittedValue == null
+                && locks.subList(lockPosition, locks.size()).contains(lock);
+        undoLog.add(new UndoRecord(rows, lock, lock.uncommittedValue, insertion));
+        lock.uncommittedValue = value;
+        if (rows != null) {
+            rows.addVersion(lock, value);
+        }
     }
 }

@@ -13,7 +13,8 @@ public final class TransactionManager {
     final CommitService commitService;
     final Semaphore memoryPool;
     final Semaphore largeCommitPermit = new Semaphore(1, true);
-    private final WriteGate gate = new WriteGate();
+    final WaitForGraph waits = new WaitForGraph();
+    private final WriteGate gate = new WriteGate(waits);
     private volatile EpochState state;
 
     public TransactionManager(Store store, CommitService commitService, Semaphore memoryPool) {
@@ -32,9 +33,14 @@ public final class TransactionManager {
         return gate;
     }
 
+    /** Returns the lock for which a session waits and the connections that hold it, or null if it does not wait. */
+    public @Nullable String describeWait(LockOwner session) {
+        return waits.describeWait(session);
+    }
+
     /** Ends the lock waits of the previous epoch. Its other transactions fail at their next statement. */
     public void handleStepDown() {
-        state.locks().wakeAllWaiters();
+        waits.wakeAllWaiters();
     }
 
     /** Starts the clock of {@link #getEpochAge} if this node has become the primary. */

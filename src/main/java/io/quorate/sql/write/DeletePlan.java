@@ -18,7 +18,7 @@ public final class DeletePlan implements WritePlan {
     public DeletePlan(Statement.Delete statement, PlanningContext planning) {
         table = planning.resolveDeleteTarget(statement);
         Scope scope = Scope.ofTable(planning, table, statement.table().alias());
-        selector = new RowSelector(table, statement.table(), statement.selection(), scope);
+        selector = new RowSelector(table, statement.table(), statement.selection(), scope, false);
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.quorate.sql.plan.QueryPlanner;
 import io.quorate.sql.plan.Scope;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.RowLocker;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
 import java.util.ArrayList;
@@ -145,7 +146,7 @@ public record InsertPlan(
             checkValueCount(values.length, positions.length, rowCount++);
         }
         // Moving to a worker before the first row leaves no gap in the AUTO_INCREMENT values.
-        context.recordWork(rowCount * table.getIndexCount() * TableWrites.LOOKUP_WORK);
+        context.recordWork(rowCount * table.getIndexCount() * RowLocker.LOOKUP_WORK);
         return new Insertion(this, writes, context, rowCount).insertRows(valueRows);
     }
 }

@@ -146,7 +146,7 @@ final class Insertion {
         }
         TableWrites.Conflict conflict;
         do {
-            conflict = writes.writeRow(null, row);
+            conflict = writes.writeRow(null, row, changesDuplicates());
         } while (conflict != null && !resolveConflict(conflict, row));
         if (conflict == null) {
             recordInsertion(row);
@@ -154,15 +154,20 @@ final class Insertion {
         editor.finishRow();
     }
 
+    private boolean changesDuplicates() {
+        return plan.replace() || !plan.onDuplicate().isEmpty();
+    }
+
     /** Returns false if the insertion must be tried again. */
     private boolean resolveConflict(TableWrites.Conflict conflict, @Nullable Object[] row) {
-        if (!plan.replace() && plan.onDuplicate().isEmpty()) {
+        if (!changesDuplicates()) {
             editor.reportDuplicate(conflict, row);
             duplicateCount++;
             return true;
         }
         // The lock on the conflicting key keeps its row from being deleted or moved.
-        LockedRow existing = requireNonNull(writes.lockRow(conflict.primaryKey(), Statement.Locking.FOR_UPDATE));
+        LockedRow existing =
+                requireNonNull(writes.getLocker().lockRow(conflict.primaryKey(), Statement.Locking.FOR_UPDATE));
         if (!plan.replace()) {
             updateDuplicate(existing, row);
             return true;

@@ -118,7 +118,7 @@ final class RowEditor {
             return Outcome.UNCHANGED;
         }
         setUpdateTimestamps(values, assignments);
-        TableWrites.Conflict conflict = writes.writeRow(current, values);
+        TableWrites.Conflict conflict = writes.writeRow(current, values, false);
         if (conflict != null) {
             reportDuplicate(conflict, values);
             return Outcome.DUPLICATE_IGNORED;

@@ -5,9 +5,9 @@ import io.quorate.schema.SqlException;
 import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.AccessPlanner;
 import io.quorate.sql.access.AccessRequest;
-import io.quorate.sql.access.LockingScan;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.plan.Limit;
+import io.quorate.sql.plan.LockingRead;
 import io.quorate.sql.plan.Ordering;
 import io.quorate.sql.plan.Plan;
 import io.quorate.sql.plan.Scope;
@@ -23,12 +23,11 @@ import java.util.Objects;
 /** Finds and locks the rows that an UPDATE or a DELETE changes. */
 final class RowSelector {
     private final Plan.Access access;
-    private final Ordering ordering;
-    private final Limit limit;
+    private final LockingRead read;
     private final boolean unbounded;
 
-    RowSelector(TableLayout table, TableSource.Named source, Statement.Selection selection, Scope scope) {
-        limit = Limit.of(selection);
+    RowSelector(
+            TableLayout table, TableSource.Named source, Statement.Selection selection, Scope scope, boolean update) {
         AccessPath path = AccessPlanner.planAccess(
                 table,
                 scope.createBinder("where clause"),
@@ -39,8 +38,10 @@ final class RowSelector {
                         item -> item.expression() instanceof Node.Literal literal && literal.value() instanceof Long)) {
             throw new SqlException(ErrorCode.UNKNOWN_COLUMN, "Unknown column position in 'order clause'");
         }
-        ordering = Ordering.bindItems(selection.orderBy(), scope.createBinder("order clause"));
+        Ordering ordering = Ordering.bindItems(selection.orderBy(), scope.createBinder("order clause"));
         access = new Plan.Access(source.alias(), path, selection.where() != null, false, !path.isOrdered());
+        read = new LockingRead(
+                path, Statement.Locking.FOR_UPDATE, access.sorts() ? ordering : null, Limit.of(selection), update);
         unbounded = path.isFullScan() && selection.limit() == null;
     }
 
@@ -54,20 +55,6 @@ final class RowSelector {
                     ErrorCode.UPDATE_WITHOUT_KEY,
                     "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.");
         }
-        long maxRowCount = limit.getEnd(context);
-        List<LockedRow> rows = new LockingScan(
-                        access.path(),
-                        writes,
-                        Statement.Locking.FOR_UPDATE,
-                        access.sorts() ? Long.MAX_VALUE : maxRowCount,
-                        context,
-                        context.getMemory())
-                .lockRows();
-        if (!access.sorts()) {
-            return rows;
-        }
-        Ordering.Sorter<LockedRow> sorter = ordering.createSorter(context, maxRowCount);
-        rows.forEach(row -> sorter.addItem(row.getValues(), row));
-        return sorter.listItems();
+        return read.lockRows(writes, context);
     }
 }

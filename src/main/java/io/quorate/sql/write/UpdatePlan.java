@@ -20,7 +20,7 @@ public final class UpdatePlan implements WritePlan {
     public UpdatePlan(Statement.Update statement, PlanningContext planning) {
         table = planning.resolveUserTable(statement.table());
         Scope scope = Scope.ofTable(planning, table, statement.table().alias());
-        selector = new RowSelector(table, statement.table(), statement.selection(), scope);
+        selector = new RowSelector(table, statement.table(), statement.selection(), scope, true);
         assignments = ColumnAssignment.bindAll(
                 statement.assignments(), scope, ColumnAssignment.createBinder(scope, table, false));
         ignore = statement.ignore();
