@@ -17,15 +17,23 @@ import java.util.Optional;
  *
  * @param builtBytes the size of the keyspaces to build
  * @param runBytes the largest size of the sorted runs of one keyspace
+ * @param deltaBytesPerChange what a write that changes every sorted entry of its row adds to the delta
+ * @param growthBytes what the writes during the build add to both tables and to the delta
  * @param workTime the time that one unpaced worker needs on the machine of journal/dry-run-estimate.md
  */
-public record BuildEstimate(long rowCount, long builtBytes, long runBytes, Duration workTime) {
-    /** The allowance for the delta and for the files that the checkpoint of the verification retains. */
+public record BuildEstimate(
+        long rowCount, long builtBytes, long runBytes, long deltaBytesPerChange, long growthBytes, Duration workTime) {
+    /** The allowance for superseded entries that await a compaction. */
     private static final double SPACE_MARGIN = 0.1;
 
     private static final double NANOS_PER_SOURCE_BYTE = 8;
     private static final double NANOS_PER_WRITTEN_BYTE = 9;
     private static final double NANOS_PER_SORTED_ENTRY = 1200;
+
+    /** Creates the estimate for a table that nobody writes to. */
+    public BuildEstimate(long rowCount, long builtBytes, long runBytes, Duration workTime) {
+        this(rowCount, builtBytes, runBytes, 0, 0, workTime);
+    }
 
     /** Estimates from the size of the source table and from the conversion of its first rows. */
     public static BuildEstimate estimateBuild(Store store, MigrationPlan plan, ZoneId zone) {
@@ -46,6 +54,8 @@ public record BuildEstimate(long rowCount, long builtBytes, long runBytes, Durat
                         rowCount,
                         sizes.builtBytes(),
                         sizes.runBytes(),
+                        sizes.deltaBytesPerChange(),
+                        0,
                         estimateWorkTime(plan, rowCount, sourceBytes, sizes.builtBytes()));
             }
         }
@@ -64,9 +74,23 @@ public record BuildEstimate(long rowCount, long builtBytes, long runBytes, Durat
                 + NANOS_PER_SORTED_ENTRY * rowCount * sortCount));
     }
 
+    /** Adds the effect of writes at {@code rate} for {@code duration}. */
+    BuildEstimate addGrowth(TableWriteRates.Rate rate, Duration duration) {
+        // An added row is stored in both layouts. On average, half of the changes fall into ranges that have a backlog.
+        double bytesPerSecond = rate.addedRowsPerSecond() * 2 * builtBytes / Math.max(1, rowCount)
+                + rate.changesPerSecond() * deltaBytesPerChange / 2;
+        return new BuildEstimate(
+                rowCount,
+                builtBytes,
+                runBytes,
+                deltaBytesPerChange,
+                (long) (bytesPerSecond * duration.toMillis() / 1e3),
+                workTime);
+    }
+
     /** Returns the peak additional space: the runs of each keyspace are deleted once its files are complete. */
     public long getRequiredBytes() {
-        return builtBytes + runBytes + (long) (SPACE_MARGIN * builtBytes);
+        return builtBytes + runBytes + growthBytes + (long) (SPACE_MARGIN * builtBytes);
     }
 
     /** Returns the part of the required space that a build has yet to take at {@code progress}, from 0 to 1. */

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -47,6 +49,7 @@ public final class LocalBuilds implements AutoCloseable {
     private final Pacer pacer;
     private final Path directory;
     private final BuildSpeed speed;
+    private final TableWriteRates writeRates;
     private final Runnable changeListener;
     private final Map<Long, LocalBuild> builds = new ConcurrentHashMap<>();
     // These delete their data in the background.
@@ -60,11 +63,22 @@ public final class LocalBuilds implements AutoCloseable {
         this.pacer = pacer;
         this.directory = directory;
         this.speed = new BuildSpeed(pacer);
+        this.writeRates = new TableWriteRates(store, System.nanoTime());
         this.changeListener = changeListener;
     }
 
     public List<BuildReport> listReports() {
         return builds.values().stream().map(LocalBuild::createReport).toList();
+    }
+
+    /** Estimates a build with the growth at the table's current write rate. {@code maxRowsPerSecond} is 0 for no limit. */
+    public BuildEstimate estimateBuild(MigrationPlan plan, ZoneId zone, long maxRowsPerSecond) {
+        BuildEstimate estimate = BuildEstimate.estimateBuild(store, plan, zone);
+        long millis = Math.max(
+                speed.estimateTime(estimate, Runtime.getRuntime().availableProcessors())
+                        .toMillis(),
+                maxRowsPerSecond == 0 ? 0 : 1000 * estimate.rowCount() / maxRowsPerSecond);
+        return estimate.addGrowth(writeRates.getRate(plan.source(), System.nanoTime()), Duration.ofMillis(millis));
     }
 
     public BuildSpeed getSpeed() {
@@ -76,6 +90,7 @@ public final class LocalBuilds implements AutoCloseable {
      * it.
      */
     public void measureSpeed() {
+        writeRates.takeSampleIfDue(System.nanoTime());
         speed.recordAppliedIndex(store.getAppliedIndex(), System.nanoTime());
         for (LocalBuild build : builds.values()) {
             build.pollBuildTime().ifPresent(time -> speed.recordBuild(build.estimateBuild(store), time));

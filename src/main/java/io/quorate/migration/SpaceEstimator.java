@@ -9,6 +9,7 @@ import io.quorate.schema.codec.IndexKeyEncoder;
 import io.quorate.schema.codec.RowConverter;
 import io.quorate.store.Cursor;
 import java.time.ZoneId;
+import java.util.DoubleSummaryStatistics;
 
 /** Estimates the sizes of a build's files from the conversion of the source table's first rows. */
 final class SpaceEstimator {
@@ -20,8 +21,8 @@ final class SpaceEstimator {
     /** A build stores blocks uncompressed unless they shrink by a third, whereas the source may be compressed. */
     private static final double MAX_EXPANSION = 1.5;
 
-    /** The sizes of the table files to build, and of the sorted runs of the keyspace that has the largest. */
-    record Sizes(long builtBytes, long runBytes) {}
+    /** See {@link BuildEstimate}. */
+    record Sizes(long builtBytes, long runBytes, long deltaBytesPerChange) {}
 
     private final MigrationPlan plan;
 
@@ -45,32 +46,35 @@ final class SpaceEstimator {
     /** {@code sourceFileBytes} is the stored size of the source's {@code rowCount} rows. */
     Sizes estimateSizes(long rowCount, long sourceFileBytes) {
         if (sampledRowCount == 0) {
-            return new Sizes(sourceFileBytes, 0);
+            return new Sizes(sourceFileBytes, 0, 0);
         }
         TableChange change = new TableChange(plan.source(), plan.target());
         KeyEffect keyEffect = change.getPrimaryKeyEffect();
         double scale = (double) rowCount / sampledRowCount;
         long overheadBytes = rowCount * ENTRY_OVERHEAD_BYTES;
         double builtBytes = 0;
-        double runBytes = 0;
+        DoubleSummaryStatistics runBytes = new DoubleSummaryStatistics();
+        runBytes.accept(0);
         for (IndexDefinition index : plan.listBuiltIndexes()) {
             double keyBytes = scale * keyBytesByIndex[plan.target().indexes().indexOf(index)];
             if (index.isPrimary()) {
                 double compressedBytes = sourceFileBytes * getRowGrowth();
                 double entryBytes = keyBytes + scale * convertedRowBytes;
                 builtBytes += Math.clamp(entryBytes + overheadBytes, compressedBytes, MAX_EXPANSION * compressedBytes);
-                runBytes = Math.max(runBytes, keyEffect.keepsOrder() ? 0 : Math.max(entryBytes, compressedBytes));
+                runBytes.accept(keyEffect.keepsOrder() ? 0 : Math.max(entryBytes, compressedBytes));
             } else {
                 builtBytes += keyBytes + overheadBytes;
-                runBytes = Math.max(runBytes, change.findIdenticalIndex(index).isPresent() ? 0 : keyBytes);
+                runBytes.accept(change.findIdenticalIndex(index).isPresent() ? 0 : keyBytes);
             }
         }
         if (keyEffect == KeyEffect.MAY_COLLIDE) {
             double ownerBytes = scale * (keyBytesByIndex[0] + sourceKeyBytes);
             builtBytes += ownerBytes + overheadBytes;
-            runBytes = Math.max(runBytes, ownerBytes);
+            runBytes.accept(ownerBytes);
         }
-        return new Sizes((long) builtBytes, (long) runBytes);
+        // A change records a tombstone and an entry.
+        return new Sizes(
+                (long) builtBytes, (long) runBytes.getMax(), (long) (2 * runBytes.getSum() / Math.max(1, rowCount)));
     }
 
     private double getRowGrowth() {

@@ -18,6 +18,7 @@ public final class Keyspace extends ReferenceCounted {
     private final ColumnFamilyHandle handle;
     private final int columnFamilyId;
     private volatile WriteTracker writeTracker = WriteTracker.NONE;
+    private final RowChangeCounter rowChanges = new RowChangeCounter();
 
     /** The row cache has seen every write after this sequence number. */
     private volatile long cachedSinceSequence = NOT_CACHED;
@@ -85,6 +86,11 @@ public final class Keyspace extends ReferenceCounted {
     /** Call it between batches, or with {@link WriteTracker#NONE} at any time. */
     public void setWriteTracker(WriteTracker tracker) {
         writeTracker = tracker;
+    }
+
+    /** Only the keyspace of a primary key counts changes. */
+    public RowChangeCounter getRowChanges() {
+        return rowChanges;
     }
 
     WriteTracker getWriteTracker() {

@@ -50,6 +50,7 @@ final class TableWriter {
     }
 
     void writeChange(RowChange change, @Nullable CaptureHook hook, Batch batch) {
+        keyspaces.getFirst().getRowChanges().recordChange(change);
         oldKeys.setImage(change.before());
         newKeys.setImage(change.after());
         writeRow(change, hook, batch);

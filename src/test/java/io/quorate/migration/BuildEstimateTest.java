@@ -1,5 +1,7 @@
 package io.quorate.migration;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.schema.IndexDefinition;
@@ -69,6 +71,33 @@ class BuildEstimateTest {
 
             assertThat(estimate.runBytes()).isBetween(2000 * 70L, 2000 * 100L);
             assertThat(estimate.getRequiredBytes()).isGreaterThan(estimate.builtBytes() + estimate.runBytes());
+        }
+    }
+
+    @Test
+    void addsTheGrowthAtTheSustainedWriteRate(@TempDir Path directory) {
+        try (StoreFixture fixture = new StoreFixture(directory)) {
+            TableWriteRates rates = new TableWriteRates(fixture.getStore(), 0);
+            for (long id = 1; id <= 2500; id++) {
+                fixture.changeRow(null, fixture.encodeRow(id, id, "row " + id));
+                rates.takeSampleIfDue(MILLISECONDS.toNanos(2 * id));
+            }
+            TableDefinition table = fixture.getTable();
+            BuildEstimate estimate = estimateChange(
+                    fixture,
+                    table.withIndexes(List.of(
+                            table.primaryKey(),
+                            new IndexDefinition(IndexDefinition.UNASSIGNED, "added", true, List.of(2)))));
+
+            TableWriteRates.Rate rate = rates.getRate(table, SECONDS.toNanos(5));
+
+            assertThat(rate).isEqualTo(new TableWriteRates.Rate(500, 500));
+            // In 50 s the table grows by ten times its size.
+            assertThat(estimate.addGrowth(rate, Duration.ofSeconds(50)).getRequiredBytes()
+                            - estimate.getRequiredBytes())
+                    .isBetween(20 * estimate.builtBytes(), 30 * estimate.builtBytes());
+            rates.takeSampleIfDue(SECONDS.toNanos(6));
+            assertThat(rates.getRate(table, SECONDS.toNanos(7))).isEqualTo(new TableWriteRates.Rate(0, 0));
         }
     }
 

@@ -65,7 +65,7 @@ final class ApplyBenchmark {
     private int rowCount;
     private long logIndex = 1;
 
-    private ApplyBenchmark(Store store, int maxRowCount) {
+    ApplyBenchmark(Store store, int maxRowCount) {
         this.store = store;
         List<CatalogChange> changes = List.of(
                 new CatalogChange.CreateDatabase(new DatabaseDefinition("shop", COLLATION)),
@@ -141,14 +141,14 @@ final class ApplyBenchmark {
         System.out.printf("%s: read_ns=%d%n", kind, (readThreadCpuNanos() - startNanos) / READ_COUNT);
     }
 
-    private byte[] createInsert() {
+    byte[] createInsert() {
         int id = rowCount++;
         revisions[id] = 1;
         customerIds[id] = chooseCustomer();
         return createPayload(null, encodeRow(id));
     }
 
-    private byte[] createMixedWrite() {
+    byte[] createMixedWrite() {
         int percentile = random.nextInt(100);
         if (percentile < 15) {
             return createInsert();

@@ -51,8 +51,9 @@ final class DryRunner {
     DryRunReport createReport(MigrationSpec spec, long maxRowsPerSecond) {
         MigrationPlan plan = planner.planChange(spec, Instant.now());
         MigrationPlan.Method method = plan.getMethod();
-        BuildEstimate estimate = BuildEstimate.estimateBuild(local.store(), plan, spec.zone());
-        Optional<String> refusal = planner.findDiskShortage(estimate);
+        BuildEstimate estimate = planner.estimateBuild(plan, spec, maxRowsPerSecond);
+        // The limit can be raised at any time, so only a build that does not fit at full speed is refused.
+        Optional<String> refusal = planner.findDiskShortage(planner.estimateBuild(plan, spec, 0));
         boolean builds = method != MigrationPlan.Method.METADATA;
         ValueChangeCounter changes = new ValueChangeCounter();
         List<String> conflicts = builds && refusal.isEmpty() ? scanForConflicts(plan, spec.zone(), changes) : List.of();

@@ -1,6 +1,7 @@
 package io.quorate.node.migration;
 
 import io.quorate.migration.BuildEstimate;
+import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
@@ -33,8 +34,10 @@ final class MigrationPlanner {
     private final Store store;
     private final Supplier<Migrations> migrations;
     private final ReportExchange reports;
+    private final LocalBuilds builds;
 
-    MigrationPlanner(Store store, Supplier<Migrations> migrations, ReportExchange reports) {
+    MigrationPlanner(Store store, Supplier<Migrations> migrations, ReportExchange reports, LocalBuilds builds) {
+        this.builds = builds;
         this.store = store;
         this.migrations = migrations;
         this.reports = reports;
@@ -60,7 +63,7 @@ final class MigrationPlanner {
     /** Like {@link #planChange}, and also refuses a build that does not fit on the disks of a majority. */
     MigrationPlan planStart(MigrationSpec spec, Instant time) {
         MigrationPlan plan = planChange(spec, time);
-        findDiskShortage(BuildEstimate.estimateBuild(store, plan, spec.zone())).ifPresent(shortage -> {
+        findDiskShortage(estimateBuild(plan, spec, 0)).ifPresent(shortage -> {
             throw new SqlException(ErrorCode.DISK_FULL, "cannot start migration " + spec.id() + ": " + shortage);
         });
         return plan;
@@ -176,6 +179,10 @@ final class MigrationPlanner {
 
     private static SqlException createRevertRefusal(String id, String reason) {
         return new SqlException(ErrorCode.INVALID_ARGUMENTS, "cannot revert migration " + id + ": " + reason);
+    }
+
+    BuildEstimate estimateBuild(MigrationPlan plan, MigrationSpec spec, long maxRowsPerSecond) {
+        return builds.estimateBuild(plan, spec.zone(), maxRowsPerSecond);
     }
 
     Optional<String> findDiskShortage(BuildEstimate estimate) {

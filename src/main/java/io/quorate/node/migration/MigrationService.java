@@ -80,7 +80,7 @@ public final class MigrationService implements AutoCloseable {
         Supplier<Migrations> migrations = storedMigrations::getMigrations;
         EntryCommitter committer = new EntryCommitter(
                 group.commitService(), tableId -> engine.get().holdWrites(tableId));
-        MigrationPlanner planner = new MigrationPlanner(local.store(), migrations, reports);
+        MigrationPlanner planner = new MigrationPlanner(local.store(), migrations, reports, builds);
         MigrationSubmitter submitter = new MigrationSubmitter(migrations, planner, committer);
         drivers = new MigrationDrivers(new MigrationDriver.Services(
                 group.replica(), planner, committer, reports, builds, engine, scheduler::requestStep));
