@@ -46,3 +46,31 @@ concurrency limit.
 A marker is a file on the node, not a log entry, so that draining needs no new entry kind and works on each node's own
 admin API. The price is that a node that is down cannot be marked. Two concurrent drains are kept from both passing by
 setting the markers first and checking the majorities again.
+
+## Restores
+
+A restored coordinator group brought back a rollout that had been cancelled after the backup, and it dropped a column in groups that
+were never restored. A restored data group stayed "completed" with the old layout.
+
+| Option | Result |
+|---|---|
+| `backup restore` edits the rollouts table | Not built: the store would need the coordinator's format, and `group recover` loses decisions too |
+| Store the group id in each rollout | Dropped: rollouts of 0.1.0 have none, so an upgrade would pause them or a restore would not |
+| **Store the group id only once the group has been restored** | **Chosen.** The epoch's range shows that, so a missing id means "never restored" |
+
+The pause is applied when a rollout is read, so no coordinator can act on it first. Each task has its own group's id as well.
+Outcomes are compared with the groups on each `show` of an ended rollout, and otherwise when a group's schema version changes.
+
+## Admission by host load
+
+Ten groups at a time is too few on 100 hosts and too many on five. Each node reports its host's spare processors and its disk and
+memory pressure, and each primary estimates its build without reading rows.
+
+The first version added a host's running builds to its spare processors. It admitted five groups where three fit, because the second
+round ran before the host's sample included the first round's builds. A build now counts as sampled only after 3 s.
+The constants are reasoned, not tuned: the policy has not been timed against a fixed number on separate machines.
+
+## ETA
+
+The median group's duration hid one large group among many small ones. The forecast now schedules the queued groups behind the
+running ones. A running group has its own ETA, and a queued one its estimate, scaled by the median ratio of actual to estimated time.

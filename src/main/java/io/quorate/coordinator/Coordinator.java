@@ -21,7 +21,7 @@ import java.util.List;
 
 /** Wires one coordinator. It keeps no durable state of its own, and any number of coordinators may run at once. */
 public final class Coordinator implements AutoCloseable {
-    private static final int MAX_LISTED_ROLLOUTS = 100;
+
     private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(1);
     private static final Duration ROLLOUT_INTERVAL = Duration.ofMillis(500);
     private static final Duration BALANCE_INTERVAL = Duration.ofSeconds(2);
@@ -39,29 +39,37 @@ public final class Coordinator implements AutoCloseable {
         ClusterFileWatcher clusterFile = new ClusterFileWatcher(cluster);
         FleetMonitor monitor = new FleetMonitor(clusterFile, client);
         store = new SqlRolloutStore(clusterFile, client, credentials);
-        RolloutService rollouts = new RolloutService(
-                store, new PrimaryGateway(monitor::findPrimary, client.getAdminClient()), InstantSource.system());
+        RolloutService rollouts =
+                new RolloutService(store, new PrimaryGateway(monitor, client.getAdminClient()), InstantSource.system());
+        RolloutMonitor rolloutMonitor = new RolloutMonitor(monitor, rollouts);
         PrimaryBalancer balancer = new PrimaryBalancer(config.id(), monitor, client.getAdminClient());
 
         PrometheusRegistry registry = new PrometheusRegistry();
         FleetMetrics.registerGauges(registry, monitor, rollouts);
         HttpRoutes routes = new HttpRoutes(credentials, registry);
-        routes.addEndpoint(CoordinatorStatus.READ, request -> monitor.readCurrentReport(request.groups()));
+        routes.addEndpoint(
+                CoordinatorStatus.READ,
+                request ->
+                        monitor.readCurrentReport(request.groups()).addRolloutProblems(rolloutMonitor.listProblems()));
+        routes.addEndpoint(
+                CoordinatorStatus.LIST_ROLLOUT_PROBLEMS,
+                _ -> new CoordinatorStatus.ProblemList(rolloutMonitor.listProblems()));
         routes.addEndpoint(RolloutApi.START, request -> {
             request.groups().forEach(clusterFile.readConfig()::getGroup);
             return rollouts.startRollout(request);
         });
         routes.addEndpoint(RolloutApi.SHOW, request -> rollouts.showRollout(request.id()));
-        routes.addEndpoint(
-                RolloutApi.LIST, _ -> new RolloutApi.RolloutList(rollouts.listRollouts(MAX_LISTED_ROLLOUTS)));
+        routes.addEndpoint(RolloutApi.LIST, _ -> new RolloutApi.RolloutList(rollouts.listRollouts()));
         routes.addEndpoint(RolloutApi.CONTROL, rollouts::controlRollout);
-        new Dashboard(monitor, rollouts, client.getAdminClient())
+        routes.addEndpoint(RolloutApi.DISMISS, request -> rollouts.dismissRollout(request.id()));
+        new Dashboard(monitor, rolloutMonitor, client.getAdminClient())
                 .registerRoutes(routes, credentials.readDashboardPassword());
 
         server = HttpServer.start(config.httpAddress(), tls, routes);
         tasks = List.of(
                 PeriodicTask.start("monitor groups", MONITOR_INTERVAL, monitor::refreshGroups),
                 PeriodicTask.start("advance rollouts", ROLLOUT_INTERVAL, rollouts::advanceRollouts),
+                PeriodicTask.start("review rollouts", MONITOR_INTERVAL, rolloutMonitor::reviewAfterRestore),
                 PeriodicTask.start("balance primaries", BALANCE_INTERVAL, balancer::balancePrimaries));
     }
 

@@ -26,23 +26,24 @@ final class FleetMetrics {
                         "quorate_group_unreachable_nodes",
                         "Members that do not answer",
                         group -> group.nodes().size() - group.listStatuses().size()));
-        registry.register(new GaugeSet<>(rollouts::listRecentRollouts, rollout -> Labels.of("id", rollout.id()))
-                .addGauge(
-                        "quorate_rollout_progress_ratio",
-                        "The finished fraction of the rollout",
-                        MigrationReport::progress)
-                .addGauge(
-                        "quorate_rollout_rolled_back_groups",
-                        "Groups in which the migration rolled back",
-                        rollout -> rollout.countGroups(GroupMigration.State.ROLLED_BACK))
-                .addGauge(
-                        "quorate_rollout_completed_groups",
-                        "Groups that have the new layout",
-                        rollout -> rollout.countGroups(GroupMigration.State.COMPLETED))
-                .addFlag(
-                        "quorate_rollout_halted",
-                        "Whether a group is blocked, or groups stay queued after a rollback",
-                        FleetMetrics::isHalted));
+        registry.register(
+                new GaugeSet<>(() -> rollouts.getOverview().listAll(), rollout -> Labels.of("id", rollout.id()))
+                        .addGauge(
+                                "quorate_rollout_progress_ratio",
+                                "The finished fraction of the rollout",
+                                MigrationReport::progress)
+                        .addGauge(
+                                "quorate_rollout_rolled_back_groups",
+                                "Groups in which the migration rolled back",
+                                rollout -> rollout.countGroups(GroupMigration.State.ROLLED_BACK))
+                        .addGauge(
+                                "quorate_rollout_completed_groups",
+                                "Groups that have the new layout",
+                                rollout -> rollout.countGroups(GroupMigration.State.COMPLETED))
+                        .addFlag(
+                                "quorate_rollout_halted",
+                                "Whether a group is blocked, or groups stay queued after a rollback",
+                                FleetMetrics::isHalted));
     }
 
     private static boolean isHalted(MigrationReport rollout) {

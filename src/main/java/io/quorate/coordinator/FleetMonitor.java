@@ -2,7 +2,6 @@ package io.quorate.coordinator;
 
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFileWatcher;
-import io.quorate.cluster.ProcessConfig;
 import io.quorate.cluster.admin.ClusterClient;
 import io.quorate.cluster.admin.ClusterView;
 import io.quorate.cluster.admin.GroupMember;
@@ -36,6 +35,10 @@ public final class FleetMonitor {
         this.client = client;
     }
 
+    ClusterConfig readConfig() {
+        return clusterFile.readConfig();
+    }
+
     public ClusterView getView() {
         return view;
     }
@@ -59,12 +62,9 @@ public final class FleetMonitor {
 
     /** Returns whether every coordinator that precedes {@code id} in the cluster file is unreachable. */
     boolean isFirstReachableCoordinator(String id) {
-        List<ProcessConfig> unreachable = view.unreachableProcesses().stream()
-                .map(ClusterView.UnreachableProcess::config)
-                .toList();
         return clusterFile.readConfig().coordinators().stream()
                 .takeWhile(coordinator -> !coordinator.id().equals(id))
-                .allMatch(unreachable::contains);
+                .noneMatch(view::isReachable);
     }
 
     /** Asks the nodes of {@code groupNames} now, on the calling thread. */

@@ -136,7 +136,8 @@ class OperatorCommandsIT {
         CLUSTER.runCommand("migration", "complete", "narrow", "--wait").assertExitCode(0);
         assertThat(SampleTable.readQuantityType(CLUSTER, "g1")).isEqualTo("SMALLINT");
         CLUSTER.runCommand("migration", "cancel", "narrow").assertExitCode(3);
-        CLUSTER.runCommand("migration", "revert", "narrow", "--wait").assertExitCode(0);
+        CLUSTER.runCommand("migration", "revert", "narrow", "--no-postpone-cut-over", "--wait")
+                .assertExitCode(0);
         assertThat(SampleTable.readQuantityType(CLUSTER, "g1")).isEqualTo("INT");
         assertThat(CLUSTER.runCommand("migration", "list", "--state=completed").stdout())
                 .contains("narrow-revert");

@@ -3,10 +3,13 @@ package io.quorate.cli.migration;
 import static io.quorate.cli.OptionChecks.requireAtLeast;
 
 import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationApi.Action;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -20,12 +23,15 @@ abstract class ControlCommand extends ShowCommand {
 
     @Override
     final MigrationReport sendRequest(MigrationClient client, String migrationId, List<GroupConfig> groups) {
-        return client.controlMigration(
-                new MigrationApi.ControlRequest(migrationId, action, getMaxRowsPerSecond()), groups);
+        MigrationReport report = client.controlMigration(createRequest(migrationId), groups);
+        if ((action == Action.RETRY || action == Action.REVERT) && report.state() == GroupMigration.State.ROLLED_BACK) {
+            setFailure(OperationException.Kind.FAILED);
+        }
+        return report;
     }
 
-    long getMaxRowsPerSecond() {
-        return 0;
+    MigrationApi.ControlRequest createRequest(String migrationId) {
+        return new MigrationApi.ControlRequest(migrationId, action, 0);
     }
 
     @Command(name = "pause", description = "Suspend the backfill and the cut-over, and keep the finished work.")
@@ -67,8 +73,57 @@ abstract class ControlCommand extends ShowCommand {
             name = "revert",
             description = "Start the inverse of a completed migration, with the id ID-revert. Later writes are kept.")
     static final class Revert extends ControlCommand {
+        @Option(
+                names = "--max-rows-per-second",
+                paramLabel = "N",
+                description = "The limit on each node, or 0 for none (default: that of the migration).")
+        private @Nullable Long maxRowsPerSecond;
+
+        @Option(
+                names = "--postpone-cut-over",
+                negatable = true,
+                description =
+                        "Stay ready until 'quorate migration complete ID-revert' (default: if the migration was postponed).")
+        private @Nullable Boolean postponeCutOver;
+
+        @Option(
+                names = "--dry-run",
+                description = "Report the method, disk space, time and rows that would not fit, and change nothing.")
+        private boolean dryRun;
+
         Revert() {
             super(Action.REVERT);
+        }
+
+        @Override
+        MigrationApi.ControlRequest createRequest(String migrationId) {
+            if (maxRowsPerSecond != null) {
+                requireAtLeast("--max-rows-per-second", maxRowsPerSecond, 0);
+            }
+            return new MigrationApi.ControlRequest(
+                    migrationId,
+                    Action.REVERT,
+                    0,
+                    0,
+                    new MigrationApi.RevertOptions(maxRowsPerSecond, postponeCutOver));
+        }
+
+        @Override
+        void handleMigration(MigrationClient client, String migrationId, List<GroupConfig> groups) {
+            if (!dryRun) {
+                super.handleMigration(client, migrationId, groups);
+                return;
+            }
+            List<GroupConfig> completed = client.showMigration(migrationId, groups).groups().stream()
+                    .filter(group -> group.state() == GroupMigration.State.COMPLETED
+                            && group.revertState() != GroupMigration.RevertState.COMPLETED)
+                    .map(group -> getCluster().getGroup(group.group()))
+                    .toList();
+            if (completed.isEmpty()) {
+                throw OperationException.ofRefusal(
+                        "cannot revert migration %s: it is not in effect in any selected group".formatted(migrationId));
+            }
+            reportDryRun(completed, MigrationApi.DRY_RUN_REVERT, createRequest(migrationId));
         }
     }
 
@@ -86,8 +141,9 @@ abstract class ControlCommand extends ShowCommand {
         }
 
         @Override
-        long getMaxRowsPerSecond() {
-            return requireAtLeast("--max-rows-per-second", maxRowsPerSecond, 0);
+        MigrationApi.ControlRequest createRequest(String migrationId) {
+            return new MigrationApi.ControlRequest(
+                    migrationId, Action.THROTTLE, requireAtLeast("--max-rows-per-second", maxRowsPerSecond, 0));
         }
     }
 }

@@ -74,20 +74,34 @@ final class MigrationClient {
 
     /** Returns migration {@code id} in those of {@code groups} that have it. */
     MigrationReport showMigration(String id, List<GroupConfig> groups) {
+        Optional<MigrationReport> whole = findRollout(id);
+        if (whole.isPresent()) {
+            return restrictReport(whole.get(), groups);
+        }
+        MigrationReport report =
+                combineGroups(id, queryGroups(groups, MigrationApi.SHOW, new MigrationApi.ShowRequest(id)));
+        return report.groups().size() == 1
+                ? report
+                : report.withWaitReason(
+                        report.state(),
+                        "no coordinator answers for this rollout, so groups that have not started it or do not answer are missing");
+    }
+
+    private static MigrationReport restrictReport(MigrationReport report, List<GroupConfig> groups) {
         Set<String> names = groups.stream().map(GroupConfig::name).collect(Collectors.toSet());
-        Optional<MigrationReport> report = findRollout(id);
-        List<GroupMigration> found = report.isPresent()
-                ? report.get().groups().stream()
-                        .filter(group -> names.contains(group.group()))
-                        .toList()
-                : queryGroups(groups, MigrationApi.SHOW, new MigrationApi.ShowRequest(id));
-        if (found.isEmpty()) {
+        List<GroupMigration> selected = report.groups().stream()
+                .filter(group -> names.contains(group.group()))
+                .toList();
+        return selected.size() == report.groups().size() ? report : combineGroups(report.id(), selected);
+    }
+
+    private static MigrationReport combineGroups(String id, List<GroupMigration> groups) {
+        if (groups.isEmpty()) {
             throw new OperationException(
                     Kind.NOT_FOUND,
                     "no migration with id '" + id + "' in the selected groups; run 'quorate migration list'");
         }
-        return report.filter(whole -> whole.groups().size() == found.size())
-                .orElseGet(() -> MigrationReport.fromGroups(found));
+        return MigrationReport.fromGroups(groups);
     }
 
     MigrationReport controlMigration(MigrationApi.ControlRequest control, List<GroupConfig> groups) {
@@ -96,8 +110,10 @@ final class MigrationClient {
                 .toList();
         boolean allGroups = groups.size() == cluster.groups().size();
         if (rollout) {
-            return callCoordinator(
-                    RolloutApi.CONTROL, new RolloutApi.ControlRequest(control, allGroups ? List.of() : names));
+            return restrictReport(
+                    callCoordinator(
+                            RolloutApi.CONTROL, new RolloutApi.ControlRequest(control, allGroups ? List.of() : names)),
+                    groups);
         }
         if (names.size() > 1) {
             throw OperationException.ofRefusal(
@@ -106,6 +122,10 @@ final class MigrationClient {
         }
         return MigrationReport.fromGroups(List.of(
                 client.callPrimary(cluster.getGroup(names.getFirst()), MigrationApi.CONTROL, control, timeout)));
+    }
+
+    MigrationReport dismissRollout(String id) {
+        return callCoordinator(RolloutApi.DISMISS, new MigrationApi.ShowRequest(id));
     }
 
     /** Returns the migrations and rollouts that involve {@code groups}, oldest first. */

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             ControlCommand.Cancel.class,
             ControlCommand.Complete.class,
             ControlCommand.Retry.class,
-            ControlCommand.Revert.class
+            ControlCommand.Revert.class,
+            DismissCommand.class
         })
 public final class MigrationCommand {}

@@ -9,7 +9,10 @@ import io.quorate.cli.TextTable;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.NodeProgress;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationReport;
+import io.quorate.cluster.admin.migration.RolloutAdvice;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
@@ -33,15 +36,23 @@ public final class MigrationText {
                         formatPercent(report.progress()),
                         formatSeconds(report.elapsedSeconds()),
                         formatSeconds(report.etaSeconds())));
+        if (report.slowestGroup() != null) {
+            line.add("slowest=" + report.slowestGroup());
+        }
         if (report.waitReason() != null) {
             line.add("waiting=" + report.waitReason());
         }
         if (report.groups().size() == 1) {
             GroupMigration group = report.groups().getFirst();
             findMedianNode(group).map(NodeProgress::waitReason).ifPresent(reason -> line.add("throttled=" + reason));
-            describeExcludedNodes(group).ifPresent(line::add);
+            describeLeftOutNodes(group).ifPresent(line::add);
         }
         return line.toString();
+    }
+
+    static String formatOutdatedLine(MigrationReport report, Duration age) {
+        return "%s progress=unknown eta=unknown (%s in the last report, %s ago)"
+                .formatted(report.id(), formatPercent(report.progress()), formatSeconds(age.toMillis() / 1000.0));
     }
 
     static String formatReport(MigrationReport report) {
@@ -54,6 +65,16 @@ public final class MigrationText {
                         formatSeconds(report.elapsedSeconds())));
         text.append(report.state().isFinished() ? "\n" : " eta=" + formatSeconds(report.etaSeconds()) + "\n");
         appendField(text, "statement", report.statement());
+        appendField(
+                text,
+                "layout",
+                report.groups().size() == 1
+                        ? formatValue(report.groups().getFirst().layout())
+                        : new RolloutAdvice(report.id(), report.groups()).describeLayouts());
+        if (report.groups().stream().anyMatch(GroupMigration::hasRevert)) {
+            appendField(text, "reverted by", MigrationApi.getRevertId(report.id()));
+        }
+        appendField(text, "slowest group", report.slowestGroup());
         appendField(text, "error", report.error());
         appendField(text, "waiting", report.waitReason());
         if (report.groups().stream().anyMatch(GroupMigration::isAwaitingCompletion)) {
@@ -103,13 +124,13 @@ public final class MigrationText {
             String detail = Stream.of(
                             group.error(),
                             group.waitReason(),
-                            describeExcludedNodes(group).orElse(null))
+                            describeLeftOutNodes(group).orElse(null))
                     .filter(Objects::nonNull)
                     .collect(Collectors.joining(" "));
             table.addRow(
                     group.group(),
                     group.state(),
-                    group.state() == State.COMPLETED ? "new" : "old",
+                    group.layout(),
                     formatPercent(group.progress()),
                     active ? formatSeconds(group.etaSeconds()) : "-",
                     active ? readyCount + "/" + group.nodes().size() : "-",
@@ -142,11 +163,9 @@ public final class MigrationText {
                 .findFirst();
     }
 
-    private static Optional<String> describeExcludedNodes(GroupMigration group) {
-        return group.nodes().stream()
-                .filter(NodeProgress::leftOut)
-                .map(node -> node.id() + "(" + node.phase() + ")")
-                .reduce((left, right) -> left + "," + right)
-                .map(nodes -> "excluded=" + nodes);
+    private static Optional<String> describeLeftOutNodes(GroupMigration group) {
+        return group.leftOutNodes().isEmpty()
+                ? Optional.empty()
+                : Optional.of("left_out=" + String.join(",", group.leftOutNodes()));
     }
 }

@@ -5,6 +5,8 @@ import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
+import io.quorate.cluster.admin.Endpoint;
+import io.quorate.cluster.admin.migration.DryRunReport;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import java.time.Duration;
@@ -24,6 +26,20 @@ abstract class ReportingCommand extends ClusterCommand {
 
     final MigrationClient createMigrationClient() {
         return new MigrationClient(getCluster(), getClient(), getTimeout(), this::printDiagnostic);
+    }
+
+    final <Q> void reportDryRun(List<GroupConfig> groups, Endpoint<Q, DryRunReport> endpoint, Q request) {
+        Duration timeout = getTimeout(Duration.ofDays(1));
+        DryRunSummary summary = DryRunSummary.collectReports(
+                groups, group -> getClient().callPrimary(group, endpoint, request, timeout));
+        printResult(summary, summary.formatText());
+        if (!summary.errors().isEmpty()
+                || summary.groups().stream()
+                        .anyMatch(group -> !group.conflicts().isEmpty())) {
+            setFailure(Kind.FAILED);
+        } else if (summary.groups().stream().anyMatch(group -> group.refusal() != null)) {
+            setFailure(Kind.REFUSED);
+        }
     }
 
     final void reportMigration(MigrationClient client, MigrationReport initial) {
@@ -47,9 +63,15 @@ abstract class ReportingCommand extends ClusterCommand {
         Deadline deadline = startOptionalDeadline();
         MigrationReport report = initial;
         long startNanos = System.nanoTime();
+        long reportNanos = startNanos;
+        boolean outdated = false;
         try (ProgressPrinter progress = new ProgressPrinter(getErr(), isTerminal())) {
             while (!isFinishedOrAwaitingCompletion(report) && !deadline.isExpired()) {
-                progress.printProgress(MigrationText.formatProgressLine(report));
+                progress.printProgress(
+                        outdated
+                                ? MigrationText.formatOutdatedLine(
+                                        report, Duration.ofNanos(System.nanoTime() - reportNanos))
+                                : MigrationText.formatProgressLine(report));
                 // Polling at 1% of the elapsed time bounds the delay in noticing the end to that fraction.
                 deadline.sleepAtMost(Duration.ofNanos(Math.clamp(
                         (System.nanoTime() - startNanos) / 100 * groups.size(),
@@ -57,10 +79,13 @@ abstract class ReportingCommand extends ClusterCommand {
                         MAX_POLL_INTERVAL.toNanos())));
                 try {
                     report = client.showMigration(report.id(), groups);
+                    reportNanos = System.nanoTime();
+                    outdated = false;
                 } catch (OperationException e) {
                     if (e.getKind() == Kind.NOT_FOUND) {
                         throw e;
                     }
+                    outdated = true;
                     client.printWarning("cannot read progress, still waiting: " + e.getMessage());
                 }
             }

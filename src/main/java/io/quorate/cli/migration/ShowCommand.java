@@ -25,8 +25,11 @@ class ShowCommand extends ReportingCommand {
 
     @Override
     protected final void runCommand() {
-        MigrationClient client = createMigrationClient();
-        reportMigration(client, sendRequest(client, id, selectGroups(groupNames)));
+        handleMigration(createMigrationClient(), id, selectGroups(groupNames));
+    }
+
+    void handleMigration(MigrationClient client, String migrationId, List<GroupConfig> groups) {
+        reportMigration(client, sendRequest(client, migrationId, groups));
     }
 
     MigrationReport sendRequest(MigrationClient client, String migrationId, List<GroupConfig> groups) {

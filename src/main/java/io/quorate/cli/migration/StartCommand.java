@@ -9,8 +9,8 @@ import io.quorate.cluster.admin.migration.MigrationReport;
 import io.quorate.cluster.admin.migration.MigrationRequest;
 import io.quorate.cluster.admin.migration.RolloutApi;
 import io.quorate.cluster.security.Credentials;
-import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,6 +19,9 @@ import picocli.CommandLine.Parameters;
 /** {@code quorate migration start}. */
 @Command(name = "start", description = "Start a migration and print its id.")
 final class StartCommand extends ReportingCommand {
+    /** The default for a coordinator of release 0.1.0, which cannot admit groups by load. */
+    private static final int FALLBACK_CONCURRENT_GROUP_COUNT = 10;
+
     @Parameters(paramLabel = "STATEMENT", description = "An ALTER TABLE, CREATE INDEX or DROP INDEX statement.")
     private String statement = "";
 
@@ -40,7 +43,7 @@ final class StartCommand extends ReportingCommand {
     @Option(
             names = "--dry-run",
             description =
-                    "Report the method, disk space, time, rows that would not fit and schema drift, and change nothing.")
+                    "Report the method, disk space, time, rows that would not fit and schema drift, and change nothing. Exits with 1 on a conflict, and 3 on a refusal.")
     private boolean dryRun;
 
     @Option(names = "--postpone-cut-over", description = "Stay ready until 'quorate migration complete'.")
@@ -67,8 +70,9 @@ final class StartCommand extends ReportingCommand {
     @Option(
             names = "--max-concurrent-groups",
             paramLabel = "N",
-            description = "The number of groups that migrate at once (default: ${DEFAULT-VALUE}).")
-    private int maxConcurrentGroups = 10;
+            description =
+                    "The number of groups that migrate at once (default: as many as the load on their hosts allows).")
+    private @Nullable Integer maxConcurrentGroups;
 
     @Override
     protected void runCommand() {
@@ -79,14 +83,7 @@ final class StartCommand extends ReportingCommand {
         List<GroupConfig> groups = selectGroups(groupNames);
         RolloutApi.StartRequest request = createRequest(groups);
         if (dryRun) {
-            Duration timeout = getTimeout(Duration.ofDays(1));
-            DryRunSummary summary = DryRunSummary.collectReports(
-                    groups,
-                    group -> getClient().callPrimary(group, MigrationApi.DRY_RUN, request.migration(), timeout));
-            printResult(summary, summary.formatText());
-            if (!summary.errors().isEmpty()) {
-                setFailure(OperationException.Kind.FAILED);
-            }
+            reportDryRun(groups, MigrationApi.DRY_RUN, request.migration());
         } else {
             MigrationClient client = createMigrationClient();
             MigrationReport report = client.startMigration(request);
@@ -102,7 +99,11 @@ final class StartCommand extends ReportingCommand {
             MigrationRequest migration = new MigrationRequest(
                     Names.validateName(id), database, statement, postponeCutOver, maxRowsPerSecond, onConflict);
             return new RolloutApi.StartRequest(
-                    migration, groups.stream().map(GroupConfig::name).toList(), canaryCount, maxConcurrentGroups);
+                    migration,
+                    groups.stream().map(GroupConfig::name).toList(),
+                    canaryCount,
+                    Objects.requireNonNullElse(maxConcurrentGroups, FALLBACK_CONCURRENT_GROUP_COUNT),
+                    maxConcurrentGroups == null);
         } catch (IllegalArgumentException e) {
             throw OperationException.ofInvalidInput("invalid option: " + e.getMessage());
         }

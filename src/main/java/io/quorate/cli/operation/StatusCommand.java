@@ -4,8 +4,10 @@ import io.quorate.cli.ClusterCommand;
 import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.OperationException;
 import io.quorate.cluster.RouterConfig;
 import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.ClusterView;
 import io.quorate.cluster.status.ClusterReport;
 import io.quorate.cluster.status.CoordinatorStatus;
 import io.quorate.cluster.status.GroupReport;
@@ -41,7 +43,10 @@ public final class StatusCommand extends ClusterCommand {
     @Option(names = "--watch", description = "Repeat every second, until --timeout or Ctrl-C.")
     private boolean watch;
 
-    @Option(names = "--problems", description = "Show only the problems, with the commands that resolve them.")
+    @Option(
+            names = "--problems",
+            description =
+                    "Show only the problems, with the commands that resolve them. Exits with 1 if one is critical.")
     private boolean problemsOnly;
 
     @Option(
@@ -53,14 +58,18 @@ public final class StatusCommand extends ClusterCommand {
     @Override
     protected void runCommand() {
         Deadline deadline = startOptionalDeadline();
-        printStatus();
+        ClusterReport report = printStatus();
         while (watch && !deadline.isExpired()) {
             deadline.sleepAtMost(WATCH_INTERVAL);
-            printStatus();
+            report = printStatus();
+        }
+        if (problemsOnly
+                && report.problems().stream().anyMatch(problem -> problem.severity() == Problem.Severity.CRITICAL)) {
+            setFailure(OperationException.Kind.FAILED);
         }
     }
 
-    private void printStatus() {
+    private ClusterReport printStatus() {
         ClusterReport report = readReport(selectGroups(groupNames));
         if (watch && isTerminal() && !isJsonFormat()) {
             getOut().print(CLEAR_SCREEN);
@@ -68,6 +77,7 @@ public final class StatusCommand extends ClusterCommand {
         printResult(
                 new Result(report.groups(), getCluster().routers(), getCluster().coordinators(), report.problems()),
                 problemsOnly ? formatProblemSummary(report) : formatGroups(report));
+        return report;
     }
 
     private ClusterReport readReport(List<GroupConfig> groups) {
@@ -75,8 +85,17 @@ public final class StatusCommand extends ClusterCommand {
                 ? Optional.empty()
                 : CoordinatorStatus.findReport(
                         getClient().getAdminClient(), getCluster().coordinators(), groups);
-        return report.orElseGet(() ->
-                ClusterReport.fromView(getClient().readCluster(getCluster(), groups, ClusterClient.STATUS_TIMEOUT)));
+        return report.orElseGet(() -> readFromNodes(groups));
+    }
+
+    private ClusterReport readFromNodes(List<GroupConfig> groups) {
+        ClusterView view = getClient().readCluster(getCluster(), groups, ClusterClient.STATUS_TIMEOUT);
+        return ClusterReport.fromView(view)
+                .addRolloutProblems(CoordinatorStatus.listRolloutProblems(
+                        getClient().getAdminClient(),
+                        getCluster().coordinators().stream()
+                                .filter(view::isReachable)
+                                .toList()));
     }
 
     private static String formatGroups(ClusterReport report) {

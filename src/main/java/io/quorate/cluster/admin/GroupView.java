@@ -70,12 +70,12 @@ public record GroupView(String name, List<NodeView> nodes, List<String> missingM
                 .findFirst();
     }
 
+    public Optional<NodeStatus> findPrimaryStatus() {
+        return findPrimary().flatMap(primary -> findNode(primary.id())).map(NodeView::status);
+    }
+
     public boolean isPrimaryDrained() {
-        return findPrimary()
-                .flatMap(primary -> findNode(primary.id()))
-                .map(NodeView::status)
-                .filter(NodeStatus::drained)
-                .isPresent();
+        return findPrimaryStatus().filter(NodeStatus::drained).isPresent();
     }
 
     public Optional<NodeView> findNode(String id) {

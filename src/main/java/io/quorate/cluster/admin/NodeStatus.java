@@ -1,5 +1,6 @@
 package io.quorate.cluster.admin;
 
+import io.quorate.platform.HostLoad;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ public record NodeStatus(
         List<Alert> alerts,
         Resources resources,
         Traffic traffic) {
+    /** The epochs of a restored or recovered group start at a multiple of this one. */
+    private static final long FIRST_RESTORED_EPOCH = 1_000_000;
+
     public enum Role {
         PRIMARY,
         REPLICA
@@ -71,7 +75,12 @@ public record NodeStatus(
     /** The group version that the node has applied, and the newest one that its release supports. */
     public record Versions(int applied, int supported) {}
 
-    public record Resources(long diskFreeBytes, long diskTotalBytes, Instant certificateExpiry) {}
+    /** {@code hostLoad} is null if the node cannot measure it. */
+    public record Resources(
+            long diskFreeBytes,
+            long diskTotalBytes,
+            Instant certificateExpiry,
+            @Nullable HostLoad hostLoad) {}
 
     /** Rates and latencies of the most recent sampling interval; a latency is null if there was no request. */
     public record Traffic(
@@ -97,5 +106,10 @@ public record NodeStatus(
 
     public boolean isWritable() {
         return state == State.RUNNING;
+    }
+
+    /** Returns a value that changes with each restore or recovery of the group, and is null before the first. */
+    public @Nullable String getRestoreId() {
+        return epoch < FIRST_RESTORED_EPOCH ? null : groupId;
     }
 }

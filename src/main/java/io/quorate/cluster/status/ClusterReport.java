@@ -30,6 +30,19 @@ public record ClusterReport(List<GroupReport> groups, List<Problem> problems) {
         return new ClusterReport(groups, problems);
     }
 
+    /** Adds {@code rolloutProblems}, each of which replaces the problems of single groups whose command it subsumes. */
+    public ClusterReport addRolloutProblems(List<Problem> rolloutProblems) {
+        Stream<Problem> others = problems.stream()
+                .filter(problem -> rolloutProblems.stream()
+                        .noneMatch(rollout ->
+                                String.valueOf(problem.command()).startsWith(rollout.command() + " --groups ")));
+        return new ClusterReport(
+                groups,
+                Stream.concat(rolloutProblems.stream(), others)
+                        .sorted(Comparator.comparing(Problem::severity))
+                        .toList());
+    }
+
     public int countNodes() {
         return groups.stream().mapToInt(group -> group.nodes().size()).sum();
     }

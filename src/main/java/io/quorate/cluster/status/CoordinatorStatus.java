@@ -2,7 +2,9 @@ package io.quorate.cluster.status;
 
 import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.AdminClient;
+import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +19,10 @@ public final class CoordinatorStatus {
     public static final Endpoint<Request, ClusterReport> READ =
             Endpoint.ofQuery("cluster/status", Request.class, ClusterReport.class);
 
+    /** The problems that only a coordinator knows of, which {@link #READ} includes. */
+    public static final Endpoint<Empty, ProblemList> LIST_ROLLOUT_PROBLEMS =
+            Endpoint.ofQuery("rollout/problems", Empty.class, ProblemList.class);
+
     /** Shorter than the timeout of a direct read, which includes the handshakes and the start of the client. */
     public static final Duration NODE_TIMEOUT = Duration.ofMillis(450);
 
@@ -24,7 +30,22 @@ public final class CoordinatorStatus {
 
     public record Request(List<String> groups) {}
 
+    public record ProblemList(List<Problem> problems) {}
+
     private CoordinatorStatus() {}
+
+    /** Returns the problems of rollouts according to the first of {@code coordinators} that answers. */
+    public static List<Problem> listRolloutProblems(AdminClient client, List<CoordinatorConfig> coordinators) {
+        for (CoordinatorConfig coordinator : coordinators) {
+            try {
+                return client.call(coordinator.httpAddress(), LIST_ROLLOUT_PROBLEMS, Empty.INSTANCE, REQUEST_TIMEOUT)
+                        .problems();
+            } catch (OperationException e) {
+                // It has just stopped, or runs release 0.1.0.
+            }
+        }
+        return List.of();
+    }
 
     /** Asks all {@code coordinators} at once, and returns the first report of one that reaches most of the nodes. */
     public static Optional<ClusterReport> findReport(

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** Diagnoses one group from the reports of its nodes. */
 final class ProblemFinder {
     private static final double MIN_FREE_DISK_FRACTION = 0.05;
+    /** Less than a log segment and a table flush need. */
+    private static final long FULL_DISK_FREE_BYTES = 32 << 20;
+
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
 
     private final GroupView view;
@@ -51,6 +54,13 @@ final class ProblemFinder {
                     "no majority, writes are refused: reachable=%d, majority=%d; start the unreachable nodes%s"
                             .formatted(view.countReachableVoters(), view.getMajoritySize(), describeLastResort()),
                     null);
+        } else if (view.listStatuses().stream()
+                        .filter(status -> status.resources().diskFreeBytes() >= FULL_DISK_FREE_BYTES)
+                        .count()
+                < view.getMajoritySize()) {
+            addCriticalProblem(
+                    "no primary, writes are refused: a majority has no disk space; free space on the nodes' disks or enlarge them",
+                    null);
         } else {
             checkTrust();
         }
@@ -62,6 +72,18 @@ final class ProblemFinder {
                     "has fewer members than the cluster file lists: members=%d, failures_tolerated=%d; start the others empty and add them"
                             .formatted(view.nodes().size(), view.countFailuresTolerated()),
                     "quorate node add " + String.join(" ", view.missingMembers()));
+        }
+        if (view.listStatuses().stream().anyMatch(NodeStatus::isUpgradePending)
+                && view.findPrimaryStatus()
+                        .filter(primary -> primary.groupVersion() == null || primary.isUpgradePending())
+                        .isPresent()) {
+            List<String> outdatedIds = view.nodes().stream()
+                    .filter(node -> node.status() == null || node.status().groupVersion() == null)
+                    .map(NodeView::id)
+                    .toList();
+            if (!outdatedIds.isEmpty()) {
+                addGroupWarning("the upgrade is unfinished: start the new release on nodes=" + outdatedIds, null);
+            }
         }
         view.describeZoneImbalance().ifPresent(imbalance -> addGroupWarning(imbalance, null));
     }

@@ -20,15 +20,21 @@ import io.quorate.cluster.status.EventReader;
 import io.quorate.cluster.status.GroupReport;
 import io.quorate.cluster.status.Problem;
 import io.quorate.coordinator.FleetMonitor;
+import io.quorate.coordinator.RolloutMonitor;
 import io.quorate.coordinator.TrafficSample;
-import io.quorate.coordinator.rollout.RolloutService;
+import io.quorate.coordinator.rollout.RolloutOverview;
 import io.quorate.platform.Resources;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,20 +45,29 @@ public final class Dashboard {
     private static final Duration HISTORY_REFRESH_INTERVAL = Duration.ofSeconds(1);
     private static final Duration HISTORY_EXPIRY = Duration.ofSeconds(15);
     private static final int MAX_EVENT_COUNT = 50;
-    private static final int MAX_MIGRATION_COUNT = 5;
+    private static final int MAX_FINISHED_MIGRATION_COUNT = 10;
 
-    /** The traffic, migrations and events are those of the selected group, or of the whole cluster. */
+    /**
+     * The traffic, migrations and events are those of the selected group, or of the whole cluster.
+     *
+     * @param migrations all that are unfinished or need the operator
+     * @param groupMigrations each group's part in those, from the group itself if it has started
+     * @param outdatedRollouts the time of the last read, for each rollout whose state is unavailable
+     */
     record Page(
             List<GroupReport> groups,
             List<Problem> problems,
             List<TrafficSample> traffic,
             List<MigrationReport> migrations,
+            List<GroupMigration> groupMigrations,
+            List<MigrationReport> finishedMigrations,
+            Map<String, Instant> outdatedRollouts,
             List<GroupEvent> events) {}
 
     private record GroupHistory(List<GroupMigration> migrations, List<GroupEvent> events) {}
 
     private final FleetMonitor monitor;
-    private final RolloutService rollouts;
+    private final RolloutMonitor rollouts;
     private final AdminClient client;
     /** The last reply of each group's primary, which stays on the page while the group has none. */
     private final Map<String, List<GroupMigration>> lastMigrations = new ConcurrentHashMap<>();
@@ -63,7 +78,7 @@ public final class Dashboard {
             .executor(Thread::startVirtualThread)
             .build(this::readHistory);
 
-    public Dashboard(FleetMonitor monitor, RolloutService rollouts, AdminClient client) {
+    public Dashboard(FleetMonitor monitor, RolloutMonitor rollouts, AdminClient client) {
         this.monitor = monitor;
         this.rollouts = rollouts;
         this.client = client;
@@ -73,7 +88,8 @@ public final class Dashboard {
         routes.addProtectedPage("/", password, _ -> readResource("index.html", "text/html"));
         routes.addProtectedPage("/dashboard.css", password, _ -> readResource("dashboard.css", "text/css"));
         routes.addProtectedPage("/icon.svg", password, _ -> readResource("icon.svg", "image/svg+xml"));
-        for (String script : List.of("dashboard.js", "elements.js", "groups.js", "migrations.js", "plot.js")) {
+        for (String script :
+                List.of("dashboard.js", "elements.js", "groups.js", "migrations.js", "patch.js", "plot.js")) {
             routes.addProtectedPage("/" + script, password, _ -> readResource(script, "text/javascript"));
         }
         routes.addProtectedPage(
@@ -84,7 +100,9 @@ public final class Dashboard {
     }
 
     private Page buildPage(@Nullable String selectedGroup) {
-        ClusterReport cluster = ClusterReport.fromView(monitor.getView());
+        RolloutOverview overview = rollouts.getOverview();
+        ClusterReport cluster =
+                ClusterReport.fromView(monitor.getView()).addRolloutProblems(rollouts.listProblems(overview));
         List<String> shownGroups = cluster.groups().stream()
                 .map(GroupReport::name)
                 .filter(name -> selectedGroup == null || name.equals(selectedGroup))
@@ -95,26 +113,50 @@ public final class Dashboard {
                 .sorted(Comparator.comparing(GroupEvent::time).reversed())
                 .limit(MAX_EVENT_COUNT)
                 .toList();
+        List<GroupMigration> records =
+                shown.stream().flatMap(history -> history.migrations().stream()).toList();
+        List<MigrationReport> reports = MigrationReport.mergeReports(
+                selectedGroup == null ? overview.listAll() : listUnstartedTasks(overview, selectedGroup, records),
+                records);
+        Set<String> unsettledIds = selectedGroup == null
+                ? overview.unsettled().stream().map(MigrationReport::id).collect(Collectors.toSet())
+                : Set.of();
+        Predicate<MigrationReport> isUnsettled =
+                report -> !report.state().isFinished() || unsettledIds.contains(report.id());
+        List<MigrationReport> unsettled = reports.stream().filter(isUnsettled).toList();
         return new Page(
                 cluster.groups(),
                 cluster.problems(),
                 monitor.listTraffic(selectedGroup),
-                selectMigrations(selectedGroup == null ? rollouts.listRecentRollouts() : List.of(), shown),
+                unsettled,
+                listGroupMigrations(unsettled, records),
+                reports.reversed().stream()
+                        .filter(isUnsettled.negate())
+                        .limit(MAX_FINISHED_MIGRATION_COUNT)
+                        .toList(),
+                rollouts.isOutdated(overview)
+                        ? unsettledIds.stream().collect(Collectors.toMap(id -> id, _ -> overview.readAt()))
+                        : Map.of(),
                 events);
     }
 
-    /** Returns unfinished migrations first, then the newest. */
-    private static List<MigrationReport> selectMigrations(
-            List<MigrationReport> rolloutReports, List<GroupHistory> shown) {
-        return MigrationReport.mergeReports(
-                        rolloutReports,
-                        shown.stream()
-                                .flatMap(history -> history.migrations().stream())
-                                .toList())
-                .reversed()
-                .stream()
-                .sorted(Comparator.comparing(report -> report.state().isFinished()))
-                .limit(MAX_MIGRATION_COUNT)
+    private static List<GroupMigration> listGroupMigrations(
+            List<MigrationReport> reports, List<GroupMigration> records) {
+        Map<List<String>, GroupMigration> parts = new LinkedHashMap<>();
+        reports.forEach(report -> report.groups().forEach(part -> parts.put(List.of(part.id(), part.group()), part)));
+        records.forEach(migration -> parts.replace(List.of(migration.id(), migration.group()), migration));
+        return List.copyOf(parts.values());
+    }
+
+    /** Returns the part for {@code group} of each rollout that the group's own {@code records} lack so far. */
+    private static List<MigrationReport> listUnstartedTasks(
+            RolloutOverview overview, String group, List<GroupMigration> records) {
+        return overview.unsettled().stream()
+                .filter(rollout ->
+                        records.stream().noneMatch(migration -> migration.id().equals(rollout.id())))
+                .flatMap(rollout -> rollout.groups().stream())
+                .filter(task -> task.group().equals(group))
+                .map(task -> MigrationReport.fromGroups(List.of(task)))
                 .toList();
     }
 

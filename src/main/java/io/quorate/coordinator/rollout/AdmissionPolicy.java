@@ -1,50 +1,95 @@
 package io.quorate.coordinator.rollout;
 
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
-/** Decides which pending groups of a rollout may start. {@code observations} is keyed by group. */
-record AdmissionPolicy(
-        Rollout rollout, Map<String, Observation> observations, Predicate<String> hasPrimary, Instant now) {
+/** Decides which pending groups of a rollout may start. */
+record AdmissionPolicy(Rollout rollout, RolloutObservations observations, GroupGateway gateway, Instant now) {
     /** Returns the rollout's tasks with as many groups admitted as the limits allow, in the rollout's order. */
-    List<GroupTask> admitGroups() {
-        Set<String> admitted = rollout
-                .listGroups(task -> task.isPending() && !task.controls().paused() && hasPrimary.test(task.group()))
-                .stream()
-                .limit(Math.max(0, countFreeSlots()))
-                .collect(Collectors.toSet());
-        return rollout.tasks().stream()
-                .map(task -> admitted.contains(task.group()) ? task.admit() : task)
-                .toList();
+    List<GroupTask> admitGroups(HostBudget budget) {
+        long freeSlotCount = countFreeSlots();
+        List<GroupTask> tasks = new ArrayList<>();
+        for (GroupTask task : rollout.tasks()) {
+            Optional<NodeStatus> primary =
+                    freeSlotCount > 0 && task.isPending() && !task.controls().paused()
+                            ? gateway.findPrimaryStatus(task.group())
+                            : Optional.empty();
+            if (primary.isPresent() && reserveHosts(task, budget)) {
+                freeSlotCount--;
+                tasks.add(task.admit(primary.get()));
+            } else {
+                tasks.add(task);
+            }
+        }
+        return tasks;
+    }
+
+    /** Adds the builds that this rollout is running to {@code budget}. */
+    void addRunningGroups(HostBudget budget) {
+        for (GroupTask task : rollout.tasks()) {
+            if (isHoldingSlot(task) && !task.controls().paused() && !isObserved(task, Observation::isIdle)) {
+                double elapsedSeconds = Optional.ofNullable(observations.migrations.get(task.group()))
+                        .map(Observation::migration)
+                        .map(GroupMigration::elapsedSeconds)
+                        .orElse(0.0);
+                gateway.findGroup(task.group())
+                        .ifPresent(group ->
+                                budget.addRunningGroup(group, observations.computeBuildLoad(task), elapsedSeconds));
+            }
+        }
+    }
+
+    /** Returns how many groups are expected to run at once after the canaries. */
+    long estimateConcurrency() {
+        if (!rollout.admitsByLoad()) {
+            return rollout.maxConcurrentGroups();
+        }
+        HostBudget budget = new HostBudget();
+        addRunningGroups(budget);
+        long count = 0;
+        for (GroupTask task : rollout.tasks()) {
+            if (isHoldingSlot(task) || (task.isPending() && reserveHosts(task, budget))) {
+                count++;
+            }
+        }
+        return Math.max(1, count);
     }
 
     /** Explains why pending groups that have a primary are not admitted. */
     String describeLimit() {
+        String limit = rollout.admitsByLoad()
+                ? "waits for spare processors and disks on its hosts"
+                : "max_concurrent_groups=" + rollout.maxConcurrentGroups();
         return rollout.findHaltingGroup()
                 .map(group -> "not started, because group " + group + " rolled back")
-                .orElseGet(() -> countMissingCanaries() > 0
-                        ? "canary=" + rollout.canaryCount()
-                        : "max_concurrent_groups=" + rollout.maxConcurrentGroups());
+                .orElseGet(() -> countMissingCanaries() > 0 ? "canary=" + rollout.canaryCount() : limit);
+    }
+
+    private boolean reserveHosts(GroupTask task, HostBudget budget) {
+        return !rollout.admitsByLoad()
+                || gateway.findGroup(task.group())
+                        .filter(group -> budget.tryAdmitGroup(group, observations.computeBuildLoad(task)))
+                        .isPresent();
     }
 
     private long countFreeSlots() {
         if (rollout.findHaltingGroup().isPresent()) {
             return 0;
         }
+        long limit = rollout.admitsByLoad() ? rollout.tasks().size() : rollout.maxConcurrentGroups();
         long missingCanaryCount = countMissingCanaries();
-        long limit = missingCanaryCount > 0
-                ? Math.min(missingCanaryCount, rollout.maxConcurrentGroups())
-                : rollout.maxConcurrentGroups();
-        return limit - rollout.tasks().stream().filter(this::isHoldingSlot).count();
+        return (missingCanaryCount > 0 ? Math.min(missingCanaryCount, limit) : limit)
+                - rollout.tasks().stream().filter(this::isHoldingSlot).count();
     }
 
     /** A canary has succeeded once it has cut over, or is ready with its cut-over postponed. */
-    private long countMissingCanaries() {
+    long countMissingCanaries() {
         return rollout.canaryCount()
                 - rollout.tasks().stream()
                         .filter(task ->
@@ -59,7 +104,7 @@ record AdmissionPolicy(
     }
 
     private boolean isObserved(GroupTask task, Predicate<Observation> condition) {
-        Observation observation = observations.get(task.group());
+        Observation observation = observations.migrations.get(task.group());
         return task.isInProgress() && observation != null && condition.test(observation);
     }
 }

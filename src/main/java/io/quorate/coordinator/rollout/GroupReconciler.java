@@ -9,6 +9,7 @@ import io.quorate.cluster.admin.migration.MigrationApi.Action;
 import io.quorate.cluster.admin.migration.MigrationRequest;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one admitted group the requests that make its migration match its task.
@@ -26,6 +27,9 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task) {
 
     record Unavailable(String reason) implements Result {}
 
+    /** The task is paused, and the group has not started this attempt. */
+    record Deferred() implements Result {}
+
     Result reconcileGroup() {
         GroupMigration migration;
         try {
@@ -34,6 +38,9 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task) {
             boolean permanent =
                     e.getKind() == Kind.REFUSED || e.getKind() == Kind.INVALID || e.getKind() == Kind.NOT_FOUND;
             return permanent ? new Rejected(e.getMessage()) : new Unavailable(e.getMessage());
+        }
+        if (migration == null) {
+            return new Deferred();
         }
         try {
             for (Action action : listMissingControls(migration)) {
@@ -48,7 +55,9 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task) {
         return new Observed(migration);
     }
 
-    private GroupMigration ensureAttemptStarted() {
+    /** Returns null instead of starting a paused task, because a metadata-only change would cut over at once. */
+    private @Nullable GroupMigration ensureAttemptStarted() {
+        boolean deferred = task.controls().paused() && !task.controls().cancelled();
         GroupMigration migration;
         try {
             migration =
@@ -57,7 +66,7 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task) {
             if (e.getKind() != Kind.NOT_FOUND) {
                 throw e;
             }
-            return startMigration();
+            return deferred ? null : startMigration();
         }
         MigrationRequest expected = rollout.migration();
         if (rollout.revertedId() == null
@@ -66,18 +75,28 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task) {
             // The group decides whether its migration with this id is the same one, and refuses if it is not.
             migration = startMigration();
         }
-        return migration.state() == State.ROLLED_BACK && migration.attempt() < task.attempt()
-                ? sendControl(rollout.getId(), Action.RETRY, migration.attempt())
-                : migration;
+        if (migration.state() != State.ROLLED_BACK || migration.attempt() >= task.attempt()) {
+            return migration;
+        }
+        return deferred ? null : sendControl(rollout.getId(), Action.RETRY, migration.attempt());
     }
 
     /** A cancelled task is started too, postponed: the group's record of it makes a delayed start request harmless. */
     private GroupMigration startMigration() {
+        GroupTask.Controls controls = task.controls();
+        boolean postponed = controls.postponeCutOver() || controls.cancelled();
         if (rollout.revertedId() != null) {
-            return sendControl(rollout.revertedId(), Action.REVERT, 0);
+            return gateway.callPrimary(
+                    task.group(),
+                    MigrationApi.CONTROL,
+                    new MigrationApi.ControlRequest(
+                            rollout.revertedId(),
+                            Action.REVERT,
+                            0,
+                            0,
+                            new MigrationApi.RevertOptions(controls.maxRowsPerSecond(), postponed)));
         }
         MigrationRequest request = rollout.migration();
-        GroupTask.Controls controls = task.controls();
         return gateway.callPrimary(
                 task.group(),
                 MigrationApi.START,
@@ -85,7 +104,7 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task) {
                         request.id(),
                         request.database(),
                         request.statement(),
-                        controls.postponeCutOver() || controls.cancelled() || controls.paused(),
+                        postponed,
                         controls.maxRowsPerSecond(),
                         request.onConflict()));
     }

@@ -1,10 +1,13 @@
 package io.quorate.coordinator.rollout;
 
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.GroupMigration.RevertState;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
-import io.quorate.cluster.admin.migration.MigrationRequest;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,23 +16,34 @@ import org.jspecify.annotations.Nullable;
  * @param admitted whether the migration may have been started; recorded before the first request is sent
  * @param attempt the attempt that the group is to run
  * @param outcome null until that attempt has ended
+ * @param restoreId the group's {@link NodeStatus#getRestoreId} when the task was last compared with it
  */
 record GroupTask(
         String group,
         boolean admitted,
         int attempt,
         Controls controls,
-        @Nullable Outcome outcome) {
-    /** The operator's settings. Coordinators resend them until the group reports the same. */
-    record Controls(boolean paused, long maxRowsPerSecond, boolean postponeCutOver, boolean cancelled) {
+        @Nullable Outcome outcome,
+        @Nullable String restoreId) {
+    /**
+     * The operator's settings. Coordinators resend them until the group reports the same.
+     *
+     * @param restored whether a restore caused the pause
+     */
+    record Controls(
+            boolean paused, boolean restored, long maxRowsPerSecond, boolean postponeCutOver, boolean cancelled) {
+        static Controls create(long maxRowsPerSecond, boolean postponeCutOver) {
+            return new Controls(false, false, maxRowsPerSecond, postponeCutOver, false);
+        }
+
         Controls applyControl(MigrationApi.ControlRequest request) {
             return switch (request.action()) {
-                case PAUSE -> new Controls(true, maxRowsPerSecond, postponeCutOver, cancelled);
-                case RESUME -> new Controls(false, maxRowsPerSecond, postponeCutOver, cancelled);
-                case THROTTLE -> new Controls(paused, request.maxRowsPerSecond(), postponeCutOver, cancelled);
-                case COMPLETE -> new Controls(paused, maxRowsPerSecond, false, cancelled);
-                case CANCEL, REVERT -> new Controls(paused, maxRowsPerSecond, postponeCutOver, true);
-                case RETRY -> new Controls(false, maxRowsPerSecond, postponeCutOver, false);
+                case PAUSE -> new Controls(true, restored, maxRowsPerSecond, postponeCutOver, cancelled);
+                case RESUME -> new Controls(false, false, maxRowsPerSecond, postponeCutOver, cancelled);
+                case THROTTLE -> new Controls(paused, restored, request.maxRowsPerSecond(), postponeCutOver, cancelled);
+                case COMPLETE -> new Controls(paused, restored, maxRowsPerSecond, false, cancelled);
+                case CANCEL, REVERT -> new Controls(paused, restored, maxRowsPerSecond, postponeCutOver, true);
+                case RETRY -> create(maxRowsPerSecond, postponeCutOver);
             };
         }
     }
@@ -41,7 +55,15 @@ record GroupTask(
             @Nullable String error,
             Instant startedAt,
             double elapsedSeconds,
-            @Nullable Long schemaVersion) {
+            @Nullable Long schemaVersion,
+            List<String> leftOutNodes,
+            RevertState revertState) {
+        /** Supplies the values that a coordinator of release 0.1.0 does not store. */
+        Outcome {
+            leftOutNodes = Objects.requireNonNullElse(leftOutNodes, List.of());
+            revertState = Objects.requireNonNullElse(revertState, RevertState.IMPOSSIBLE);
+        }
+
         static Outcome fromMigration(GroupMigration migration) {
             return new Outcome(
                     migration.state(),
@@ -49,17 +71,18 @@ record GroupTask(
                     migration.error(),
                     migration.startedAt(),
                     migration.elapsedSeconds(),
-                    migration.schemaVersion());
+                    migration.schemaVersion(),
+                    migration.leftOutNodes(),
+                    migration.revertState());
+        }
+
+        static Outcome createUnstarted(int lastAttempt, @Nullable String error, Instant time) {
+            return new Outcome(State.ROLLED_BACK, lastAttempt, error, time, 0, null, List.of(), RevertState.IMPOSSIBLE);
         }
     }
 
-    static GroupTask createPending(String group, MigrationRequest migration) {
-        return new GroupTask(
-                group,
-                false,
-                1,
-                new Controls(false, migration.maxRowsPerSecond(), migration.postponeCutOver(), false),
-                null);
+    static GroupTask createPending(String group, Controls controls) {
+        return new GroupTask(group, false, 1, controls, null, null);
     }
 
     boolean isPending() {
@@ -74,17 +97,54 @@ record GroupTask(
         return outcome != null && outcome.state() == state;
     }
 
-    GroupTask admit() {
-        return new GroupTask(group, true, attempt, controls, null);
+    /** Returns whether the group has cut over and has not reverted that. */
+    boolean isInEffect() {
+        return outcome != null && outcome.state() == State.COMPLETED && outcome.revertState() != RevertState.COMPLETED;
+    }
+
+    GroupTask admit(NodeStatus primary) {
+        return new GroupTask(group, true, attempt, controls, null, primary.getRestoreId());
     }
 
     GroupTask withOutcome(Outcome newOutcome) {
-        return new GroupTask(group, admitted, attempt, controls, newOutcome);
+        return new GroupTask(group, admitted, attempt, controls, newOutcome, restoreId);
     }
 
     /** Ends the task without the group having started this attempt. */
     GroupTask abandon(String reason, Instant now) {
-        return withOutcome(new Outcome(State.ROLLED_BACK, attempt - 1, reason, now, 0, null));
+        return withOutcome(Outcome.createUnstarted(attempt - 1, reason, now));
+    }
+
+    /** Returns the task that follows the group's own record, which may differ from the stored outcome. */
+    GroupTask adoptMigration(GroupMigration migration) {
+        if (migration.state().isFinished()) {
+            return withOutcome(Outcome.fromMigration(migration));
+        }
+        Controls current = new Controls(
+                migration.state() == State.PAUSED,
+                false,
+                migration.maxRowsPerSecond(),
+                migration.postponeCutOver(),
+                false);
+        return new GroupTask(group, true, migration.attempt(), current, null, restoreId);
+    }
+
+    boolean isGroupRestored(NodeStatus primary) {
+        return admitted && !Objects.equals(restoreId, primary.getRestoreId());
+    }
+
+    /** Pauses an unfinished task if its group was restored since the last comparison. */
+    GroupTask handleGroupRestore(NodeStatus primary) {
+        return isGroupRestored(primary)
+                ? new GroupTask(group, admitted, attempt, controls, outcome, primary.getRestoreId()).pauseAfterRestore()
+                : this;
+    }
+
+    /** A restored state may lack later decisions of the operator, who must therefore resume the task. */
+    GroupTask pauseAfterRestore() {
+        Controls paused =
+                new Controls(true, true, controls.maxRowsPerSecond(), controls.postponeCutOver(), controls.cancelled());
+        return outcome == null ? new GroupTask(group, admitted, attempt, paused, null, restoreId) : this;
     }
 
     /** Returns the task after {@code request}, which leaves a task that it does not apply to unchanged. */
@@ -92,13 +152,13 @@ record GroupTask(
         Controls newControls = controls.applyControl(request);
         if (request.action() == MigrationApi.Action.RETRY) {
             return outcome != null && outcome.state() == State.ROLLED_BACK
-                    ? new GroupTask(group, false, outcome.lastAttempt() + 1, newControls, null)
+                    ? new GroupTask(group, false, outcome.lastAttempt() + 1, newControls, null, restoreId)
                     : this;
         }
         if (outcome != null) {
             return this;
         }
-        GroupTask updated = new GroupTask(group, admitted, attempt, newControls, null);
+        GroupTask updated = new GroupTask(group, admitted, attempt, newControls, null, restoreId);
         return newControls.cancelled() && !admitted ? updated.abandon("cancelled before its start", now) : updated;
     }
 }

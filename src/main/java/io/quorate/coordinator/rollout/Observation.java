@@ -26,4 +26,11 @@ record Observation(
     boolean isAwaitingCompletion() {
         return migration != null && migration.isAwaitingCompletion();
     }
+
+    /** Returns whether the migration waits for something other than its build. */
+    boolean isIdle() {
+        return migration != null
+                && (migration.state() == GroupMigration.State.BLOCKED
+                        || migration.state() == GroupMigration.State.QUEUED);
+    }
 }

@@ -1,10 +1,12 @@
 package io.quorate.coordinator.rollout;
 
 import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationRequest;
 import io.quorate.cluster.admin.migration.RolloutApi;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision increases with each update; an update succeeds only on the revision that it was computed from
  * @param revertedId the migration that this rollout reverts, if it is an inverse rollout
+ * @param storeRestoreId the restore id of the coordinator group when this revision was stored
+ * @param dismissed whether the operator has accepted the current layouts
  */
 public record Rollout(
         long revision,
@@ -21,15 +25,51 @@ public record Rollout(
         @Nullable String revertedId,
         int canaryCount,
         int maxConcurrentGroups,
+        boolean admitsByLoad,
         Instant createdAt,
+        @Nullable String storeRestoreId,
+        boolean dismissed,
         List<GroupTask> tasks) {
-    static Rollout create(RolloutApi.StartRequest request, @Nullable String revertedId, Instant now) {
+    static Rollout create(RolloutApi.StartRequest request, Instant now) {
+        MigrationRequest migration = request.migration();
+        GroupTask.Controls controls =
+                GroupTask.Controls.create(migration.maxRowsPerSecond(), migration.postponeCutOver());
         List<GroupTask> tasks = request.groups().stream()
                 .distinct()
-                .map(group -> GroupTask.createPending(group, request.migration()))
+                .map(group -> GroupTask.createPending(group, controls))
                 .toList();
         return new Rollout(
-                1, request.migration(), revertedId, request.canaryCount(), request.maxConcurrentGroups(), now, tasks);
+                1,
+                migration,
+                null,
+                request.canaryCount(),
+                request.maxConcurrentGroups(),
+                request.admitsByLoad(),
+                now,
+                null,
+                false,
+                tasks);
+    }
+
+    /** Returns the rollout that reverts this one in the groups of {@code selection}. */
+    Rollout createInverse(Predicate<GroupTask> selection, MigrationApi.RevertOptions options, Instant now) {
+        boolean postponed = options.selectPostponement(migration.postponeCutOver());
+        MigrationRequest inverse = new MigrationRequest(
+                MigrationApi.getRevertId(getId()),
+                migration.database(),
+                "revert of: " + migration.statement(),
+                postponed,
+                options.selectRate(migration.maxRowsPerSecond()),
+                migration.onConflict());
+        List<GroupTask> inverseTasks = tasks.stream()
+                .filter(selection)
+                .map(task -> GroupTask.createPending(
+                        task.group(),
+                        GroupTask.Controls.create(
+                                options.selectRate(task.controls().maxRowsPerSecond()), postponed)))
+                .toList();
+        return new Rollout(
+                1, inverse, getId(), canaryCount, maxConcurrentGroups, admitsByLoad, now, null, false, inverseTasks);
     }
 
     String getId() {
@@ -38,7 +78,49 @@ public record Rollout(
 
     /** Returns the next revision. */
     Rollout withTasks(List<GroupTask> newTasks) {
-        return new Rollout(revision + 1, migration, revertedId, canaryCount, maxConcurrentGroups, createdAt, newTasks);
+        boolean unchanged = newTasks.stream().noneMatch(GroupTask::isInProgress)
+                && newTasks.stream()
+                        .filter(GroupTask::isInEffect)
+                        .map(GroupTask::group)
+                        .toList()
+                        .equals(listGroups(GroupTask::isInEffect));
+        return copyWith(revision + 1, storeRestoreId, dismissed && unchanged, newTasks);
+    }
+
+    /** Returns the next revision. */
+    Rollout dismiss() {
+        return copyWith(revision + 1, storeRestoreId, true, tasks);
+    }
+
+    /** Returns the form in which a coordinator group with {@code restoreId} stores this revision. */
+    Rollout withStoreRestoreId(@Nullable String restoreId) {
+        return copyWith(revision, restoreId, dismissed, tasks);
+    }
+
+    /** Returns this rollout paused if it was stored before the restore {@code restoreId}. The next update stores the pause. */
+    Rollout handleStoreRestore(@Nullable String restoreId) {
+        return Objects.equals(restoreId, storeRestoreId)
+                ? this
+                : copyWith(
+                        revision,
+                        restoreId,
+                        dismissed,
+                        tasks.stream().map(GroupTask::pauseAfterRestore).toList());
+    }
+
+    private Rollout copyWith(
+            long newRevision, @Nullable String restoreId, boolean newDismissed, List<GroupTask> newTasks) {
+        return new Rollout(
+                newRevision,
+                migration,
+                revertedId,
+                canaryCount,
+                maxConcurrentGroups,
+                admitsByLoad,
+                createdAt,
+                restoreId,
+                newDismissed,
+                newTasks);
     }
 
     List<String> listGroups(Predicate<GroupTask> condition) {
@@ -55,5 +137,15 @@ public record Rollout(
     boolean isActive() {
         return tasks.stream().anyMatch(GroupTask::isInProgress)
                 || (findHaltingGroup().isEmpty() && tasks.stream().anyMatch(GroupTask::isPending));
+    }
+
+    boolean hasMixedLayouts() {
+        return tasks.stream().map(GroupTask::isInEffect).distinct().count() > 1;
+    }
+
+    /** Returns whether neither coordinators nor the operator have work to do. */
+    boolean isSettled() {
+        return !isActive()
+                && (dismissed || (!hasMixedLayouts() && tasks.stream().noneMatch(GroupTask::isPending)));
     }
 }

@@ -1,15 +1,22 @@
 package io.quorate.coordinator.rollout;
 
 import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.GroupMigration.Layout;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import io.quorate.cluster.admin.migration.MigrationRequest;
+import io.quorate.cluster.admin.migration.RolloutAdvice;
+import io.quorate.cluster.status.Problem;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the replicated state of a rollout with a coordinator's observations into its report. */
 final class RolloutDescriber {
+    private static final String RESTORE_PAUSE = "paused after a restore from a backup";
+
     private final AdmissionPolicy policy;
     private final Rollout rollout;
     private final String limitDescription;
@@ -25,45 +32,92 @@ final class RolloutDescriber {
         List<GroupMigration> groups = rollout.tasks().stream()
                 .map(new RolloutDescriber(policy)::describeGroup)
                 .toList();
-        MigrationReport report = MigrationReport.fromGroups(groups).withEstimate(rollout.maxConcurrentGroups());
-        return rollout.findHaltingGroup()
-                .map(group -> {
-                    State activeState = report.state() == State.RUNNING ? State.RUNNING : State.BLOCKED;
-                    return report.withHalt(
-                            rollout.isActive() ? activeState : State.ROLLED_BACK,
-                            "no more groups start, because group " + group + " rolled back");
-                })
-                .orElse(report);
+        MigrationReport report = new RolloutForecast(policy, MigrationReport.fromGroups(groups)).addForecast();
+        Optional<String> haltingGroup = rollout.findHaltingGroup();
+        if (haltingGroup.isPresent() && rollout.tasks().stream().anyMatch(GroupTask::isPending)) {
+            State activeState = report.state() == State.RUNNING ? State.RUNNING : State.BLOCKED;
+            return report.withWaitReason(
+                    rollout.isActive() ? activeState : State.ROLLED_BACK,
+                    "no more groups start, because group " + haltingGroup.get() + " rolled back");
+        }
+        return rollout.tasks().stream()
+                        .anyMatch(task ->
+                                task.outcome() == null && task.controls().restored())
+                ? report.withWaitReason(
+                        report.state(),
+                        "%s; run 'quorate migration resume %s' if the change is still required, or 'quorate migration cancel %2$s'"
+                                .formatted(RESTORE_PAUSE, report.id()))
+                : report;
+    }
+
+    /** Returns what {@code rollout} needs from the operator. */
+    static Optional<Problem> findProblem(Rollout rollout, MigrationReport report) {
+        RolloutAdvice advice = new RolloutAdvice(report.id(), report.groups());
+        String description;
+        String command;
+        if (rollout.isSettled()) {
+            return Optional.empty();
+        } else if (!rollout.isActive() || rollout.findHaltingGroup().isPresent()) {
+            description = rollout.findHaltingGroup()
+                            .map(group -> "halted, because group " + group + " rolled back")
+                            .orElse("its groups have different layouts")
+                    + ": " + advice.describeLayouts()
+                    + (rollout.isActive()
+                            ? ""
+                            : "; to accept that, run '%s'".formatted(advice.formatCommand("dismiss")));
+            command = advice.findRepairCommand().orElse(advice.formatCommand("show"));
+        } else if (report.countGroups(State.PAUSED) > 0) {
+            description = "%s; %s".formatted(report.waitReason(), advice.describeLayouts());
+            // A script that runs every problem's command must not resume a restored rollout.
+            command = advice.formatCommand(
+                    rollout.tasks().stream().anyMatch(task -> task.controls().restored()) ? "show" : "resume");
+        } else {
+            return Optional.empty();
+        }
+        return Optional.of(
+                new Problem(Problem.Severity.WARNING, "rollout " + report.id(), null, null, description, command));
     }
 
     private GroupMigration describeGroup(GroupTask task) {
+        boolean hasPrimary = policy.gateway().hasPrimary(task.group());
         if (task.outcome() != null) {
-            return createReport(task, task.outcome().state(), null);
+            GroupMigration stored = createReport(task, task.outcome().state(), null);
+            return hasPrimary
+                    ? stored
+                    : stored.markOutdated(stored.state(), "last known state; the group has no primary");
         }
+        String pauseReason = task.controls().restored() ? RESTORE_PAUSE : null;
         if (task.isPending()) {
-            if (!policy.hasPrimary().test(task.group())) {
+            if (!hasPrimary) {
                 return createReport(task, State.BLOCKED, "the group has no primary");
             }
             return task.controls().paused()
-                    ? createReport(task, State.PAUSED, null)
+                    ? createReport(task, State.PAUSED, pauseReason)
                     : createReport(task, State.QUEUED, limitDescription);
         }
-        Observation observation = policy.observations().get(task.group());
-        if (observation != null && observation.isUnavailable(policy.now())) {
-            return createReport(task, State.BLOCKED, "layout unknown: " + observation.failure());
-        }
+        Observation observation = policy.observations().migrations.get(task.group());
         // An end is reported only once it is replicated, so that every coordinator accepts a retry or revert after it.
-        return observation == null
+        GroupMigration latest = observation == null
                         || observation.migration() == null
                         || observation.migration().state().isFinished()
-                ? createReport(task, State.RUNNING, null)
+                ? createReport(task, task.controls().paused() ? State.PAUSED : State.RUNNING, pauseReason)
                 : observation.migration();
+        if (observation == null || observation.failure() == null) {
+            return latest;
+        }
+        return latest.markOutdated(
+                observation.isUnavailable(policy.now()) ? State.BLOCKED : latest.state(),
+                "no report for %d s: %s"
+                        .formatted(
+                                Duration.between(observation.lastContact(), policy.now())
+                                        .toSeconds(),
+                                observation.failure()));
     }
 
     private GroupMigration createReport(GroupTask task, State state, @Nullable String waitReason) {
         MigrationRequest request = rollout.migration();
         GroupTask.Outcome outcome = Objects.requireNonNullElse(
-                task.outcome(), new GroupTask.Outcome(state, 0, null, rollout.createdAt(), 0, null));
+                task.outcome(), GroupTask.Outcome.createUnstarted(0, null, rollout.createdAt()));
         return new GroupMigration(
                 request.id(),
                 task.group(),
@@ -82,6 +136,9 @@ final class RolloutDescriber {
                 task.controls().maxRowsPerSecond(),
                 outcome.schemaVersion(),
                 List.of(),
-                List.of());
+                List.of(),
+                outcome.leftOutNodes(),
+                outcome.revertState(),
+                Layout.determineLayout(request.id(), rollout.revertedId() != null, task.isInEffect()));
     }
 }

@@ -1,11 +1,19 @@
 package io.quorate.coordinator.rollout;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.quorate.cluster.OperationException;
 import io.quorate.cluster.Parallel;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationReport;
+import io.quorate.coordinator.rollout.RolloutObservations.LayoutVersion;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -15,11 +23,17 @@ import java.util.concurrent.ConcurrentHashMap;
  * Thread-safe.
  */
 final class RolloutDriver {
+    private static final Duration OBSERVATION_EXPIRY = Duration.ofMinutes(10);
+
     private final RolloutStore store;
     private final GroupGateway gateway;
     private final InstantSource clock;
-    /** Keyed by rollout id, then by group. The inner maps are immutable. */
-    private final Map<String, Map<String, Observation>> observations = new ConcurrentHashMap<>();
+    /** Keyed by rollout id. */
+    private final LoadingCache<String, RolloutObservations> observations =
+            Caffeine.newBuilder().expireAfterAccess(OBSERVATION_EXPIRY).build(_ -> new RolloutObservations());
+
+    /** The unsettled rollouts of the last round, whose builds share the hosts. */
+    private volatile List<Rollout> concurrentRollouts = List.of();
 
     RolloutDriver(RolloutStore store, GroupGateway gateway, InstantSource clock) {
         this.store = store;
@@ -27,33 +41,101 @@ final class RolloutDriver {
         this.clock = clock;
     }
 
-    void advanceRollouts() {
-        List<Rollout> active = store.listActiveRollouts();
-        observations.keySet().retainAll(active.stream().map(Rollout::getId).toList());
-        Parallel.mapAll(active, this::advanceRollout);
+    /** Advances the unsettled rollouts, and returns their resulting states. */
+    List<Rollout> advanceRollouts() {
+        concurrentRollouts = store.listUnsettledRollouts();
+        return Parallel.mapAll(concurrentRollouts, this::advanceRollout);
     }
 
     /** Runs one round, and a second one to start the groups that it admitted. Returns the resulting state. */
-    Rollout advanceRollout(Rollout rollout) {
-        Rollout updated = runRound(rollout);
+    Rollout advanceRollout(Rollout stored) {
+        Rollout rollout = verifyOutcomes(stored, false);
+        Rollout updated = rollout.isActive() ? runRound(rollout) : rollout;
         return updated.revision() == rollout.revision() ? rollout : runRound(updated);
     }
 
+    /**
+     * Replaces the outcomes of {@code rollout} by what their groups report. Unless {@code asksEveryGroup}, it skips the groups that were last
+     * observed with the layout version of the previous comparison.
+     */
+    Rollout verifyOutcomes(Rollout rollout, boolean asksEveryGroup) {
+        Map<String, LayoutVersion> versions = observations.get(rollout.getId()).verifiedVersions;
+        Map<String, LayoutVersion> newVersions = new ConcurrentHashMap<>();
+        Rollout verified = rollout.withTasks(Parallel.mapAll(rollout.tasks(), task -> {
+            GroupTask.Outcome outcome = task.outcome();
+            NodeStatus primary = gateway.findPrimaryStatus(task.group()).orElse(null);
+            if (outcome == null
+                    || primary == null
+                    || (!asksEveryGroup
+                            && !task.isGroupRestored(primary)
+                            && LayoutVersion.fromStatus(primary).equals(versions.get(task.group())))) {
+                return task;
+            }
+            Optional<GroupTask> current =
+                    new OutcomeVerifier(gateway, rollout.getId()).verifyOutcome(task, outcome, primary);
+            current.ifPresent(_ -> newVersions.put(task.group(), LayoutVersion.fromStatus(primary)));
+            return current.orElse(task);
+        }));
+        boolean changed = !verified.tasks().equals(rollout.tasks());
+        if (changed && !store.compareAndSet(verified)) {
+            return store.findRollout(rollout.getId())
+                    .map(newer -> verifyOutcomes(newer, asksEveryGroup))
+                    .orElse(rollout);
+        }
+        versions.putAll(newVersions);
+        return changed ? verified : rollout;
+    }
+
+    boolean hasRestoredGroup(Rollout rollout) {
+        return rollout.tasks().stream()
+                .anyMatch(task -> gateway.findPrimaryStatus(task.group())
+                        .filter(task::isGroupRestored)
+                        .isPresent());
+    }
+
     MigrationReport describeRollout(Rollout rollout) {
-        return RolloutDescriber.describeRollout(
-                createPolicy(rollout, observations.getOrDefault(rollout.getId(), Map.of())));
+        return RolloutDescriber.describeRollout(createPolicy(rollout));
     }
 
     private Rollout runRound(Rollout rollout) {
-        Map<String, Observation> observed =
-                new ConcurrentHashMap<>(observations.getOrDefault(rollout.getId(), Map.of()));
-        observed.keySet().retainAll(Set.copyOf(rollout.listGroups(GroupTask::isInProgress)));
-        List<GroupTask> reconciled = Parallel.mapAll(
-                rollout.tasks(), task -> task.isInProgress() ? reconcileTask(rollout, task, observed) : task);
-        observations.put(rollout.getId(), Map.copyOf(observed));
-        Rollout updated = rollout.withTasks(
-                createPolicy(rollout.withTasks(reconciled), observed).admitGroups());
+        RolloutObservations observed = observations.get(rollout.getId());
+        observed.migrations.keySet().retainAll(Set.copyOf(rollout.listGroups(GroupTask::isInProgress)));
+        AdmissionPolicy policy = createPolicy(rollout.withTasks(Parallel.mapAll(rollout.tasks(), task -> {
+            if (task.outcome() == null && !observed.estimates.containsKey(task.group())) {
+                fetchEstimate(rollout, task.group(), observed);
+            }
+            return task.isInProgress()
+                    ? reconcileTask(
+                            rollout,
+                            gateway.findPrimaryStatus(task.group())
+                                    .map(task::handleGroupRestore)
+                                    .orElse(task),
+                            observed.migrations)
+                    : task;
+        })));
+        HostBudget budget = new HostBudget();
+        policy.addRunningGroups(budget);
+        concurrentRollouts.stream()
+                .filter(other -> !other.getId().equals(rollout.getId()))
+                .forEach(other -> createPolicy(other).addRunningGroups(budget));
+        Rollout updated = rollout.withTasks(policy.admitGroups(budget));
         return !updated.tasks().equals(rollout.tasks()) && store.compareAndSet(updated) ? updated : rollout;
+    }
+
+    private void fetchEstimate(Rollout rollout, String group, RolloutObservations observed) {
+        try {
+            observed.estimates.put(
+                    group,
+                    Optional.of(gateway.callPrimary(
+                            group,
+                            MigrationApi.ESTIMATE,
+                            new MigrationApi.EstimateRequest(rollout.migration(), rollout.revertedId()))));
+        } catch (OperationException e) {
+            if (e.getKind() != OperationException.Kind.UNREACHABLE
+                    && e.getKind() != OperationException.Kind.NOT_PRIMARY) {
+                observed.estimates.put(group, Optional.empty());
+            }
+        }
     }
 
     private GroupTask reconcileTask(Rollout rollout, GroupTask task, Map<String, Observation> observed) {
@@ -63,6 +145,10 @@ final class RolloutDriver {
                 yield migration.state().isFinished()
                         ? task.withOutcome(GroupTask.Outcome.fromMigration(migration))
                         : task;
+            }
+            case GroupReconciler.Deferred() -> {
+                observed.remove(task.group());
+                yield task;
             }
             case GroupReconciler.Rejected(String reason) -> task.abandon(reason, clock.instant());
             case GroupReconciler.Unavailable(String reason) -> {
@@ -75,7 +161,7 @@ final class RolloutDriver {
         };
     }
 
-    private AdmissionPolicy createPolicy(Rollout rollout, Map<String, Observation> observed) {
-        return new AdmissionPolicy(rollout, observed, gateway::hasPrimary, clock.instant());
+    private AdmissionPolicy createPolicy(Rollout rollout) {
+        return new AdmissionPolicy(rollout, observations.get(rollout.getId()), gateway, clock.instant());
     }
 }

@@ -8,52 +8,137 @@ import io.quorate.cluster.admin.migration.MigrationApi.Action;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import io.quorate.cluster.admin.migration.MigrationRequest;
 import io.quorate.cluster.admin.migration.RolloutApi;
+import io.quorate.cluster.status.Problem;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operations on rollouts. Each is durable before any group is asked to act on it. Thread-safe. */
 public final class RolloutService {
-    private static final int RECENT_ROLLOUT_COUNT = 3;
+    private static final int RECENT_ROLLOUT_COUNT = 5;
+    private static final int MAX_LISTED_ROLLOUT_COUNT = 100;
 
     private final RolloutStore store;
     private final RolloutDriver driver;
     private final InstantSource clock;
-    private volatile List<MigrationReport> recentRollouts = List.of();
+    private final Map<String, Rollout> knownRollouts = new ConcurrentHashMap<>();
+    private volatile Instant readAt;
 
     public RolloutService(RolloutStore store, GroupGateway gateway, InstantSource clock) {
         this.store = store;
         this.clock = clock;
         driver = new RolloutDriver(store, gateway, clock);
+        readAt = clock.instant();
     }
 
-    /** Runs one round of every active rollout. */
+    /** Runs one round of every unsettled rollout. */
     public void advanceRollouts() {
-        driver.advanceRollouts();
-        recentRollouts = listRollouts(RECENT_ROLLOUT_COUNT);
+        Map<String, Rollout> previous = Map.copyOf(knownRollouts);
+        Map<String, Rollout> current = new HashMap<>();
+        driver.advanceRollouts().forEach(rollout -> current.put(rollout.getId(), rollout));
+        for (Rollout rollout : store.listNewestRollouts(RECENT_ROLLOUT_COUNT)) {
+            current.computeIfAbsent(rollout.getId(), _ -> driver.verifyOutcomes(rollout, false));
+        }
+        // An entry that a request has replaced during this round is newer than the round's.
+        current.forEach((id, rollout) ->
+                knownRollouts.merge(id, rollout, (known, _) -> known.equals(previous.get(id)) ? rollout : known));
+        previous.forEach((id, rollout) -> {
+            if (!current.containsKey(id)) {
+                knownRollouts.remove(id, rollout);
+            }
+        });
+        readAt = clock.instant();
     }
 
-    /** Returns the newest rollouts as of the last round, without I/O. */
-    public List<MigrationReport> listRecentRollouts() {
-        return recentRollouts;
+    /** Compares the settled rollouts with the groups that were restored since, and finds those that release 0.1.0 left halted. */
+    public void reviewSettledRollouts() {
+        Set<String> unsettledIds =
+                store.listUnsettledRollouts().stream().map(Rollout::getId).collect(Collectors.toSet());
+        for (Rollout rollout : store.listNewestRollouts(MAX_LISTED_ROLLOUT_COUNT)) {
+            if (!unsettledIds.contains(rollout.getId())) {
+                if (!rollout.isSettled()) {
+                    store.compareAndSet(rollout.withTasks(rollout.tasks()));
+                } else if (driver.hasRestoredGroup(rollout)) {
+                    driver.verifyOutcomes(rollout, false);
+                }
+            }
+        }
     }
 
-    public List<MigrationReport> listRollouts(int limit) {
-        return store.listNewestRollouts(limit).stream()
-                .map(driver::describeRollout)
-                .toList();
+    /** Returns the rollouts as of the last round or request, without I/O. */
+    public RolloutOverview getOverview() {
+        Map<String, Rollout> rollouts = new TreeMap<>(knownRollouts);
+        List<MigrationReport> unsettled = new ArrayList<>();
+        List<MigrationReport> settled = new ArrayList<>();
+        List<Problem> problems = new ArrayList<>();
+        for (Rollout rollout : rollouts.values()) {
+            MigrationReport report = driver.describeRollout(rollout);
+            Rollout inverse = rollouts.get(MigrationApi.getRevertId(rollout.getId()));
+            // An unsettled inverse stands for both.
+            if (rollout.isSettled() || (!rollout.isActive() && inverse != null && !inverse.isSettled())) {
+                settled.add(report);
+            } else {
+                unsettled.add(report);
+                RolloutDescriber.findProblem(rollout, report).ifPresent(problems::add);
+            }
+        }
+        return new RolloutOverview(readAt, unsettled, settled, problems);
+    }
+
+    /** Returns the unsettled rollouts and the newest others. */
+    public List<MigrationReport> listRollouts() {
+        Map<String, Rollout> rollouts = new LinkedHashMap<>();
+        Stream.concat(
+                        store.listUnsettledRollouts().stream(),
+                        store.listNewestRollouts(MAX_LISTED_ROLLOUT_COUNT).stream())
+                .forEach(rollout -> rollouts.put(rollout.getId(), rollout));
+        return rollouts.values().stream().map(driver::describeRollout).toList();
     }
 
     public MigrationReport showRollout(String id) {
-        return driver.describeRollout(getRollout(id));
+        return publishRollout(getVerifiedRollout(id));
+    }
+
+    public MigrationReport dismissRollout(String id) {
+        while (true) {
+            Rollout rollout = getVerifiedRollout(id);
+            if (rollout.isActive()) {
+                throw OperationException.ofRefusal(
+                        "cannot dismiss rollout %s: it is unfinished; cancel it first".formatted(id));
+            }
+            if (store.compareAndSet(rollout.dismiss())) {
+                return publishRollout(rollout.dismiss());
+            }
+        }
+    }
+
+    private Rollout getVerifiedRollout(String id) {
+        Rollout rollout = getRollout(id);
+        // Clients poll an active rollout, which must not multiply the requests to its groups.
+        return driver.verifyOutcomes(rollout, !rollout.isActive());
+    }
+
+    /** Describes {@code rollout}, and updates the overview so that it never contradicts the reply. */
+    private MigrationReport publishRollout(Rollout rollout) {
+        knownRollouts.put(rollout.getId(), rollout);
+        return driver.describeRollout(rollout);
     }
 
     public MigrationReport startRollout(RolloutApi.StartRequest request) {
-        Rollout rollout = createIfAbsent(request, null);
+        Rollout rollout = createIfAbsent(Rollout.create(request, clock.instant()));
         MigrationRequest existing = rollout.migration();
         if (!existing.statement().equals(request.migration().statement())
                 || !existing.database().equals(request.migration().database())
@@ -66,14 +151,14 @@ public final class RolloutService {
                                     rollout.tasks().size(),
                                     existing.statement()));
         }
-        return driver.describeRollout(driver.advanceRollout(rollout));
+        return publishRollout(driver.advanceRollout(rollout));
     }
 
     public MigrationReport controlRollout(RolloutApi.ControlRequest request) {
         MigrationApi.ControlRequest control = request.control();
         Predicate<GroupTask> selection =
                 task -> request.groups().isEmpty() || request.groups().contains(task.group());
-        Rollout current = getRollout(control.id());
+        Rollout current = getVerifiedRollout(control.id());
         requireIncludedGroups(current, request.groups());
         validateControl(current, control.action(), selection);
         if (control.action() == Action.RETRY) {
@@ -87,15 +172,19 @@ public final class RolloutService {
         if (control.action() == Action.REVERT) {
             // Checked again, because a coordinator may have admitted a group just before the update.
             validateControl(updated, Action.REVERT, selection);
-            updated = revertGroups(updated, updated.listGroups(selection.and(task -> task.hasEnded(State.COMPLETED))));
+            updated = startInverse(updated.createInverse(
+                    selection.and(task -> task.hasEnded(State.COMPLETED)),
+                    control.getRevertOptions(),
+                    clock.instant()));
         }
-        return driver.describeRollout(driver.advanceRollout(updated));
+        return publishRollout(driver.advanceRollout(updated));
     }
 
     /** The reverted groups count as completed, so a retry would complete the rollout with two layouts. */
     private void requireNotReverted(Rollout rollout) {
         store.findRollout(MigrationApi.getRevertId(rollout.getId()))
                 .filter(inverse -> rollout.getId().equals(inverse.revertedId()))
+                .filter(inverse -> !inverse.tasks().stream().allMatch(task -> task.hasEnded(State.ROLLED_BACK)))
                 .ifPresent(inverse -> {
                     throw OperationException.ofRefusal(
                             "cannot retry rollout %s: it was reverted in groups=%s; start the change again with a new id"
@@ -152,35 +241,25 @@ public final class RolloutService {
                 : null;
     }
 
-    /** Creates the inverse rollout, or adds {@code groups} to the one that an earlier partial revert created. */
-    private Rollout revertGroups(Rollout original, List<String> groups) {
-        MigrationRequest source = original.migration();
-        MigrationRequest inverse = new MigrationRequest(
-                MigrationApi.getRevertId(source.id()),
-                source.database(),
-                "revert of: " + source.statement(),
-                false,
-                source.maxRowsPerSecond(),
-                source.onConflict());
-        Rollout existing = createIfAbsent(
-                new RolloutApi.StartRequest(inverse, groups, original.canaryCount(), original.maxConcurrentGroups()),
-                source.id());
-        if (!source.id().equals(existing.revertedId())) {
-            throw OperationException.ofRefusal(
-                    "cannot revert rollout %s: id %s belongs to another rollout".formatted(source.id(), inverse.id()));
+    /** Stores {@code inverse}, or adds its groups to the rollout that an earlier partial revert created. */
+    private Rollout startInverse(Rollout inverse) {
+        Rollout existing = createIfAbsent(inverse);
+        if (!Objects.equals(inverse.revertedId(), existing.revertedId())) {
+            throw OperationException.ofRefusal("cannot revert rollout %s: id %s belongs to another rollout"
+                    .formatted(inverse.revertedId(), inverse.getId()));
         }
         return updateTasks(existing, rollout -> {
             List<String> included = rollout.listGroups(_ -> true);
-            Stream<GroupTask> added = groups.stream()
-                    .filter(group -> !included.contains(group))
-                    .map(group -> GroupTask.createPending(group, inverse));
-            return Stream.concat(rollout.tasks().stream(), added).toList();
+            return Stream.concat(
+                            rollout.tasks().stream(),
+                            inverse.tasks().stream().filter(task -> !included.contains(task.group())))
+                    .toList();
         });
     }
 
-    private Rollout createIfAbsent(RolloutApi.StartRequest request, @Nullable String revertedId) {
-        Rollout created = Rollout.create(request, revertedId, clock.instant());
-        return store.compareAndSet(created) ? created : getRollout(created.getId());
+    private Rollout createIfAbsent(Rollout rollout) {
+        store.compareAndSet(rollout);
+        return getRollout(rollout.getId());
     }
 
     /** Repeats the idempotent {@code update} on the newest revision until it is stored or changes nothing. */

@@ -3,11 +3,12 @@ package io.quorate.coordinator.rollout;
 import java.util.List;
 import java.util.Optional;
 
-/** Linearizable storage of rollouts, shared by all coordinators. Thread-safe. */
+/** Linearizable storage of rollouts, shared by all coordinators. A rollout that was restored from a backup is read as paused. Thread-safe. */
 public interface RolloutStore {
     Optional<Rollout> findRollout(String id);
 
-    List<Rollout> listActiveRollouts();
+    /** Returns every rollout that is not {@link Rollout#isSettled settled}. */
+    List<Rollout> listUnsettledRollouts();
 
     /** Returns at most {@code limit} rollouts, newest first. */
     List<Rollout> listNewestRollouts(int limit);

@@ -4,10 +4,13 @@ import io.quorate.cluster.Address;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFileWatcher;
 import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.Json;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.security.Credentials;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -18,6 +21,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Queue;
@@ -49,14 +53,23 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
               KEY by_creation (created_at_millis))""";
     private static final String SELECT = "SELECT format_version, document FROM quorate_coordinator.rollouts ";
 
+    // The values of the column "active". Coordinators of release 0.1.0 select only ACTIVE.
+    private static final int SETTLED = 0;
+    private static final int ACTIVE = 1;
+    private static final int AWAITING_OPERATOR = 2;
+
     private interface SqlOperation<T> {
-        T execute(Connection connection) throws SQLException;
+        T execute(Connection connection, @Nullable String restoreId) throws SQLException;
     }
+
+    /** {@code restoreId} is constant, because a primary closes its connections at the end of its epoch. */
+    private record PrimaryConnection(
+            Connection connection, @Nullable String restoreId) {}
 
     private final ClusterFileWatcher clusterFile;
     private final ClusterClient client;
     private final Credentials credentials;
-    private final Queue<Connection> idleConnections = new ConcurrentLinkedQueue<>();
+    private final Queue<PrimaryConnection> idleConnections = new ConcurrentLinkedQueue<>();
 
     public SqlRolloutStore(ClusterFileWatcher clusterFile, ClusterClient client, Credentials credentials) {
         this.clusterFile = clusterFile;
@@ -70,8 +83,8 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
     }
 
     @Override
-    public List<Rollout> listActiveRollouts() {
-        return selectRollouts("WHERE active = ?", 1);
+    public List<Rollout> listUnsettledRollouts() {
+        return selectRollouts("WHERE active > ?", SETTLED);
     }
 
     @Override
@@ -85,26 +98,37 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
      */
     @Override
     public boolean compareAndSet(Rollout rollout) {
-        byte[] document = Json.MAPPER.writeValueAsBytes(rollout);
-        return runOnPrimary(
-                Kind.OUTCOME_UNKNOWN,
-                connection -> rollout.revision() == 1
-                        ? insertRollout(connection, rollout, document)
-                        : executeUpdate(
-                                connection,
-                                "UPDATE quorate_coordinator.rollouts SET revision = ?, active = ?, document = ? WHERE id = ? AND revision = ?",
-                                rollout.revision(),
-                                rollout.isActive(),
-                                document,
-                                rollout.getId(),
-                                rollout.revision() - 1));
+        return runOnPrimary(Kind.OUTCOME_UNKNOWN, (connection, restoreId) -> {
+            if (rollout.revision() > 1 && !Objects.equals(rollout.storeRestoreId(), restoreId)) {
+                // It was computed from a read before the restore.
+                return false;
+            }
+            byte[] document = Json.MAPPER.writeValueAsBytes(rollout.withStoreRestoreId(restoreId));
+            return rollout.revision() == 1
+                    ? insertRollout(connection, rollout, document)
+                    : executeUpdate(
+                            connection,
+                            "UPDATE quorate_coordinator.rollouts SET revision = ?, active = ?, document = ? WHERE id = ? AND revision = ?",
+                            rollout.revision(),
+                            encodeActivity(rollout),
+                            document,
+                            rollout.getId(),
+                            rollout.revision() - 1);
+        });
     }
 
     @Override
     public void close() {
-        for (Connection connection = idleConnections.poll(); connection != null; connection = idleConnections.poll()) {
-            closeConnection(connection);
+        for (PrimaryConnection idle = idleConnections.poll(); idle != null; idle = idleConnections.poll()) {
+            closeConnection(idle);
         }
+    }
+
+    private static int encodeActivity(Rollout rollout) {
+        if (rollout.isSettled()) {
+            return SETTLED;
+        }
+        return rollout.isActive() ? ACTIVE : AWAITING_OPERATOR;
     }
 
     private List<Rollout> selectRollouts(String clause, Object parameter) {
@@ -112,12 +136,12 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
             // A rollout needs several groups, so a single group is spared the polling.
             return List.of();
         }
-        return runOnPrimary(Kind.UNREACHABLE, connection -> {
+        return runOnPrimary(Kind.UNREACHABLE, (connection, restoreId) -> {
             List<Rollout> rollouts = new ArrayList<>();
             try (PreparedStatement statement = prepareStatement(connection, SELECT + clause, parameter);
                     ResultSet rows = statement.executeQuery()) {
                 while (rows.next()) {
-                    rollouts.add(decodeRollout(rows.getInt(1), rows.getBytes(2)));
+                    rollouts.add(decodeRollout(rows.getInt(1), rows.getBytes(2)).handleStoreRestore(restoreId));
                 }
             } catch (SQLException e) {
                 if (!UNKNOWN_DATABASE_OR_TABLE.contains(e.getErrorCode())) {
@@ -177,19 +201,17 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
         Deadline deadline = Deadline.after(OPERATION_TIMEOUT);
         ClusterConfig cluster = clusterFile.readConfig();
         while (true) {
-            Connection connection = idleConnections.poll();
+            PrimaryConnection primary = idleConnections.poll();
             try {
-                if (connection == null) {
-                    connection =
-                            openConnection(client.waitForPrimary(cluster.getGroup(cluster.coordinatorGroup()), deadline)
-                                    .sqlAddress());
+                if (primary == null) {
+                    primary = connectToPrimary(cluster.getGroup(cluster.coordinatorGroup()), deadline);
                 }
-                T result = operation.execute(connection);
-                requirePrimary(connection);
-                idleConnections.add(connection);
+                T result = operation.execute(primary.connection(), primary.restoreId());
+                requirePrimary(primary.connection());
+                idleConnections.add(primary);
                 return result;
             } catch (SQLException | OperationException e) {
-                closeConnection(connection);
+                closeConnection(primary);
                 close();
                 if (deadline.isExpired() || e instanceof OperationException) {
                     throw new OperationException(
@@ -213,6 +235,20 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
         }
     }
 
+    private PrimaryConnection connectToPrimary(GroupConfig group, Deadline deadline) throws SQLException {
+        GroupMember primary = client.waitForPrimary(group, deadline);
+        Connection connection = openConnection(primary.sqlAddress());
+        // Read after connecting, so that the restore id is not older than the connection's data.
+        Optional<NodeStatus> status = client.getAdminClient()
+                .findStatus(primary.httpAddress(), SOCKET_TIMEOUT)
+                .filter(NodeStatus::isWritable);
+        if (status.isEmpty()) {
+            connection.close();
+            throw new SQLException("node " + primary.id() + " is no longer the primary");
+        }
+        return new PrimaryConnection(connection, status.get().getRestoreId());
+    }
+
     private Connection openConnection(Address address) throws SQLException {
         Properties properties = new Properties();
         properties.setProperty("user", Credentials.INTERNAL_USER);
@@ -224,10 +260,10 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
         return DriverManager.getConnection("jdbc:mariadb://" + address + "/", properties);
     }
 
-    private static void closeConnection(@Nullable Connection connection) {
+    private static void closeConnection(@Nullable PrimaryConnection primary) {
         try {
-            if (connection != null) {
-                connection.close();
+            if (primary != null) {
+                primary.connection().close();
             }
         } catch (SQLException e) {
             LOG.debug("cannot close a connection", e);

@@ -3,6 +3,7 @@ package io.quorate.node.admin;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.NodeStatus.State;
+import io.quorate.platform.HostLoadSampler;
 import io.quorate.replication.DurableState;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
@@ -19,6 +20,7 @@ final class StatusReader {
     private static final long FETCH_TIMEOUT_SECONDS = 5;
 
     private final AdminService.Dependencies node;
+    private final HostLoadSampler hostLoad = new HostLoadSampler();
 
     StatusReader(AdminService.Dependencies node) {
         this.node = node;
@@ -62,7 +64,7 @@ final class StatusReader {
         long usableBytes = disk.getUsableSpace();
         long usedBytes = disk.getTotalSpace() - disk.getFreeSpace();
         return new NodeStatus.Resources(
-                usableBytes, usedBytes + usableBytes, node.tls().getCertificateExpiry());
+                usableBytes, usedBytes + usableBytes, node.tls().getCertificateExpiry(), hostLoad.sampleLoad());
     }
 
     private State classifyState(ReplicationStatus replication, Duration applyLag) {

@@ -3,6 +3,7 @@ package io.quorate.node.migration;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.migration.DryRunReport;
+import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.migration.BuildEstimate;
 import io.quorate.migration.BuildSpeed;
 import io.quorate.migration.MigrationPlan;
@@ -64,7 +65,7 @@ final class DryRunner {
                 method == MigrationPlan.Method.REWRITE,
                 estimate.rowCount(),
                 estimate.getRequiredBytes(),
-                builds ? estimateSeconds(estimate, maxRowsPerSecond) : 0,
+                estimateTime(plan, estimate).computeSeconds(maxRowsPerSecond),
                 conflicts,
                 changes.listCounts().stream()
                         .map(column -> new DryRunReport.ChangedValues(
@@ -76,9 +77,17 @@ final class DryRunner {
                 DefinitionFormatter.formatTable(plan.source(), 1, ZoneOffset.UTC));
     }
 
-    private double estimateSeconds(BuildEstimate estimate, long maxRowsPerSecond) {
-        double seconds = speed.estimateTime(estimate, local.processorCount()).toMillis() / 1000.0;
-        return maxRowsPerSecond == 0 ? seconds : Math.max(seconds, (double) estimate.rowCount() / maxRowsPerSecond);
+    MigrationApi.Estimate estimateMigration(MigrationSpec spec) {
+        MigrationPlan plan = planner.planChange(spec, Instant.now());
+        return estimateTime(plan, BuildEstimate.estimateBuild(local.store(), plan, spec.zone()));
+    }
+
+    private MigrationApi.Estimate estimateTime(MigrationPlan plan, BuildEstimate estimate) {
+        return plan.getMethod() == MigrationPlan.Method.METADATA
+                ? new MigrationApi.Estimate(0, 0)
+                : new MigrationApi.Estimate(
+                        estimate.rowCount(),
+                        speed.estimateTime(estimate, local.processorCount()).toMillis() / 1000.0);
     }
 
     private List<String> scanForConflicts(MigrationPlan plan, ZoneId zone, ValueChangeCounter changes) {

@@ -8,14 +8,25 @@ import io.quorate.migration.Migrations;
 import io.quorate.migration.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The conditions of this node's migrations that {@code quorate status} lists as problems. Thread-safe. */
-record MigrationAlerts(String group, Supplier<Migrations> migrations, LocalBuilds builds, MigrationDrivers drivers) {
+record MigrationAlerts(
+        String group,
+        Supplier<Migrations> migrations,
+        LocalBuilds builds,
+        MigrationDrivers drivers,
+        BooleanSupplier isPrimary) {
     List<Alert> listAlerts() {
         List<Alert> alerts = new ArrayList<>();
         builds.findBlockedCutOver().map(MigrationAlerts::describeBlockedCutOver).ifPresent(alerts::add);
         for (Migration migration : migrations.get().listUnfinished()) {
+            if (migration.controls().paused() && isPrimary.getAsBoolean()) {
+                alerts.add(new Alert(
+                        "migration %s: paused".formatted(migration.getId()),
+                        "quorate migration resume %s --groups %s".formatted(migration.getId(), group)));
+            }
             if (migration.stage() instanceof Stage.Running running) {
                 builds.listReports().stream()
                         .filter(report -> report.buildId() == running.buildId()

@@ -2,8 +2,11 @@ package io.quorate.node.migration;
 
 import io.quorate.cluster.Names;
 import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.GroupMigration.Layout;
 import io.quorate.cluster.admin.migration.GroupMigration.NodeProgress;
+import io.quorate.cluster.admin.migration.GroupMigration.RevertState;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.migration.BuildReport;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
@@ -14,6 +17,7 @@ import io.quorate.migration.shadow.ShadowProgress;
 import io.quorate.node.migration.MigrationMessage.Report;
 import io.quorate.replication.Member;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -33,9 +37,15 @@ final class MigrationDescriber {
     private final Supplier<Migrations> migrations;
     private final ReportExchange reports;
     private final MigrationDrivers drivers;
+    private final MigrationPlanner planner;
 
     MigrationDescriber(
-            String group, Supplier<Migrations> migrations, ReportExchange reports, MigrationDrivers drivers) {
+            String group,
+            Supplier<Migrations> migrations,
+            ReportExchange reports,
+            MigrationDrivers drivers,
+            MigrationPlanner planner) {
+        this.planner = planner;
         this.group = group;
         this.migrations = migrations;
         this.reports = reports;
@@ -56,6 +66,7 @@ final class MigrationDescriber {
                 .map(MigrationDriver::describeConflict)
                 .toList();
         Status status = determineStatus(migration, nodes, !conflicts.isEmpty());
+        RevertState revertState = determineRevertState(migration);
         return new GroupMigration(
                 spec.id(),
                 group,
@@ -74,7 +85,7 @@ final class MigrationDescriber {
                         ? 1
                         : findMajorityValue(nodes, NodeProgress::progress, Comparator.reverseOrder())
                                 .orElse(0.0),
-                migration.isFinished()
+                migration.isFinished() || status.state() == State.PAUSED || status.state() == State.BLOCKED
                         ? null
                         : findMajorityValue(nodes, NodeProgress::etaSeconds, Comparator.naturalOrder())
                                 .orElse(null),
@@ -82,7 +93,35 @@ final class MigrationDescriber {
                 migration.controls().maxRowsPerSecond(),
                 stage instanceof Stage.Completed completed ? completed.schemaVersion() : null,
                 conflicts,
-                nodes);
+                nodes,
+                stage instanceof Stage.Completed completed ? completed.leftOutNodes() : List.of(),
+                revertState,
+                Layout.determineLayout(
+                        spec.id(),
+                        spec.revertedId() != null,
+                        stage instanceof Stage.Completed && revertState != RevertState.COMPLETED));
+    }
+
+    private RevertState determineRevertState(Migration migration) {
+        if (!(migration.stage() instanceof Stage.Completed)) {
+            return RevertState.IMPOSSIBLE;
+        }
+        String revertId = MigrationApi.getRevertId(migration.getId());
+        Migration revert = migrations.get().findById(revertId).orElse(null);
+        if (revert == null) {
+            try {
+                planner.planChange(migration.spec().createInverse(revertId), Instant.now());
+                return RevertState.POSSIBLE;
+            } catch (SqlException e) {
+                return RevertState.IMPOSSIBLE;
+            }
+        }
+        if (!migration.getId().equals(revert.spec().revertedId())) {
+            return RevertState.IMPOSSIBLE;
+        }
+        return revert.stage() instanceof Stage.Completed && determineRevertState(revert) != RevertState.COMPLETED
+                ? RevertState.COMPLETED
+                : RevertState.STARTED;
     }
 
     static String describeError(ErrorCode code, String message) {
@@ -153,14 +192,13 @@ final class MigrationDescriber {
         };
     }
 
-    /** A node counts as left out until it has applied the cut-over. */
     private NodeProgress describeAfterCutOver(Member voter, Stage.Completed completed) {
         String node = voter.id().name();
         boolean leftOut = completed.leftOutNodes().contains(node);
         return reports.findReport(voter)
                         .filter(report -> report.appliedIndex() >= completed.logIndex())
                         .isPresent()
-                ? new NodeProgress(node, "completed", null, null, 1.0, 0.0, null, false)
+                ? new NodeProgress(node, "completed", null, null, 1.0, 0.0, null, leftOut)
                 : describeBuild(voter, completed.build(), leftOut);
     }
 

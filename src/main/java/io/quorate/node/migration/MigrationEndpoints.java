@@ -53,6 +53,17 @@ final class MigrationEndpoints {
         routes.addEndpoint(
                 MigrationApi.DRY_RUN,
                 request -> runOnPrimary(_ -> dryRunner.createReport(createSpec(request), request.maxRowsPerSecond())));
+        routes.addEndpoint(
+                MigrationApi.DRY_RUN_REVERT,
+                request -> runOnPrimary(_ -> dryRunner.createReport(
+                        createInverse(request.id()),
+                        createRevertControls(request).maxRowsPerSecond())));
+        routes.addEndpoint(
+                MigrationApi.ESTIMATE,
+                request -> runOnPrimary(_ -> dryRunner.estimateMigration(
+                        request.revertedId() == null
+                                ? createSpec(request.migration())
+                                : createInverse(request.revertedId()))));
         routes.addEndpoint(MigrationApi.SHOW, request -> runOnPrimary(_ -> showMigration(request.id())));
         routes.addEndpoint(
                 MigrationApi.LIST, _ -> runOnPrimary(_ -> new MigrationApi.MigrationList(describer.describeAll())));
@@ -106,7 +117,7 @@ final class MigrationEndpoints {
                                 ErrorCode.QUERY_INTERRUPTED,
                                 "Migration " + id + " was cancelled by an operator"));
             case RETRY -> commitControl(epoch, id, new MigrationEntry.Retry(id, migration.attempt(), Instant.now()));
-            case REVERT -> revertMigration(epoch, migration.spec());
+            case REVERT -> revertMigration(epoch, request);
         };
     }
 
@@ -115,8 +126,20 @@ final class MigrationEndpoints {
         return showMigration(id);
     }
 
-    private GroupMigration revertMigration(long epoch, MigrationSpec original) {
-        MigrationSpec spec = original.createInverse(MigrationApi.getRevertId(original.id()));
+    private MigrationSpec createInverse(String id) {
+        return getMigration(id).spec().createInverse(MigrationApi.getRevertId(id));
+    }
+
+    private Controls createRevertControls(ControlRequest request) {
+        Migration original = getMigration(request.id());
+        MigrationApi.RevertOptions options = request.getRevertOptions();
+        long maxRowsPerSecond = options.selectRate(original.controls().maxRowsPerSecond());
+        checkRate(maxRowsPerSecond);
+        return new Controls(false, maxRowsPerSecond, options.selectPostponement(original.wasPostponed()));
+    }
+
+    private GroupMigration revertMigration(long epoch, ControlRequest request) {
+        MigrationSpec spec = createInverse(request.id());
         checkId(spec.id());
         if (migrations
                 .get()
@@ -125,7 +148,9 @@ final class MigrationEndpoints {
                 .isEmpty()) {
             // A revert that has to queue is not planned at its submission, but an impossible one is refused now.
             planner.planChange(spec, Instant.now());
-            submitter.submitMigration(epoch, spec, Controls.DEFAULT).join();
+            submitter
+                    .submitMigration(epoch, spec, createRevertControls(request))
+                    .join();
         }
         return showMigration(spec.id());
     }

@@ -84,9 +84,14 @@ public final class MigrationService implements AutoCloseable {
         MigrationSubmitter submitter = new MigrationSubmitter(migrations, planner, committer);
         drivers = new MigrationDrivers(new MigrationDriver.Services(
                 group.replica(), planner, committer, reports, builds, engine, scheduler::requestStep));
-        MigrationDescriber describer = new MigrationDescriber(group.name(), migrations, reports, drivers);
+        MigrationDescriber describer = new MigrationDescriber(group.name(), migrations, reports, drivers, planner);
         endpoints = new MigrationEndpoints(group.commitService(), migrations, planner, committer, submitter, describer);
-        alerts = new MigrationAlerts(group.name(), migrations, builds, drivers);
+        alerts = new MigrationAlerts(
+                group.name(),
+                migrations,
+                builds,
+                drivers,
+                () -> group.commitService().getWritableEpoch() != CommitService.NO_EPOCH);
         dryRunner = new DryRunner(group.name(), local, planner, builds.getSpeed(), scheduler::requestStep);
         ddlService = new ReplicatedDdlService(
                 local.store(),
@@ -177,7 +182,7 @@ public final class MigrationService implements AutoCloseable {
                 "%s, error %d (%s)"
                         .formatted(table, rolledBack.code().getNumber(), Names.formatConstant(rolledBack.code()));
             case Stage.Completed completed when completed.leftOutNodes().isEmpty() -> table;
-            case Stage.Completed completed -> table + ", not yet ready: " + String.join(", ", completed.leftOutNodes());
+            case Stage.Completed completed -> table + ", left out: " + String.join(", ", completed.leftOutNodes());
         };
         GroupEvent.Type type =
                 finished instanceof Stage.Completed ? GroupEvent.Type.CUT_OVER : GroupEvent.Type.ROLLBACK;

@@ -4,11 +4,14 @@ import {
   formatSeconds,
 } from './elements.js';
 import { renderGrid, renderSummary, renderTopology } from './groups.js';
-import { renderMigrations } from './migrations.js';
+import { renderFinishedMigrations, renderMigrations } from './migrations.js';
+import { patchChildren } from './patch.js';
 import { createEventLegend, createLogarithmicAxis, createPlot } from './plot.js';
 
 const REFRESH_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 10000;
+
+let lastUpdate = 'never';
 
 function renderProblems(problems) {
   if (problems.length === 0) return [createBadge('healthy', 'No problems')];
@@ -18,10 +21,9 @@ function renderProblems(problems) {
     problem.description,
     createElement('code', {}, problem.command),
   ]);
-  return [
-    createHeading(`Problems (${problems.length})`),
-    createElement('div', { class: 'scroll' }, createTable(['Severity', 'Subject', 'Description', 'Command'], rows)),
-  ];
+  const keys = problems.map((problem) => `${problem.subject} ${problem.command}`);
+  const table = createTable(['Severity', 'Subject', 'Description', 'Command'], rows, keys);
+  return [createHeading(`Problems (${problems.length})`), createElement('div', { class: 'scroll' }, table)];
 }
 
 function renderTraffic(samples, markedEvents) {
@@ -42,19 +44,13 @@ function renderEvents(events) {
     formatSeconds(event.duration_millis === null ? null : event.duration_millis / 1000),
     event.cause,
   ]);
-  const table = createTable(['Time (UTC)', 'Group', 'Event', 'Subject', 'Duration', 'Cause'], rows);
+  const keys = events.map((event) => `${event.group} ${event.type} ${event.epoch ?? event.log_index}`);
+  const table = createTable(['Time (UTC)', 'Group', 'Event', 'Subject', 'Duration', 'Cause'], rows, keys);
   return [createHeading('Events'), createElement('div', { class: 'scroll' }, table)];
 }
 
-// Keeps an unchanged section, and the scroll position of a changed one, so that its text can be read and copied.
 function updateSection(id, children) {
-  const current = document.getElementById(id);
-  const updated = createElement(current.localName, { id }, children);
-  if (!updated.isEqualNode(current)) {
-    const scrollTop = current.querySelector('.scroll')?.scrollTop ?? 0;
-    current.replaceWith(updated);
-    updated.querySelector('.scroll')?.scrollTo(0, scrollTop);
-  }
+  patchChildren(document.getElementById(id), createElement('div', {}, children));
 }
 
 function renderPage(page, selectedName) {
@@ -63,9 +59,10 @@ function renderPage(page, selectedName) {
   document.title = problems.length > 0 ? `(${problems.length}) Quorate` : 'Quorate';
   updateSection('summary', renderSummary(groups));
   updateSection('problems', groups.length > 0 ? renderProblems(problems) : []);
-  updateSection('migrations', renderMigrations(page));
+  updateSection('migrations', renderMigrations(page, selected !== undefined));
   updateSection('groups', selected ? renderTopology(selected, groups.length) : renderGrid(page));
   updateSection('traffic', traffic.length > 0 ? renderTraffic(traffic, selected ? events : []) : []);
+  updateSection('finished', renderFinishedMigrations(page.finished_migrations));
   updateSection('events', renderEvents(events));
 }
 
@@ -84,9 +81,10 @@ async function refreshPage() {
     const body = await response.json();
     if (!response.ok) throw new Error(body.error);
     if (selectedName === location.hash.slice(1)) renderPage(body, selectedName);
-    showConnectionState(false, `Updated ${formatClockTime(Date.now())} UTC`);
+    lastUpdate = `${formatClockTime(Date.now())} UTC`;
+    showConnectionState(false, `Updated ${lastUpdate}`);
   } catch (error) {
-    showConnectionState(true, `Outdated, no data from the coordinator: ${error.message}`);
+    showConnectionState(true, `Outdated, last updated ${lastUpdate}. No data from the coordinator: ${error.message}`);
   }
 }
 

@@ -22,9 +22,12 @@ export function createBadge(state, label = state.replaceAll('_', ' ')) {
   return createElement('span', { class: `badge ${state}` }, label);
 }
 
-export function createTable(headers, rows) {
-  const createRow = (tag, cells) => createElement('tr', {}, cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement('table', {}, createRow('th', headers), rows.map((cells) => createRow('td', cells)));
+/** `keys` identifies each row across refreshes. */
+export function createTable(headers, rows, keys) {
+  const createRow = (tag, cells, key) =>
+    createElement('tr', { 'data-key': key }, cells.map((cell) => createElement(tag, {}, cell)));
+  return createElement('table', {},
+    createRow('th', headers, ''), rows.map((cells, index) => createRow('td', cells, keys[index])));
 }
 
 export function formatCount(count) {

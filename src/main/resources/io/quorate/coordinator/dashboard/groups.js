@@ -3,9 +3,10 @@ import {
   createBadge, createElement, createGroupLink, createHeading, createLine, createNote, createProgressBar, formatCount,
   formatPercent, formatSeconds,
 } from './elements.js';
-import { isFinished } from './migrations.js';
 
 const SEVERITIES = ['critical', 'warning', 'healthy'];
+// A tile shows the migration whose state is first here.
+const TILE_STATES = ['blocked', 'running', 'paused', 'ready', 'rolled_back', 'queued', 'completed'];
 
 const getSeverity = (group) => group.problems[0]?.severity ?? 'healthy';
 const getRank = (group) => (group.primary === null ? -1 : SEVERITIES.indexOf(getSeverity(group)));
@@ -42,6 +43,7 @@ function describeLayout(group, migration) {
   if (migration === undefined) {
     return `schema ${formatCount(group.nodes.find((node) => node.role === 'primary')?.schema_version ?? null)}`;
   }
+  if (group.primary === null) return `was at ${formatPercent(migration.progress)}`;
   return migration.state === 'running' ? `running ${formatPercent(migration.progress)}` : migration.state.replace('_', ' ');
 }
 
@@ -49,15 +51,16 @@ function renderTile(group, migration) {
   const nodeMarks = group.nodes.map((node) =>
     createElement('i', { class: getNodeState(node), title: `${node.id}, zone ${node.zone}: ${getNodeState(node)}` }));
   const classes = `tile ${getSeverity(group)} ${group.primary === null ? 'unwritable' : ''}`;
-  return createElement('a', { class: classes, href: `#${group.name}` },
+  return createElement('a', { class: classes, href: `#${group.name}`, 'data-key': group.name },
     createElement('div', {}, createElement('strong', {}, group.name), nodeMarks),
     createElement('span', {}, describeHealth(group)),
     createNote(describeLayout(group, migration)),
     migration !== undefined && createProgressBar(migration.progress));
 }
 
-export function renderGrid({ groups, migrations }) {
-  const active = migrations.filter((report) => !isFinished(report)).flatMap((report) => report.groups);
+export function renderGrid({ groups, group_migrations: groupMigrations }) {
+  const active = groupMigrations
+    .toSorted((left, right) => TILE_STATES.indexOf(left.state) - TILE_STATES.indexOf(right.state));
   const tiles = groups
     .toSorted((left, right) => getRank(left) - getRank(right))
     .map((group) => renderTile(group, active.find((migration) => migration.group === group.name)));

@@ -3,6 +3,7 @@ package io.quorate.cluster.admin;
 import io.quorate.cluster.Address;
 import io.quorate.cluster.admin.NodeStatus.State;
 import io.quorate.cluster.admin.NodeStatus.Trust;
+import io.quorate.platform.HostLoad;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +21,11 @@ public final class GroupViewBuilder {
     private final Map<Integer, Trust> trusts = new HashMap<>();
     private final Set<Integer> unreachable = new HashSet<>();
     private final Set<Integer> drained = new HashSet<>();
+    private final Map<Integer, HostLoad> hostLoads = new HashMap<>();
     private double writesPerSecond;
+    private long diskFreeBytes = 1L << 30;
+    private long epoch = 1;
+    private String idPrefix = "n";
 
     public GroupViewBuilder(String name) {
         this.name = name;
@@ -51,6 +56,26 @@ public final class GroupViewBuilder {
         return this;
     }
 
+    public GroupViewBuilder setHostLoad(HostLoad load, Integer... nodeNumbers) {
+        List.of(nodeNumbers).forEach(number -> hostLoads.put(number, load));
+        return this;
+    }
+
+    public GroupViewBuilder setDiskFreeBytes(long bytes) {
+        diskFreeBytes = bytes;
+        return this;
+    }
+
+    public GroupViewBuilder setEpoch(long newEpoch) {
+        epoch = newEpoch;
+        return this;
+    }
+
+    public GroupViewBuilder setIdPrefix(String prefix) {
+        idPrefix = prefix;
+        return this;
+    }
+
     public GroupView build() {
         return new GroupView(
                 name, IntStream.rangeClosed(1, 5).mapToObj(this::buildNode).toList());
@@ -58,8 +83,8 @@ public final class GroupViewBuilder {
 
     private GroupView.NodeView buildNode(int number) {
         Address address = new Address("host" + number, 1);
-        GroupMember member =
-                new GroupMember("n" + number, "aabbc".substring(number - 1, number), address, address, address, true);
+        GroupMember member = new GroupMember(
+                idPrefix + number, "aabbc".substring(number - 1, number), address, address, address, true);
         if (unreachable.contains(number)) {
             return new GroupView.NodeView(member, null, "connection refused");
         }
@@ -72,7 +97,7 @@ public final class GroupViewBuilder {
                 state,
                 trusts.getOrDefault(number, Trust.VERIFIED),
                 drained.contains(number),
-                1,
+                epoch,
                 state == State.NO_PRIMARY ? null : "n1",
                 10,
                 10,
@@ -82,7 +107,7 @@ public final class GroupViewBuilder {
                 state == State.LAGGING ? 2.5 : 0,
                 List.of(),
                 List.of(),
-                new NodeStatus.Resources(1, 1, Instant.MAX),
+                new NodeStatus.Resources(diskFreeBytes, 1L << 30, Instant.MAX, hostLoads.get(number)),
                 new NodeStatus.Traffic(state == State.RUNNING ? writesPerSecond : 0, 0, null, null));
         return new GroupView.NodeView(member, status, null);
     }

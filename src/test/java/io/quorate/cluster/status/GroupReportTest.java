@@ -94,4 +94,12 @@ class GroupReportTest {
                 .extracting(Problem::description)
                 .containsExactly("zone a holds 2 of 4 nodes, so its loss would leave no majority");
     }
+
+    @Test
+    void advisesNoFailoverWithFullDisks() {
+        group.setState(State.NO_PRIMARY, 1, 2, 3, 4, 5).setDiskFreeBytes(0);
+
+        assertThat(buildReport().problems().getFirst().description()).contains("no disk space");
+        assertThat(buildReport().problems()).allMatch(problem -> problem.command() == null);
+    }
 }

@@ -48,28 +48,22 @@ class DashboardIT {
             browser.openPage("http://admin:%s@%s/"
                     .formatted(cluster.getCluster().getCredentials().readDashboardPassword(), address));
 
-            waitForText(browser, "#problems", "quorate node run " + killed.getFirst());
-            waitForText(browser, ".tile:first-child", "g2");
-            waitForText(browser, "#migrations", "2 ready");
-            waitForText(browser, "#events", "promotion");
+            browser.waitForText("#problems", "quorate node run " + killed.getFirst());
+            browser.waitForText(".tile:first-child", "g2");
+            browser.waitForText("#migrations", "2 ready");
+            browser.waitForText("#events", "promotion");
             assertThat(browser.readText("#migrations")).contains(markup);
             assertThat(browser.countElements("#injected")).isZero();
             assertThat(browser.countElements(".plot")).isEqualTo(3);
 
             browser.clickElement(".tile[href='#g2']");
-            waitForText(browser, ".node.unreachable", "applied unknown");
+            browser.waitForText(".node.unreachable", "applied unknown");
 
             cluster.getProcess(cluster.waitForPrimary("g2")).kill();
-            waitForText(browser, "#migrations", "last report");
+            browser.waitForText("#migrations", "last report");
 
             cluster.getProcess("c1").kill();
-            waitForText(browser, "#connection", "Outdated");
+            browser.waitForText("#connection", "Outdated");
         }
-    }
-
-    private static void waitForText(HeadlessBrowser browser, String selector, String expected) {
-        ClusterFixture.waitUntil(
-                selector + " shows '" + expected + "'",
-                () -> browser.readText(selector).contains(expected));
     }
 }

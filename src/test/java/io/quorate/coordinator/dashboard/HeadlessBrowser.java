@@ -3,6 +3,7 @@ package io.quorate.coordinator.dashboard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.cluster.admin.Json;
+import io.quorate.testing.ClusterFixture;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -11,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +41,7 @@ final class HeadlessBrowser implements AutoCloseable {
             List<String> arguments = new ArrayList<>(List.of(
                     "--headless",
                     "--disable-gpu",
+                    "--window-size=1500,1300",
                     "--disable-background-networking",
                     "--disable-component-update",
                     "--user-data-dir=" + profileDirectory));
@@ -75,6 +78,17 @@ final class HeadlessBrowser implements AutoCloseable {
                 .asString();
     }
 
+    void waitForText(String selector, String expected) {
+        ClusterFixture.waitUntil(
+                selector + " shows '" + expected + "'", () -> readText(selector).contains(expected));
+    }
+
+    void saveScreenshot(Path file) throws IOException, InterruptedException {
+        JsonNode image = sendCommand(
+                sessionUrl + "/goog/cdp/execute", Map.of("cmd", "Page.captureScreenshot", "params", Map.of()));
+        Files.write(file, Base64.getDecoder().decode(image.get("data").asString()));
+    }
+
     int countElements(String selector) throws IOException, InterruptedException {
         return executeScript("return document.querySelectorAll(arguments[0]).length", selector)
                 .asInt();
@@ -93,7 +107,7 @@ final class HeadlessBrowser implements AutoCloseable {
         client.close();
     }
 
-    private JsonNode executeScript(String script, String argument) throws IOException, InterruptedException {
+    JsonNode executeScript(String script, String argument) throws IOException, InterruptedException {
         return sendCommand(sessionUrl + "/execute/sync", Map.of("script", script, "args", List.of(argument)));
     }
 

@@ -3,6 +3,8 @@ package io.quorate.coordinator.rollout;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.admin.Endpoint;
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.GroupViewBuilder;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
@@ -14,24 +16,40 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Groups that implement the contract of {@link MigrationApi}, and whose migrations end when the test says so. */
-final class FakeGroups implements GroupGateway {
+public final class FakeGroups implements GroupGateway {
     final Set<String> withoutMajority = ConcurrentHashMap.newKeySet();
     final Set<String> refusingStarts = ConcurrentHashMap.newKeySet();
 
+    final Map<String, MigrationApi.Estimate> estimates = new ConcurrentHashMap<>();
+    public final Map<String, Double> etaSeconds = new ConcurrentHashMap<>();
+    volatile UnaryOperator<GroupViewBuilder> configureView = UnaryOperator.identity();
     private final Map<List<String>, FakeMigration> migrations = new HashMap<>();
 
     @Override
-    public boolean hasPrimary(String group) {
-        return !withoutMajority.contains(group);
+    public Optional<GroupView> findGroup(String group) {
+        return withoutMajority.contains(group)
+                ? Optional.empty()
+                : Optional.of(configureView.apply(new GroupViewBuilder(group)).build());
     }
 
     @Override
-    public synchronized <Q> GroupMigration callPrimary(String group, Endpoint<Q, GroupMigration> endpoint, Q request) {
+    public synchronized <Q, R> R callPrimary(String group, Endpoint<Q, R> endpoint, Q request) {
         if (!hasPrimary(group)) {
             throw new OperationException(Kind.UNREACHABLE, "no primary");
+        }
+        if (request instanceof MigrationApi.EstimateRequest) {
+            return endpoint.responseType().cast(estimates.getOrDefault(group, new MigrationApi.Estimate(1_000, 7.5)));
+        }
+        if (endpoint.equals(MigrationApi.LIST)) {
+            return endpoint.responseType()
+                    .cast(new MigrationApi.MigrationList(migrations.values().stream()
+                            .filter(migration -> migration.group.equals(group))
+                            .map(FakeMigration::describeMigration)
+                            .toList()));
         }
         FakeMigration migration = switch (request) {
             case MigrationRequest start -> startMigration(group, start);
@@ -40,7 +58,7 @@ final class FakeGroups implements GroupGateway {
                 getMigration(group, control.id()).applyControl(control);
             default -> throw new AssertionError(request);
         };
-        return migration.describeMigration();
+        return endpoint.responseType().cast(migration.describeMigration());
     }
 
     synchronized List<String> listGroups(State state) {
@@ -51,11 +69,11 @@ final class FakeGroups implements GroupGateway {
                 .toList();
     }
 
-    synchronized void finishBackfills(String... groups) {
+    public synchronized void finishBackfills(String... groups) {
         listRunning(groups).forEach(migration -> migration.backfilled = true);
     }
 
-    synchronized void failBackfills(String... groups) {
+    public synchronized void failBackfills(String... groups) {
         listRunning(groups).forEach(migration -> migration.error = "duplicate entry");
     }
 
@@ -80,6 +98,7 @@ final class FakeGroups implements GroupGateway {
     private final class FakeMigration {
         private final String group;
         private final MigrationRequest request;
+        private final Instant startedAt = Instant.now();
         private int attempt = 1;
         private boolean backfilled;
         private boolean paused;
@@ -126,8 +145,8 @@ final class FakeGroups implements GroupGateway {
                                     MigrationApi.getRevertId(request.id()),
                                     request.database(),
                                     "inverse",
-                                    false,
-                                    0,
+                                    control.getRevertOptions().selectPostponement(false),
+                                    control.getRevertOptions().selectRate(0),
                                     request.onConflict()));
                 }
             }
@@ -145,15 +164,30 @@ final class FakeGroups implements GroupGateway {
                     attempt,
                     error,
                     null,
-                    Instant.EPOCH,
+                    startedAt,
                     1,
                     backfilled ? 1 : 0.5,
-                    null,
+                    etaSeconds.get(group),
                     postponed,
                     maxRowsPerSecond,
                     null,
                     List.of(),
-                    List.of());
+                    List.of(),
+                    List.of(),
+                    getRevertState(),
+                    null);
+        }
+
+        private GroupMigration.RevertState getRevertState() {
+            FakeMigration revert = migrations.get(List.of(group, MigrationApi.getRevertId(request.id())));
+            if (revert == null) {
+                return getState() == State.COMPLETED
+                        ? GroupMigration.RevertState.POSSIBLE
+                        : GroupMigration.RevertState.IMPOSSIBLE;
+            }
+            return revert.getState() == State.COMPLETED
+                    ? GroupMigration.RevertState.COMPLETED
+                    : GroupMigration.RevertState.STARTED;
         }
     }
 }

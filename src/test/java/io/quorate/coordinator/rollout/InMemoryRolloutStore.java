@@ -16,8 +16,10 @@ final class InMemoryRolloutStore implements RolloutStore {
     }
 
     @Override
-    public synchronized List<Rollout> listActiveRollouts() {
-        return rollouts.values().stream().filter(Rollout::isActive).toList();
+    public synchronized List<Rollout> listUnsettledRollouts() {
+        return rollouts.values().stream()
+                .filter(rollout -> !rollout.isSettled())
+                .toList();
     }
 
     @Override

@@ -11,10 +11,14 @@ import io.quorate.cluster.admin.migration.MigrationApi.Action;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import io.quorate.cluster.admin.migration.MigrationRequest;
 import io.quorate.cluster.admin.migration.RolloutApi;
+import io.quorate.cluster.status.Problem;
+import io.quorate.platform.HostLoad;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RolloutServiceTest {
     private static final List<String> GROUPS = List.of("g1", "g2", "g3", "g4", "g5");
@@ -37,7 +41,7 @@ class RolloutServiceTest {
 
         groups.finishBackfills("g2", "g4", "g5");
         assertState(State.COMPLETED);
-        assertThat(store.listActiveRollouts()).isEmpty();
+        assertThat(store.listUnsettledRollouts()).isEmpty();
     }
 
     @Test
@@ -196,7 +200,7 @@ class RolloutServiceTest {
         assertRunningGroups("g1");
 
         assertThatThrownBy(() -> service.startRollout(
-                        new RolloutApi.StartRequest(createRequest("ALTER TABLE t DROP c", false), GROUPS, 0, 1)))
+                        new RolloutApi.StartRequest(createRequest("ALTER TABLE t DROP c", false), GROUPS, 0, 1, false)))
                 .hasMessageContaining("belongs to another rollout");
     }
 
@@ -215,6 +219,125 @@ class RolloutServiceTest {
                 .hasMessageContaining("format_version=2, expected 1");
     }
 
+    @Test
+    void followsAndNamesSlowestRunningGroup() {
+        GROUPS.forEach(group -> groups.etaSeconds.put(group, group.equals("g4") ? 95.0 : 1.0));
+        MigrationReport report = startRollout(0, 5, false);
+
+        assertThat(report.etaSeconds()).isEqualTo(95);
+        assertThat(report.slowestGroup()).isEqualTo("g4");
+    }
+
+    @Test
+    void weightsEtaAndProgressBySizeOfQueuedGroup() {
+        // With the fixed cost, g5 takes 96 s and each other group 8 s.
+        groups.estimates.put("g5", new MigrationApi.Estimate(12_000, 95.5));
+        GROUPS.forEach(group -> groups.etaSeconds.put(group, 7.0));
+        MigrationReport report = startRollout(0, 4, false);
+
+        assertThat(report.etaSeconds()).isEqualTo(7 + 96);
+        assertThat(report.slowestGroup()).isEqualTo("g5");
+        assertThat(report.progress()).isEqualTo(16.0 / 128);
+    }
+
+    @Test
+    void listsHaltedRolloutAsProblemBehindNewerOnesUntilDismissed() {
+        startRollout(0, 2, false);
+        groups.finishBackfills("g1");
+        groups.failBackfills("g2");
+        for (int index = 0; index < 10; index++) {
+            service.startRollout(new RolloutApi.StartRequest(
+                    new MigrationRequest("later" + index, "shop", "", false, 0, MigrationRequest.OnConflict.WAIT),
+                    GROUPS,
+                    0,
+                    1,
+                    false));
+        }
+        service = startCoordinator();
+        service.advanceRollouts();
+
+        assertThat(service.getOverview().unsettled()).hasSize(11);
+        assertThat(service.getOverview().problems())
+                .extracting(Problem::command)
+                .containsExactly("quorate migration retry m1");
+        service.dismissRollout("m1");
+        assertThat(service.getOverview().problems()).isEmpty();
+        assertThatThrownBy(() -> service.dismissRollout("later0")).hasMessageContaining("unfinished");
+    }
+
+    @Test
+    void reportsOldLayoutAndNoRefusedCommandAfterRevert() {
+        startRollout(0, 2, false);
+        groups.finishBackfills("g1");
+        groups.failBackfills("g2");
+        assertState(State.ROLLED_BACK);
+        applyControl(Action.REVERT);
+        groups.finishBackfills("g1");
+        service.advanceRollouts();
+
+        assertThat(service.showRollout("m1").error())
+                .contains("new_layout=[], old_layout=[g1,")
+                .doesNotContain("quorate migration");
+        assertThat(service.showRollout("m1-revert").groups())
+                .extracting(GroupMigration::layout)
+                .containsExactly(GroupMigration.Layout.OLD);
+        assertThat(service.getOverview().problems()).isEmpty();
+    }
+
+    @Test
+    void advisesNoRevertAfterCancelOfEveryGroup() {
+        startRollout(0, 2, false);
+
+        assertThat(applyControl(Action.CANCEL).error()).contains("retry m1").doesNotContain("revert m1");
+    }
+
+    @Test
+    void revertsWithRateLimitAndPostponementOfRollout() {
+        assertThat(startRollout(0, 5, true).waitReason()).contains("quorate migration complete m1");
+        applyControl(Action.THROTTLE);
+        groups.finishBackfills(GROUPS.toArray(String[]::new));
+        applyControl(Action.COMPLETE);
+
+        assertThat(applyControl(Action.REVERT).groups())
+                .hasSize(5)
+                .allMatch(group -> group.postponeCutOver() && group.maxRowsPerSecond() == 500);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+    # spare processors, stalled fraction, build seconds, expected groups
+    8, 0,   60,  5
+    3, 0,   60,  3
+    0, 0,   60,  1
+    8, 0.9, 60,  1
+    0, 0,   0.1, 5
+    0, 0.9, 0,   5
+    """)
+    void admitsGroupsByLoadOfTheirHosts(
+            double spareProcessorCount, double stalledFraction, double buildSeconds, int expectedCount) {
+        groups.configureView =
+                view -> view.setHostLoad(new HostLoad(8, spareProcessorCount, stalledFraction), 1, 2, 3, 4, 5);
+        GROUPS.forEach(group -> groups.estimates.put(group, new MigrationApi.Estimate(1_000, buildSeconds)));
+
+        assertThat(startRolloutByLoad().countGroups(State.RUNNING)).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void admitsGroupsDespiteBusyMinorityUpToItsProcessorCount() {
+        groups.configureView =
+                view -> view.setHostLoad(new HostLoad(8, 8, 0), 1, 2, 3).setHostLoad(new HostLoad(4, 0, 0.9), 4, 5);
+        startRolloutByLoad();
+        assertRunningGroups("g1", "g2", "g3", "g4");
+
+        groups.finishBackfills("g2");
+        assertRunningGroups("g1", "g3", "g4", "g5");
+    }
+
+    private MigrationReport startRolloutByLoad() {
+        return service.startRollout(
+                new RolloutApi.StartRequest(createRequest("ALTER TABLE t ADD c INT", false), GROUPS, 0, 1, true));
+    }
+
     private RolloutService startCoordinator() {
         return new RolloutService(store, groups, () -> now);
     }
@@ -225,7 +348,11 @@ class RolloutServiceTest {
 
     private MigrationReport startRollout(int canaryCount, int maxConcurrentGroups, boolean postponeCutOver) {
         return service.startRollout(new RolloutApi.StartRequest(
-                createRequest("ALTER TABLE t ADD c INT", postponeCutOver), GROUPS, canaryCount, maxConcurrentGroups));
+                createRequest("ALTER TABLE t ADD c INT", postponeCutOver),
+                GROUPS,
+                canaryCount,
+                maxConcurrentGroups,
+                false));
     }
 
     private MigrationReport applyControl(Action action, String... selectedGroups) {

@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
 
 /** Checks each migration control on real processes, through the CLI and through SQL. */
 class MigrationControlIT {
@@ -164,7 +165,7 @@ class MigrationControlIT {
 
         assertThat(table.runStart("MODIFY quantity TINYINT", "--dry-run").stdout())
                 .contains("\"rewrite\"", "999", "primary key 7");
-        assertThat(table.runStart(ADD_UNIQUE, "--dry-run").stdout())
+        assertThat(table.runStart(ADD_UNIQUE, "--dry-run").assertExitCode(1).stdout())
                 .contains("\"index_build\"", "Duplicate entry '10001'");
         assertThat(table.runStart("DROP COLUMN note", "--dry-run")
                         .assertExitCode(0)
@@ -187,6 +188,31 @@ class MigrationControlIT {
         table.runControl("revert", "--wait").assertExitCode(0);
 
         table.assertEqualsExpected();
+    }
+
+    @Test
+    void revertsWithInheritedOrChosenControlsAfterDryRun() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.startMigration(REWRITE, POSTPONE, "--max-rows-per-second=1000000");
+        table.runControl("complete", "--wait").assertExitCode(0);
+
+        assertThat(table.runControl("revert", "--dry-run").assertExitCode(0).stdout())
+                .contains("rewrite");
+        JsonNode inherited = CLUSTER.runJsonCommand("migration", "revert", table.getId(), "--wait");
+        assertThat(inherited.get("state").asString()).isEqualTo("ready");
+        assertThat(inherited.at("/groups/0/max_rows_per_second").asLong()).isEqualTo(1_000_000);
+        String revertId = inherited.get("id").asString();
+        CLUSTER.runJsonCommand("migration", "complete", revertId, "--wait");
+        assertThat(CLUSTER.runCommand("migration", "show", table.getId()).stdout())
+                .contains("layout: old");
+
+        table.runStart(REWRITE, "--id=second", POSTPONE, "--max-rows-per-second=1000000")
+                .assertExitCode(0);
+        CLUSTER.runJsonCommand("migration", "complete", "second", "--wait");
+        JsonNode chosen = CLUSTER.runJsonCommand(
+                "migration", "revert", "second", "--no-postpone-cut-over", "--max-rows-per-second=0", "--wait");
+        assertThat(chosen.at("/groups/0/max_rows_per_second").asLong()).isZero();
+        assertThat(chosen.get("state").asString()).isEqualTo("completed");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.quorate.cluster.admin.migration;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param progress the fraction from 0 to 1 that a majority has reached
  * @param schemaVersion the schema version that the cut-over created
  * @param conflicts descriptions of rows that do not fit the new layout
+ * @param leftOutNodes the nodes that were not ready at the cut-over
+ * @param layout the group's current layout
  */
 public record GroupMigration(
         String id,
@@ -32,10 +35,74 @@ public record GroupMigration(
         long maxRowsPerSecond,
         @Nullable Long schemaVersion,
         List<String> conflicts,
-        List<NodeProgress> nodes) {
+        List<NodeProgress> nodes,
+        List<String> leftOutNodes,
+        RevertState revertState,
+        Layout layout) {
+    /** Supplies the values that a node of release 0.1.0 does not report. */
+    public GroupMigration {
+        leftOutNodes = Objects.requireNonNullElse(leftOutNodes, List.of());
+        revertState = Objects.requireNonNullElse(revertState, RevertState.IMPOSSIBLE);
+        layout = Objects.requireNonNullElse(layout, state == State.COMPLETED ? Layout.NEW : Layout.OLD);
+    }
+
+    /** Returns this report marked as outdated, for a group that no longer answers. */
+    public GroupMigration markOutdated(State newState, String reason) {
+        return new GroupMigration(
+                id,
+                group,
+                database,
+                table,
+                statement,
+                newState,
+                attempt,
+                error,
+                reason,
+                startedAt,
+                elapsedSeconds,
+                progress,
+                null,
+                postponeCutOver,
+                maxRowsPerSecond,
+                schemaVersion,
+                conflicts,
+                List.of(),
+                leftOutNodes,
+                revertState,
+                Layout.UNKNOWN);
+    }
+
+    public boolean hasRevert() {
+        return revertState == RevertState.STARTED || revertState == RevertState.COMPLETED;
+    }
+
     /** Returns whether only {@code quorate migration complete} is missing for the cut-over. */
     public boolean isAwaitingCompletion() {
         return state == State.READY && postponeCutOver;
+    }
+
+    /** Whether {@code quorate migration revert} can undo the migration, or has been run. */
+    public enum RevertState {
+        IMPOSSIBLE,
+        POSSIBLE,
+        STARTED,
+        COMPLETED
+    }
+
+    /** Refers to the original change, so a completed revert has the old layout. */
+    public enum Layout {
+        OLD,
+        NEW,
+        UNKNOWN;
+
+        /** Returns the layout of a group in which migration {@code id} is or is not {@code inEffect}. */
+        public static Layout determineLayout(String id, boolean isRevert, boolean inEffect) {
+            String suffix = MigrationApi.getRevertId("");
+            if (isRevert && id.endsWith(suffix)) {
+                return determineLayout(id.substring(0, id.length() - suffix.length()), true, !inEffect);
+            }
+            return inEffect ? NEW : OLD;
+        }
     }
 
     public enum State {

@@ -3,6 +3,8 @@ package io.quorate.cluster.admin.migration;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The migration operations of one group, answered by its primary. An unknown id fails with {@code NOT_FOUND}. */
 public final class MigrationApi {
@@ -22,6 +24,16 @@ public final class MigrationApi {
     /** Returns the migration after the control is committed; for {@code REVERT}, the inverse migration. */
     public static final Endpoint<ControlRequest, GroupMigration> CONTROL =
             Endpoint.ofCommand("migration/control", ControlRequest.class, GroupMigration.class);
+
+    public static final Endpoint<ControlRequest, DryRunReport> DRY_RUN_REVERT =
+            Endpoint.ofQuery("migration/dry-run-revert", ControlRequest.class, DryRunReport.class);
+
+    /** Unlike a dry run, it reads no rows. */
+    public static final Endpoint<EstimateRequest, Estimate> ESTIMATE =
+            Endpoint.ofQuery("migration/estimate", EstimateRequest.class, Estimate.class);
+
+    /** A group with this many migrations removes the oldest finished one for each new one. */
+    public static final int MAX_RETAINED_MIGRATION_COUNT = 1_000;
 
     private MigrationApi() {}
 
@@ -54,10 +66,47 @@ public final class MigrationApi {
      *
      * @param maxRowsPerSecond applies to {@code THROTTLE} only; 0 removes the limit
      * @param expectedAttempt if not 0, the request has no effect on any other attempt
+     * @param revertOptions applies to {@code REVERT} only
      */
-    public record ControlRequest(String id, Action action, long maxRowsPerSecond, int expectedAttempt) {
+    public record ControlRequest(
+            String id,
+            Action action,
+            long maxRowsPerSecond,
+            int expectedAttempt,
+            @Nullable RevertOptions revertOptions) {
         public ControlRequest(String id, Action action, long maxRowsPerSecond) {
             this(id, action, maxRowsPerSecond, 0);
+        }
+
+        public ControlRequest(String id, Action action, long maxRowsPerSecond, int expectedAttempt) {
+            this(id, action, maxRowsPerSecond, expectedAttempt, null);
+        }
+
+        public RevertOptions getRevertOptions() {
+            return Objects.requireNonNullElse(revertOptions, new RevertOptions(null, null));
+        }
+    }
+
+    /** A null setting is inherited from the reverted migration. */
+    public record RevertOptions(
+            @Nullable Long maxRowsPerSecond, @Nullable Boolean postponeCutOver) {
+        public long selectRate(long inherited) {
+            return Objects.requireNonNullElse(maxRowsPerSecond, inherited);
+        }
+
+        public boolean selectPostponement(boolean inherited) {
+            return Objects.requireNonNullElse(postponeCutOver, inherited);
+        }
+    }
+
+    /** Asks about {@code migration}, or about the revert of {@code revertedId} if that is not null. */
+    public record EstimateRequest(
+            MigrationRequest migration, @Nullable String revertedId) {}
+
+    /** {@code buildSeconds} assumes no rate limit. Both values are 0 for a metadata-only change. */
+    public record Estimate(long rowCount, double buildSeconds) {
+        public double computeSeconds(long maxRowsPerSecond) {
+            return maxRowsPerSecond == 0 ? buildSeconds : Math.max(buildSeconds, (double) rowCount / maxRowsPerSecond);
         }
     }
 }

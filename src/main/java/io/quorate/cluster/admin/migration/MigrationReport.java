@@ -5,9 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -18,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One migration across its groups: the output of {@code quorate migration start|show --format json}.
  *
- * @param waitReason why a rollout starts no more groups
+ * @param waitReason what the migration waits for
+ * @param slowestGroup the group that is expected to finish last, if there are several
  */
 public record MigrationReport(
         String id,
@@ -31,6 +30,7 @@ public record MigrationReport(
         double elapsedSeconds,
         double progress,
         @Nullable Double etaSeconds,
+        @Nullable String slowestGroup,
         List<GroupMigration> groups) {
     /** The overall state is the first of these that any group has. */
     private static final List<State> STATE_PRECEDENCE = List.of(
@@ -48,34 +48,27 @@ public record MigrationReport(
         double progress =
                 groups.stream().mapToDouble(GroupMigration::progress).average().orElseThrow();
         State state = combineStates(groups.stream().map(GroupMigration::state).toList());
-        if (groups.size() == 1) {
-            return new MigrationReport(
-                    first.id(),
-                    state,
-                    first.error(),
-                    first.waitReason(),
-                    first.database(),
-                    first.statement(),
-                    first.startedAt(),
-                    elapsedSeconds,
-                    progress,
-                    first.etaSeconds(),
-                    groups);
-        }
-
+        Optional<GroupMigration> slowest = groups.stream()
+                .filter(group -> group.state() == State.RUNNING)
+                .max(Comparator.comparingDouble(
+                        group -> Objects.requireNonNullElse(group.etaSeconds(), Double.MAX_VALUE)));
+        boolean single = groups.size() == 1;
+        RolloutAdvice advice = new RolloutAdvice(first.id(), groups);
         return new MigrationReport(
-                        first.id(),
-                        state,
-                        describeRollback(groups).orElse(null),
-                        null,
-                        first.database(),
-                        first.statement(),
-                        first.startedAt(),
-                        elapsedSeconds,
-                        progress,
-                        null,
-                        groups)
-                .withEstimate(groups.size());
+                first.id(),
+                state,
+                single ? first.error() : advice.describeRollback(),
+                single ? first.waitReason() : advice.describeWait(),
+                first.database(),
+                first.statement(),
+                first.startedAt(),
+                elapsedSeconds,
+                progress,
+                single
+                        ? first.etaSeconds()
+                        : slowest.map(GroupMigration::etaSeconds).orElse(null),
+                single ? null : slowest.map(GroupMigration::group).orElse(null),
+                groups);
     }
 
     /** Returns {@code rollouts} and one report for each of the other {@code migrations}, oldest first. */
@@ -96,35 +89,24 @@ public record MigrationReport(
         return Collections.min(states, Comparator.comparingInt(STATE_PRECEDENCE::indexOf));
     }
 
-    /** Returns this report for a rollout that starts no more groups, and so has no estimated end. */
-    public MigrationReport withHalt(State haltedState, String reason) {
+    public MigrationReport withWaitReason(State newState, String reason) {
         return new MigrationReport(
-                id, haltedState, error, reason, database, statement, startedAt, elapsedSeconds, progress, null, groups);
+                id,
+                newState,
+                error,
+                reason,
+                database,
+                statement,
+                startedAt,
+                elapsedSeconds,
+                progress,
+                etaSeconds,
+                slowestGroup,
+                groups);
     }
 
-    public long countGroups(State groupState) {
-        return groups.stream().filter(group -> group.state() == groupState).count();
-    }
-
-    /**
-     * Returns this report with an ETA that assumes every group takes the median duration, {@code concurrency} at a
-     * time. The median ignores the estimate of a single group, which can be far too high just after a restart or
-     * failover.
-     */
-    public MigrationReport withEstimate(int concurrency) {
-        double[] durations = groups.stream()
-                .filter(group -> group.state() == State.COMPLETED || group.etaSeconds() != null)
-                .mapToDouble(group -> group.elapsedSeconds() + Objects.requireNonNullElse(group.etaSeconds(), 0.0))
-                .sorted()
-                .toArray();
-        if (state != State.RUNNING || durations.length == 0) {
-            return this;
-        }
-        DoubleSummaryStatistics remainingFractions = groups.stream()
-                .filter(group -> group.state() == State.RUNNING || group.state() == State.QUEUED)
-                .collect(Collectors.summarizingDouble(group -> 1 - group.progress()));
-        double estimate = durations[durations.length / 2]
-                * Math.max(remainingFractions.getMax(), remainingFractions.getSum() / concurrency);
+    public MigrationReport withForecast(
+            double newProgress, @Nullable Double newEtaSeconds, @Nullable String newSlowestGroup) {
         return new MigrationReport(
                 id,
                 state,
@@ -134,22 +116,13 @@ public record MigrationReport(
                 statement,
                 startedAt,
                 elapsedSeconds,
-                progress,
-                estimate,
+                newProgress,
+                newEtaSeconds,
+                newSlowestGroup,
                 groups);
     }
 
-    private static Optional<String> describeRollback(List<GroupMigration> groups) {
-        Map<Boolean, String> names = groups.stream()
-                .collect(Collectors.partitioningBy(
-                        group -> group.state() == State.COMPLETED,
-                        Collectors.mapping(GroupMigration::group, Collectors.joining(",", "[", "]"))));
-        return groups.stream()
-                .filter(group -> group.state() == State.ROLLED_BACK)
-                .findFirst()
-                .map(failed ->
-                        """
-                group %s rolled back: %s; new_layout=%s, old_layout=%s; run 'quorate migration retry %s' to continue, \
-                or 'quorate migration revert %5$s' to restore the old layout""".formatted(failed.group(), failed.error(), names.get(true), names.get(false), failed.id()));
+    public long countGroups(State groupState) {
+        return groups.stream().filter(group -> group.state() == groupState).count();
     }
 }

@@ -23,11 +23,24 @@ public final class RolloutApi {
     public static final Endpoint<ControlRequest, MigrationReport> CONTROL =
             Endpoint.ofCommand("rollout/control", ControlRequest.class, MigrationReport.class);
 
+    /** Removes an ended rollout from the cluster's problems. */
+    public static final Endpoint<MigrationApi.ShowRequest, MigrationReport> DISMISS =
+            Endpoint.ofCommand("rollout/dismiss", MigrationApi.ShowRequest.class, MigrationReport.class);
+
     private RolloutApi() {}
 
-    /** {@code canaryCount} groups must succeed before any other starts. */
+    /**
+     * A rollout to start.
+     *
+     * @param canaryCount the groups that must succeed before any other starts
+     * @param admitsByLoad whether the load on the hosts replaces {@code maxConcurrentGroups}; a coordinator of release 0.1.0 ignores it
+     */
     public record StartRequest(
-            MigrationRequest migration, List<String> groups, int canaryCount, int maxConcurrentGroups) {
+            MigrationRequest migration,
+            List<String> groups,
+            int canaryCount,
+            int maxConcurrentGroups,
+            boolean admitsByLoad) {
         public StartRequest {
             if (groups.isEmpty() || canaryCount < 0 || maxConcurrentGroups < 1 || migration.maxRowsPerSecond() < 0) {
                 throw new IllegalArgumentException(

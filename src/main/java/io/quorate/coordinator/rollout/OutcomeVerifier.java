@@ -1,0 +1,56 @@
+package io.quorate.coordinator.rollout;
+
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Compares the stored outcome of a task with its group's own record. They differ after a restore of the group, and after
+ * a revert or retry that this rollout did not make.
+ */
+record OutcomeVerifier(GroupGateway gateway, String rolloutId) {
+    /** Returns {@code task} as its group has it, or nothing if the group does not answer. */
+    Optional<GroupTask> verifyOutcome(GroupTask task, GroupTask.Outcome outcome, NodeStatus primary) {
+        try {
+            return Optional.of(compareWithGroup(task, outcome, task.isGroupRestored(primary))
+                    .handleGroupRestore(primary));
+        } catch (OperationException e) {
+            return Optional.empty();
+        }
+    }
+
+    private GroupTask compareWithGroup(GroupTask task, GroupTask.Outcome outcome, boolean restored) {
+        if (outcome.lastAttempt() == 0) {
+            return task;
+        }
+        try {
+            GroupMigration migration =
+                    gateway.callPrimary(task.group(), MigrationApi.SHOW, new MigrationApi.ShowRequest(rolloutId));
+            // The stored error may be that of a refused retry, which the group has no record of.
+            boolean sameRollback = migration.state() == GroupMigration.State.ROLLED_BACK
+                    && outcome.state() == migration.state()
+                    && migration.attempt() == outcome.lastAttempt();
+            return sameRollback ? task : task.adoptMigration(migration);
+        } catch (OperationException e) {
+            if (e.getKind() != OperationException.Kind.NOT_FOUND) {
+                throw e;
+            }
+            return restored && !hasRemovedRecord(task.group(), outcome)
+                    ? task.withOutcome(GroupTask.Outcome.createUnstarted(
+                            0, "the group was restored to a state before this migration", outcome.startedAt()))
+                    : task;
+        }
+    }
+
+    /** Returns whether the history of {@code group} is full of migrations, most of them later than {@code outcome}. */
+    private boolean hasRemovedRecord(String group, GroupTask.Outcome outcome) {
+        List<GroupMigration> history =
+                gateway.callPrimary(group, MigrationApi.LIST, Empty.INSTANCE).migrations();
+        return history.size() >= MigrationApi.MAX_RETAINED_MIGRATION_COUNT
+                && history.get(history.size() / 2).startedAt().isAfter(outcome.startedAt());
+    }
+}

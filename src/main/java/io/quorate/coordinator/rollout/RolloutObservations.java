@@ -1,0 +1,35 @@
+package io.quorate.coordinator.rollout;
+
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What one coordinator has seen of the groups of one rollout, keyed by group. It is not replicated. Thread-safe. */
+final class RolloutObservations {
+    /** A cut-over or a restore of a group changes its version. */
+    record LayoutVersion(@Nullable String restoreId, long schemaVersion) {
+        static LayoutVersion fromStatus(NodeStatus primary) {
+            return new LayoutVersion(primary.getRestoreId(), primary.schemaVersion());
+        }
+    }
+
+    final Map<String, Observation> migrations = new ConcurrentHashMap<>();
+
+    /** A value is empty if the group has refused to give an estimate. */
+    final Map<String, Optional<MigrationApi.Estimate>> estimates = new ConcurrentHashMap<>();
+
+    /** The version at which each outcome was last compared with its group. */
+    final Map<String, LayoutVersion> verifiedVersions = new ConcurrentHashMap<>();
+
+    Optional<MigrationApi.Estimate> findEstimate(String group) {
+        return estimates.getOrDefault(group, Optional.empty());
+    }
+
+    double computeBuildLoad(GroupTask task) {
+        return HostBudget.computeBuildLoad(
+                findEstimate(task.group()).orElse(null), task.controls().maxRowsPerSecond());
+    }
+}
