@@ -187,7 +187,7 @@ public final class Node implements AutoCloseable {
                 engine, driver.getCommitService(), driver.getReplica(), store, accounts, pacer, traffic, drainMarker);
         SqlListener listener = resources.register(
                 new SqlListener(backend, options.credentials(), options.getSqlThreadCount(), registry));
-        listener.bindAddress(options.config().sqlAddress(), tls);
+        listener.bindAddress(options.config().sqlAddress(), options.config().group(), tls);
         if (options.faultInjectionEnabled()) {
             routes.addEndpoint(
                     NodeApi.RESET_ROUTER_CONNECTIONS, _ -> new NodeApi.ResetResult(listener.resetRouterConnections()));

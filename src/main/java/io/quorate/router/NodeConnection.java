@@ -74,6 +74,10 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         return multiplexer.openStream(handler);
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     /** Makes later streams use a new connection. */
     void evictFromPool() {
         evictionAction.accept(this);

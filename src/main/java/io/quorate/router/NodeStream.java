@@ -48,6 +48,7 @@ final class NodeStream extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean replied;
     private int pauseCount;
     private boolean closed;
+    private boolean connectionLost;
 
     private NodeStream(EventLoop eventLoop, NodeConnection connection, Route route, Listener listener) {
         this.connection = connection;
@@ -68,6 +69,11 @@ final class NodeStream extends SimpleChannelInboundHandler<ByteBuf> {
 
     Route getRoute() {
         return route;
+    }
+
+    /** Returns whether the stream ended with its whole connection, as it does when the node dies. */
+    boolean hasLostConnection() {
+        return connectionLost;
     }
 
     void sendMessage(RelayMessage message) {
@@ -129,6 +135,7 @@ final class NodeStream extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void failStream(Throwable cause) {
         if (!closed) {
+            connectionLost = connection.isClosed();
             close();
             listener.handleDisconnect(cause);
         }

@@ -1,5 +1,7 @@
 package io.quorate.router;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketWriter;
@@ -10,6 +12,7 @@ import io.quorate.mysql.statement.StatementScanner;
 import io.quorate.schema.SqlException;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** A command, or one statement of a query, from its arrival until its response; it spans all attempts. */
 final class PendingRequest {
@@ -19,6 +22,10 @@ final class PendingRequest {
     /** Stops a statement that ends every connection on which it runs. */
     private static final int MAX_ATTEMPTS = 100;
 
+    /** The attempts after {@link #MAX_ATTEMPTS}, which only look up the outcome. */
+    private static final int MAX_LOOKUP_ATTEMPTS = 10;
+
+    private static final int HIGH_MEMORY_USAGE_BYTES = 1 << 20;
     private static final byte[] EMPTY = new byte[0];
 
     private final Packet command;
@@ -29,6 +36,9 @@ final class PendingRequest {
     private int refusedAttemptCount;
     private byte[] bufferedResponse = EMPTY;
     private boolean streaming;
+    private boolean running;
+    private boolean highMemoryUsage;
+    private @Nullable ReplayLimit replayLimit;
 
     PendingRequest(Packet command, int statementOffset, long sequence) {
         this.command = command;
@@ -42,22 +52,42 @@ final class PendingRequest {
     }
 
     /** Returns the message of the next attempt. A node keeps the text of a query between its statements. */
-    Request startAttempt(long committedIndex, boolean isNewConnection) {
+    Request startAttempt(RoutingTable table, boolean isNewConnection) {
+        boolean executable = attemptCount < MAX_ATTEMPTS
+                && (replayLimit == null || !replayLimit.isExceeded(table.reachableNodeIds()::contains));
+        running = true;
         bufferedResponse = EMPTY;
         boolean isFirst = attemptCount++ == 0;
         if (isFirst) {
-            indexBeforeFirstAttempt = committedIndex;
+            indexBeforeFirstAttempt = table.committedIndex();
         }
         Packet sent = statementOffset == 0 || isNewConnection ? command : new Packet(EMPTY, command.nextSequenceId());
-        return new Request(sequence, isFirst ? Request.FIRST_ATTEMPT : indexBeforeFirstAttempt, statementOffset, sent);
+        return new Request(
+                sequence, isFirst ? Request.FIRST_ATTEMPT : indexBeforeFirstAttempt, statementOffset, sent, executable);
     }
 
     void recordRefusal() {
         refusedAttemptCount++;
+        running = false;
+    }
+
+    /** Ends any running attempt. {@code table} may not show yet that the node has {@code disconnected}. */
+    void recordNodeLoss(String nodeId, boolean disconnected, RoutingTable table) {
+        if (running) {
+            running = false;
+            replayLimit = requireNonNullElse(replayLimit, new ReplayLimit());
+            replayLimit.recordLostAttempt(
+                    nodeId, disconnected, highMemoryUsage || getSizeBytes() >= HIGH_MEMORY_USAGE_BYTES);
+            replayLimit.isExceeded(id -> table.reachableNodeIds().contains(id) && !(disconnected && id.equals(nodeId)));
+        }
     }
 
     boolean canRetry() {
-        return !streaming && attemptCount < MAX_ATTEMPTS;
+        return !streaming && attemptCount < MAX_ATTEMPTS + MAX_LOOKUP_ATTEMPTS;
+    }
+
+    boolean isStreaming() {
+        return streaming;
     }
 
     int getSizeBytes() {
@@ -72,6 +102,7 @@ final class PendingRequest {
 
     /** Takes a leading part of the response, and returns the packets to forward now. */
     byte[] addResponsePart(byte[] packets) {
+        highMemoryUsage |= packets.length == 0;
         byte[] received = prependBufferedParts(packets);
         streaming |= received.length > MAX_BUFFERED_BYTES;
         bufferedResponse = streaming ? EMPTY : received;

@@ -64,13 +64,14 @@ public final class Router implements AutoCloseable {
                 "router", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS));
         GroupDirectory groups = new GroupDirectory(cluster, context, startEventLoops("monitor", MONITOR_EVENT_LOOPS));
         closeActions.push(PeriodicTask.start("reload cluster file", RELOAD_INTERVAL, groups::reloadClusterFile)::close);
+        EventLoopGroup acceptor = startEventLoops("acceptor", 1);
         int connectionIdRange = 2 * cluster.routers().indexOf(config);
         for (Address address : List.of(config.writeAddress(), config.readAddress())) {
             LoginHandler logins = createLoginHandler(context, groups, address.equals(config.writeAddress()));
             ConnectionInitializer initializer = new ConnectionInitializer(
                     new ConnectionInitializer.Settings(++connectionIdRange, limits, tls::getServerContext, logins));
             NettyTransport.bindListener(
-                    new ServerBootstrap().group(sessionLoops).childHandler(initializer), address);
+                    new ServerBootstrap().group(acceptor, sessionLoops).childHandler(initializer), address);
         }
         closeActions.push(HttpServer.start(config.httpAddress(), tls, new HttpRoutes(credentials, registry))::close);
     }

@@ -132,7 +132,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     @Override
     public void handleDisconnect(Throwable cause) {
         // No error can follow a partly forwarded response, whose last sequence id is unknown.
-        if (cause instanceof SqlException error && (request == null || request.canRetry())) {
+        if (cause instanceof SqlException error && (request == null || !request.isStreaming())) {
             client.closeWithError(hasUnknownOutcome() ? createUnknownOutcomeError(error.getMessage()) : error);
             close();
             return;
@@ -171,7 +171,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
             lastFailure = "no replica is current, and the primary is at its limit of reads";
             holdRequest(table, CompletableFuture.anyOf(table.superseded(), requestPrimaryReadPermit()));
         } else {
-            sendRequest(requireNonNull(request).startAttempt(table.committedIndex(), nodeIsNew));
+            sendRequest(requireNonNull(request).startAttempt(table, nodeIsNew));
         }
     }
 
@@ -251,12 +251,18 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     }
 
     private void handleNodeFailure(String cause) {
-        lastFailure = "node " + requireNonNull(node).getRoute().nodeId() + ": " + cause;
+        String nodeId = requireNonNull(node).getRoute().nodeId();
+        lastFailure = "node " + nodeId + ": " + cause;
+        if (request != null) {
+            request.recordNodeLoss(nodeId, node.hasLostConnection(), group.getTable());
+        }
         closeNodeStream();
         if (request == null || request.canRetry()) {
             routeRequest();
-        } else {
+        } else if (request.isStreaming()) {
             client.close();
+        } else {
+            failRequest(lastFailure);
         }
     }
 

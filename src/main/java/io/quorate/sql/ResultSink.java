@@ -24,6 +24,9 @@ public interface ResultSink {
         return CompletableFuture.completedFuture(true);
     }
 
+    /** Says that the statement is about to use much memory. */
+    default void reportHighMemoryUsage() {}
+
     void endResultSet();
 
     void completeUpdate(UpdateResult result);

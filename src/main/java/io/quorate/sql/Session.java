@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
+import io.quorate.schema.SqlException;
 import io.quorate.sql.parse.LexicalMode;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -71,6 +72,18 @@ public interface Session extends AutoCloseable {
     /** Replaces the state with one from {@link #exportState}; fails if another session holds one of its locks. */
     void importState(byte[] state);
 
+    /**
+     * Serializes what any statement can change: ROW_COUNT(), FOUND_ROWS(), the warnings, the characteristics of the next
+     * transaction and whether tables are locked. Returns null while the group may have a node that cannot import it.
+     */
+    byte @Nullable [] exportStatementState();
+
+    /** Restores a result of {@link #exportStatementState}; fails if the session held table locks. */
+    void importStatementState(byte[] state);
+
+    /** Records the outcome of a statement that ended its transaction on another connection. */
+    void recordOutcome(@Nullable UpdateResult update, @Nullable SqlException error);
+
     /** Returns a number that changes whenever the result of {@link #exportState} does. */
     int getStateVersion();
 
@@ -80,7 +93,10 @@ public interface Session extends AutoCloseable {
 
     boolean holdsNamedLocks();
 
-    /** Returns whether there is a transaction, a table lock or a SET TRANSACTION, which {@link #exportState} omits. */
+    /** Returns whether the last statement was DDL that passed every check and wait before its execution. */
+    boolean hasStartedDdl();
+
+    /** Returns whether there is a transaction or other state that no other node can continue. */
     boolean hasTransactionState();
 
     /** Rolls back, releases named locks and restores all variables; keeps the database. */

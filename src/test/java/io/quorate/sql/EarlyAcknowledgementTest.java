@@ -59,7 +59,7 @@ class EarlyAcknowledgementTest extends EngineTestBase {
     @Test
     void showsTheWriteAfterStepDown() {
         log.endEpoch();
-        var read = first.startStatement("SELECT n FROM t WHERE id = 3");
+        var read = engine.openSession().startStatement("SELECT n FROM t WHERE id = 3");
 
         assertNoReply(read);
         log.resumeCommits();

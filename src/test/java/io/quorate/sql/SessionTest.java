@@ -4,9 +4,13 @@ import static io.quorate.testing.FormatAssertions.NEWER_VERSION;
 import static io.quorate.testing.FormatAssertions.assertRefusesNewerVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.schema.value.Text;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.payload.SessionResult;
+import io.quorate.store.payload.WriteEntryBuilder;
+import io.quorate.testing.ClusterFixture;
 import java.math.BigDecimal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +42,36 @@ class SessionTest extends EngineTestBase {
         assertThat(first.execute(statement, new BigDecimal("0.125"), Text.of("2"), 1.0))
                 .isEqualTo("2.125");
         assertThat(first.execute(statement, null, 2.0, 1L)).isEqualTo("NULL");
+    }
+
+    @Test
+    void runsPreparedStatementInDatabaseOfItsPreparation() {
+        PreparedStatement statement = first.prepare("SELECT COUNT(*) FROM t");
+        first.executeAll("CREATE DATABASE other", "USE other", "CREATE TABLE t (id INT PRIMARY KEY)");
+
+        assertThat(first.execute(statement)).isEqualTo("2");
+    }
+
+    @Test
+    void restoresNamedLockOnlyOnceItsEvictedRecordIsRenewed() {
+        log.submit(1, GroupVersion.V2.encodeEntry(), _ -> {});
+        first.executeAll("DO GET_LOCK('held', 0)");
+        second.executeAll("DO GET_LOCK('lost', 0)");
+        byte[] heldState = first.callSession(Session::exportState);
+        byte[] lostState = second.callSession(Session::exportState);
+        second.updateSession(Session::close);
+        long grantIndex = engine.getStore().getAppliedIndex();
+        for (long sessionId = 1; engine.getStore().getExpiredSessionIndex() < grantIndex; sessionId++) {
+            log.submit(1, new WriteEntryBuilder().build(new SessionResult(sessionId, 2, 0, 0)), _ -> {});
+        }
+
+        TestSession successor = engine.openSession(Role.ADMIN, 1);
+        ClusterFixture.waitUntil(
+                "the lock can be restored",
+                () -> catchThrowable(() -> successor.updateSession(session -> session.importState(heldState))) == null);
+        assertThatThrownBy(() ->
+                        engine.openSession(Role.ADMIN, 2).updateSession(session -> session.importState(lostState)))
+                .hasMessageContaining("may have held it");
     }
 
     @Test
@@ -90,14 +124,16 @@ class SessionTest extends EngineTestBase {
         engine.stepDown();
         first.close();
         assertThat(getSummary(waiting)).isEqualTo("error 1290");
-        assertThat(third.execute("SELECT IS_FREE_LOCK('lock')")).isEqualTo("1");
+        assertThat(third.execute("SELECT IS_FREE_LOCK('lock')")).isEqualTo("error 1290");
+        assertThat(engine.openSession().execute("SELECT IS_FREE_LOCK('lock')")).isEqualTo("1");
     }
 
     @Test
     void refusesNamedLockWithoutMajority() {
         log.loseMajority();
         assertThat(first.execute("SELECT GET_LOCK('lock', 0)")).isEqualTo("error 1290");
-        assertThat(first.execute("SELECT IS_FREE_LOCK('lock')")).isEqualTo("1");
+        assertThat(first.execute("SELECT IS_FREE_LOCK('lock')")).isEqualTo("error 1290");
+        assertThat(first.callSession(Session::holdsNamedLocks)).isFalse();
     }
 
     @Test
@@ -105,7 +141,9 @@ class SessionTest extends EngineTestBase {
         first.updateSession(session -> session.requireEpoch(1));
         engine.stepDown();
         assertThat(first.execute("SELECT COUNT(*) FROM t")).isEqualTo("error 1290");
-        assertThat(second.execute("SELECT COUNT(*), @@read_only FROM t")).isEqualTo("2|1");
+        assertThat(second.execute("SELECT COUNT(*) FROM t")).isEqualTo("error 1290");
+        assertThat(engine.openSession().execute("SELECT COUNT(*), @@read_only FROM t"))
+                .isEqualTo("2|1");
         log.startNextEpoch();
         assertThat(first.execute("DELETE FROM t")).isEqualTo("error 1290");
         assertThat(second.execute("DELETE FROM t")).isEqualTo("ok 2");

@@ -165,6 +165,7 @@ class TransactionTest extends EngineTestBase {
     @Test
     void readsOneSnapshotUnderTableReadLockOnReplica() {
         engine.stepDown();
+        first = engine.openSession();
         first.executeAll("LOCK TABLES t READ");
         log.startNextEpoch();
         second.executeAll("DELETE FROM t");

@@ -36,6 +36,9 @@ public final class RelayCodec {
     private static final int RESPONSE = 0x87;
     private static final int REFUSAL = 0x88;
 
+    /** A request that is not executable. A node of release 0.1.0 answers it with an error, which ends the session. */
+    private static final int OUTCOME_REQUEST = 0x89;
+
     private RelayCodec() {}
 
     public static byte[] encodeMessage(RelayMessage message) {
@@ -83,7 +86,13 @@ public final class RelayCodec {
                 case ATTACH -> readAttach(in);
                 case ATTACHED -> new Attached(in.readString(), readSessionState(in));
                 case DETACH -> new Detach();
-                case REQUEST -> new Request(in.readVarLong(), in.readLong(), in.readVarInt(), readCommand(in));
+                case REQUEST, OUTCOME_REQUEST ->
+                    new Request(
+                            in.readVarLong(),
+                            in.readLong(),
+                            in.readVarInt(),
+                            readCommand(in),
+                            packet.getType() == REQUEST);
                 case RESPONSE_PART -> new ResponsePart(in.readSizedBytes());
                 case RESPONSE ->
                     new Response(readSessionState(in), in.readVarInt(), in.readByte(), in.readSizedBytes());
@@ -118,7 +127,7 @@ public final class RelayCodec {
     }
 
     private static void writeRequest(Request request, ByteWriter out) {
-        out.writeByte(REQUEST);
+        out.writeByte(request.executable() ? REQUEST : OUTCOME_REQUEST);
         out.writeVarLong(request.sequence());
         out.writeLong(request.retryAfterIndex());
         out.writeVarInt(request.statementOffset());

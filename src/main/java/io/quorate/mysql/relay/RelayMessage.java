@@ -58,13 +58,19 @@ public sealed interface RelayMessage {
      * @param retryAfterIndex {@link #FIRST_ATTEMPT}, or a log index that was committed before the first attempt
      * @param statementOffset 0, or the {@link Response#nextStatementOffset} of the previous statement
      * @param command has an empty payload when it continues the previous command of this stream
+     * @param executable false to fail the statement, instead of running it, unless an earlier attempt committed it
      */
-    record Request(long sequence, long retryAfterIndex, int statementOffset, Packet command) implements RelayMessage {
+    record Request(long sequence, long retryAfterIndex, int statementOffset, Packet command, boolean executable)
+            implements RelayMessage {
         public static final long FIRST_ATTEMPT = -1;
         public static final long SEQUENCE_STEP = 2;
+
+        public Request(long sequence, long retryAfterIndex, int statementOffset, Packet command) {
+            this(sequence, retryAfterIndex, statementOffset, command, true);
+        }
     }
 
-    /** Bytes for the client, which precede the rest of a large response. */
+    /** Bytes for the client, which precede the rest of a large response. An empty part says that the statement uses much memory. */
     record ResponsePart(byte[] packets) implements RelayMessage {}
 
     /**

@@ -16,6 +16,8 @@ public final class StatementScanner {
     private static final Pattern KILL =
             Pattern.compile("KILL\\s+(?:(?:QUERY|CONNECTION)\\s+)?(\\d{1,18})\\b", Pattern.CASE_INSENSITIVE);
     private static final Pattern ROLLBACK = Pattern.compile("ROLLBACK(?:\\s+WORK)?", Pattern.CASE_INSENSITIVE);
+    private static final Pattern MIGRATION = Pattern.compile(
+            "ALTER\\b|(?:CREATE|DROP)\\b(?!\\s+(?:TABLE|DATABASE|SCHEMA)\\b)", Pattern.CASE_INSENSITIVE);
     private static final Pattern INTRODUCER =
             Pattern.compile("\\b_(?:binary|latin1|ascii|utf8(?:mb[34])?)\\s*['\"]\\z", Pattern.CASE_INSENSITIVE);
 
@@ -58,6 +60,13 @@ public final class StatementScanner {
         }
         int next = skipToFirstWord(text, start + matcher.end());
         return next == text.length || text[next] == ';';
+    }
+
+    /** Returns false if the statement at {@code offset} is no ALTER TABLE, CREATE INDEX or DROP INDEX. */
+    public static boolean mayStartMigration(byte[] text, int offset) {
+        return MIGRATION
+                .matcher(decodePrefix(text, skipToFirstWord(text, offset)))
+                .lookingAt();
     }
 
     /** Converts a latin1 statement to UTF-8. A literal with an introducer, such as _binary, keeps its bytes. */

@@ -6,6 +6,7 @@ import io.quorate.mysql.Capabilities;
 import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PayloadReader;
+import io.quorate.mysql.server.MemoryPool;
 import io.quorate.mysql.statement.StatementScanner;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ErrorCode;
@@ -20,12 +21,15 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the MySQL commands of one session, one at a time. Confined to the session's event loop. */
 final class CommandProcessor {
     private static final int READ_ONLY_CURSOR_FLAG = 1;
     private static final int MULTI_STATEMENTS_ON = 0;
+    private static final int MAX_UNRESERVED_CONVERSION_BYTES = 16 << 10;
+    private static final int MAX_UTF8_BYTES_PER_LATIN1_BYTE = 3;
 
     /** Answers a statement instead of the SQL engine. */
     @FunctionalInterface
@@ -41,6 +45,7 @@ final class CommandProcessor {
     private final StateRecorder recorder;
     private final ListenerStatistics statistics;
     private final StatementRegistry statements;
+    private final MemoryPool requestMemory;
     private boolean multiStatements;
 
     CommandProcessor(
@@ -53,7 +58,8 @@ final class CommandProcessor {
         this.response = response;
         this.recorder = recorder;
         statistics = context.statistics();
-        statements = new StatementRegistry(recorder, context.limits().getRequestMemory());
+        requestMemory = context.limits().getRequestMemory();
+        statements = new StatementRegistry(recorder, requestMemory);
         multiStatements = Capabilities.hasFlag(capabilities, Capabilities.MULTI_STATEMENTS);
     }
 
@@ -62,6 +68,7 @@ final class CommandProcessor {
         statistics.countCommand();
         response.beginResponse(command.nextSequenceId());
         try {
+            reserveConversionMemory(command.payload());
             switch (command.getType()) {
                 case Command.QUERY -> executeQuery(command.payload(), Math.max(statementOffset, 1), interceptor);
                 case Command.STMT_EXECUTE -> executePrepared(command.readBody(), interceptor);
@@ -72,11 +79,19 @@ final class CommandProcessor {
         }
     }
 
+    /** Answers {@code command} with {@code error} instead of running it. */
+    void refuseCommand(Packet command, SqlException error) {
+        response.beginResponse(command.nextSequenceId());
+        response.sendError(error);
+    }
+
     /** Restores the entries that the session recorded on other connections. */
     void restoreState(Map<Long, byte[]> entries) {
         new TreeMap<>(entries).forEach((key, value) -> {
             if (key == StateRecorder.SQL_STATE_KEY) {
                 session.importState(value);
+            } else if (key == StateRecorder.STATEMENT_STATE_KEY) {
+                session.importStatementState(value);
             } else if (key == StateRecorder.OPTION_KEY) {
                 setOption(value);
             } else {
@@ -202,6 +217,20 @@ final class CommandProcessor {
                                     ErrorCode.INTERNAL_ERROR, "Internal error: " + failure.getCause(), failure));
             return null;
         });
+    }
+
+    /** Accounts for the growth of a large latin1 command that is converted to UTF-8, or throws error 1041. */
+    private void reserveConversionMemory(byte[] payload) {
+        if (payload.length > MAX_UNRESERVED_CONVERSION_BYTES
+                && payload[0] != Command.STMT_SEND_LONG_DATA
+                && session.getClientCharset() == CharacterSet.LATIN1) {
+            int byteCount = MAX_UTF8_BYTES_PER_LATIN1_BYTE
+                    * (int) IntStream.range(0, payload.length)
+                            .filter(index -> payload[index] < 0)
+                            .count();
+            requestMemory.reserveMemory(byteCount);
+            response.setCleanupAction(() -> requestMemory.releaseMemory(byteCount));
+        }
     }
 
     private byte[] convertText(byte[] text) {

@@ -22,6 +22,7 @@ import io.quorate.sql.UpdateResult;
 import io.quorate.store.Store;
 import io.quorate.store.payload.SessionResult;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,7 @@ final class RelaySession implements ResponseTarget {
 
     private CompletableFuture<@Nullable Void> predecessorReleased = CompletableFuture.completedFuture(null);
     private @Nullable Integer exportedStateVersion;
+    private byte @Nullable [] exportedStatementState;
 
     /** The query whose remaining statements the router will request. */
     private byte[] commandPayload = new byte[0];
@@ -64,6 +66,9 @@ final class RelaySession implements ResponseTarget {
 
     /** Whether the running command's outcome has expired, which no further retry can change. */
     private boolean resultExpired;
+
+    /** Whether an earlier attempt of the running statement may have started a migration, which has no session result. */
+    private boolean migrationReplayed;
 
     private boolean running;
     private boolean terminated;
@@ -112,7 +117,10 @@ final class RelaySession implements ResponseTarget {
     void executeRequest(Request request) {
         idleTimer.markBusy();
         if (request.retryAfterIndex() == Request.FIRST_ATTEMPT || attach.epoch() == Attach.READ_ONLY) {
-            executeCommand(request, transactionLost ? this::reportLostTransaction : CommandProcessor.Interceptor.NONE);
+            executeCommand(
+                    request,
+                    (text, offset, sink) ->
+                            reportLostTransaction(text, offset, sink) || reportAbandonment(request, sink));
             return;
         }
         // Without the confirmation, a deposed primary could miss a commit of a later epoch.
@@ -123,9 +131,7 @@ final class RelaySession implements ResponseTarget {
                         error -> eventLoop.execute(() -> {
                             if (error == null) {
                                 executeCommand(
-                                        request,
-                                        (text, offset, sink) -> reportEarlierOutcome(request, sink)
-                                                || reportLostTransaction(text, offset, sink));
+                                        request, (text, offset, sink) -> interceptRetry(request, text, offset, sink));
                             } else {
                                 sendReply(new RelayMessage.Refusal(error.getMessage()));
                             }
@@ -165,6 +171,11 @@ final class RelaySession implements ResponseTarget {
     }
 
     @Override
+    public void reportHighMemoryUsage() {
+        var _ = sendPart(new byte[0], true);
+    }
+
+    @Override
     public void completeResponse(Completion completion) {
         running = false;
         if (completion.nextStatementOffset() == 0) {
@@ -173,6 +184,10 @@ final class RelaySession implements ResponseTarget {
         SqlException error = completion.error();
         if (terminated) {
             releaseAttachment();
+        } else if (error != null && migrationReplayed && !session.hasStartedDdl() && isTransient(error)) {
+            // The router reports the outcome as unknown.
+            connection.closeWithError(error);
+            terminate();
         } else if (error == null || resultExpired || !isCausedByStepDown(error)) {
             sendReply(new RelayMessage.Response(
                     collectUpdate(),
@@ -232,11 +247,23 @@ final class RelaySession implements ResponseTarget {
         }
         running = true;
         resultExpired = false;
+        migrationReplayed = false;
         commandEpoch =
                 attach.epoch() == Attach.READ_ONLY ? context.backend().commits().getWritableEpoch() : attach.epoch();
         session.setCommitTag(new CommitTag(attach.sessionId(), request.sequence()));
-        processor.executeCommand(
-                new Packet(commandPayload, request.command().nextSequenceId()), request.statementOffset(), interceptor);
+        Packet command = new Packet(commandPayload, request.command().nextSequenceId());
+        if (!request.executable() && command.getType() == Command.STMT_PREPARE) {
+            processor.refuseCommand(command, createAbandonmentError());
+        } else {
+            processor.executeCommand(command, request.statementOffset(), interceptor);
+        }
+    }
+
+    private boolean interceptRetry(Request request, byte[] text, int offset, ResultSink sink) {
+        migrationReplayed = StatementScanner.mayStartMigration(text, offset);
+        return reportEarlierOutcome(request, sink)
+                || reportLostTransaction(text, offset, sink)
+                || reportAbandonment(request, sink);
     }
 
     /** Answers a retried statement and returns true, unless it is certain that no earlier attempt committed it. */
@@ -246,7 +273,8 @@ final class RelaySession implements ResponseTarget {
         resultExpired = result == null && store.getExpiredSessionIndex() > request.retryAfterIndex();
         if (resultExpired) {
             transactionLost = false;
-            sink.failStatement(
+            failStatement(
+                    sink,
                     new SqlException(
                             ErrorCode.OUTCOME_UNKNOWN,
                             "The outcome of the statement is unknown, because the session's result expired before the router reconnected"));
@@ -263,7 +291,9 @@ final class RelaySession implements ResponseTarget {
         if (result.lastInsertId() != null) {
             session.setLastInsertId(result.lastInsertId());
         }
-        sink.completeUpdate(new UpdateResult(result.affectedRows(), result.insertId(), ""));
+        UpdateResult update = new UpdateResult(result.affectedRows(), result.insertId(), "");
+        session.recordOutcome(update, null);
+        sink.completeUpdate(update);
         return true;
     }
 
@@ -271,11 +301,39 @@ final class RelaySession implements ResponseTarget {
         boolean fails = transactionLost && !StatementScanner.isRollback(text, offset);
         transactionLost = false;
         if (fails) {
-            sink.failStatement(new SqlException(
-                    ErrorCode.DEADLOCK,
-                    "The transaction was rolled back because the router lost its node; try restarting transaction"));
+            failStatement(
+                    sink,
+                    new SqlException(
+                            ErrorCode.DEADLOCK,
+                            "The transaction was rolled back because the router lost its node; try restarting transaction"));
         }
         return fails;
+    }
+
+    private boolean reportAbandonment(Request request, ResultSink sink) {
+        if (!request.executable()) {
+            failStatement(sink, createAbandonmentError());
+        }
+        return !request.executable();
+    }
+
+    private static SqlException createAbandonmentError() {
+        return new SqlException(
+                ErrorCode.QUERY_INTERRUPTED,
+                "The statement had no effect and is not run again, because the nodes that ran it failed repeatedly; see 'quorate status' before repeating it");
+    }
+
+    private void failStatement(ResultSink sink, SqlException error) {
+        session.recordOutcome(null, error);
+        sink.failStatement(error);
+    }
+
+    /** Returns whether an earlier attempt of the statement need not have had {@code error} too. */
+    private boolean isTransient(SqlException error) {
+        return switch (error.getCode()) {
+            case OUT_OF_RESOURCES, QUERY_INTERRUPTED, DEADLOCK -> !isCausedByStepDown(error);
+            default -> false;
+        };
     }
 
     private boolean isCausedByStepDown(SqlException error) {
@@ -287,6 +345,11 @@ final class RelaySession implements ResponseTarget {
         if (exportedStateVersion == null || exportedStateVersion != session.getStateVersion()) {
             exportedStateVersion = session.getStateVersion();
             changedEntries.put(StateRecorder.SQL_STATE_KEY, session.exportState());
+        }
+        byte[] statementState = session.exportStatementState();
+        if (statementState != null && !Arrays.equals(statementState, exportedStatementState)) {
+            exportedStatementState = statementState;
+            changedEntries.put(StateRecorder.STATEMENT_STATE_KEY, statementState);
         }
         return new SessionState(
                 transactionLost || session.hasTransactionState(),

@@ -26,6 +26,9 @@ interface ResponseTarget {
     /** Sends leading bytes of a large response, which start inside a packet unless {@code startsPacket}. Thread-safe. */
     ChannelFuture sendPart(byte[] bytes, boolean startsPacket);
 
+    /** Says that the running statement is about to use much memory. Thread-safe. */
+    default void reportHighMemoryUsage() {}
+
     /** Called on the event loop, exactly once for each {@link CommandProcessor#executeCommand}. */
     void completeResponse(Completion completion);
 }

@@ -38,6 +38,7 @@ final class ResponseWriter {
     private int nextStatementOffset;
 
     private long commandStartNanos;
+    private @Nullable Runnable cleanupAction;
 
     ResponseWriter(
             Session session, int capabilities, Channel channel, ResponseTarget target, ListenerStatistics statistics) {
@@ -52,6 +53,11 @@ final class ResponseWriter {
         out.setSequenceId(sequenceId);
         nextStatementOffset = 0;
         commandStartNanos = System.nanoTime();
+    }
+
+    /** Runs {@code action} at the end of the current response. */
+    void setCleanupAction(Runnable action) {
+        cleanupAction = action;
     }
 
     /** Returns the sink of a COM_QUERY statement, which another follows at {@code followingOffset} unless that is 0. */
@@ -72,7 +78,7 @@ final class ResponseWriter {
 
     void sendError(SqlException error) {
         Responses.writeError(out, error);
-        target.completeResponse(new ResponseTarget.Completion(out.drainBytes(), out.getSequenceId(), 0, error));
+        completeResponse(0, error);
     }
 
     void sendEnd(int addedFlags) {
@@ -115,8 +121,16 @@ final class ResponseWriter {
 
     /** Ends the response with the packets written so far, of which there may be none. */
     void endResponse() {
+        completeResponse(nextStatementOffset, null);
+    }
+
+    private void completeResponse(int followingOffset, @Nullable SqlException error) {
+        if (cleanupAction != null) {
+            cleanupAction.run();
+            cleanupAction = null;
+        }
         target.completeResponse(
-                new ResponseTarget.Completion(out.drainBytes(), out.getSequenceId(), nextStatementOffset, null));
+                new ResponseTarget.Completion(out.drainBytes(), out.getSequenceId(), followingOffset, error));
     }
 
     private void writeDefinitions(List<ColumnDefinition> definitions) {
@@ -182,6 +196,11 @@ final class ResponseWriter {
                 ByteBuffer packets = out.drainBuffer();
                 writability = writability.thenCompose(_ -> sendParts(packets));
             }
+        }
+
+        @Override
+        public void reportHighMemoryUsage() {
+            target.reportHighMemoryUsage();
         }
 
         @Override

@@ -19,9 +19,12 @@ import io.quorate.node.account.Authenticator;
 import io.quorate.node.admin.DrainMarker;
 import io.quorate.node.admin.TrafficMonitor;
 import io.quorate.node.replica.Replica;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.SqlEngine;
 import io.quorate.store.Store;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -46,6 +49,9 @@ public final class SqlListener implements AutoCloseable {
     private final NodeStatePublisher publisher;
     private final RouterConnections routers;
     private final EventLoopGroup eventLoops;
+
+    /** A loop that also ran statements would accept one connection for each pass over its busy ones. */
+    private final EventLoopGroup acceptor = NettyTransport.createEventLoopGroup("sql-acceptor", 1);
 
     /** Confined to the replication thread. */
     private long lastWritableEpoch;
@@ -76,12 +82,16 @@ public final class SqlListener implements AutoCloseable {
         backend.replica().addStateListener(this::handleStateChange);
     }
 
-    /** Accepts connections on {@code address} until this listener is closed. */
-    public void bindAddress(Address address, TlsContexts tls) {
-        ConnectionInitializer.Settings settings =
-                new ConnectionInitializer.Settings(0, context.limits(), tls::getServerContext, this::startLogin);
+    /** Accepts connections to {@code group} on {@code address} until this listener is closed. */
+    public void bindAddress(Address address, String group, TlsContexts tls) {
+        ConnectionInitializer.Settings settings = new ConnectionInitializer.Settings(
+                0,
+                context.limits(),
+                tls::getServerContext,
+                (handshake, login, proof) -> startLogin(handshake, removeGroup(login, group), proof));
         NettyTransport.bindListener(
-                new ServerBootstrap().group(eventLoops).childHandler(new ConnectionInitializer(settings)), address);
+                new ServerBootstrap().group(acceptor, eventLoops).childHandler(new ConnectionInitializer(settings)),
+                address);
     }
 
     /** Injects a fault: resets the connections of all routers, and returns their number. */
@@ -92,9 +102,22 @@ public final class SqlListener implements AutoCloseable {
     @Override
     public void close() {
         context.authenticator().close();
-        eventLoops
-                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        for (EventLoopGroup loops : List.of(acceptor, eventLoops)) {
+            loops.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    /** Accepts the user name USER@GROUP of a router, or throws error 1045 if it names another group. */
+    private static Login removeGroup(Login login, String group) {
+        String[] userAndGroup = login.user().split("@", 2);
+        if (userAndGroup.length == 2 && !userAndGroup[1].equals(group)) {
+            throw new SqlException(
+                    ErrorCode.ACCESS_DENIED,
+                    "Access denied: the user name selects group '%s', and this node belongs to group '%s'"
+                            .formatted(userAndGroup[1], group));
+        }
+        return login.withUser(userAndGroup[0]);
     }
 
     private void startLogin(Handshake handshake, Login login, PasswordProof proof) {

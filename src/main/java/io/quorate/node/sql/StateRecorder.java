@@ -15,6 +15,9 @@ interface StateRecorder {
     /** The key of the last statement id. Keys with a statement id in their upper half belong to that statement. */
     long LAST_STATEMENT_ID_KEY = 2;
 
+    /** The key of {@code Session.exportStatementState}. */
+    long STATEMENT_STATE_KEY = 3;
+
     void putEntry(long key, byte[] value);
 
     default void removeEntry(long key) {

@@ -23,11 +23,13 @@ public final class StatementMemory {
     /** Lock waits and the ends of transactions can allow a grant, and do not notify the admission. */
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
+    private static final int HIGH_USAGE_CHUNKS = (1 << 20) / MemoryAccount.CHUNK_BYTES;
     private static final long NO_SCOPE = -1;
 
     private final MemoryAdmission admission;
     private final ExecutionControl control;
     private final BooleanSupplier holdsLocks;
+    private final Runnable highUsageListener;
     private MemoryAdmission.@Nullable Claim claim;
     private @Nullable MemoryAccount rows;
     private int chunkCount;
@@ -35,11 +37,19 @@ public final class StatementMemory {
     private long attemptBytes;
     private long scopeBytes = NO_SCOPE;
 
-    /** {@code holdsLocks} returns whether other statements can be waiting for a lock of this statement's session. */
-    public StatementMemory(MemoryAdmission admission, ExecutionControl control, BooleanSupplier holdsLocks) {
+    /**
+     * {@code holdsLocks} returns whether other statements can be waiting for a lock of this statement's session.
+     * {@code highUsageListener} is called before the statement allocates more than 1 MiB.
+     */
+    public StatementMemory(
+            MemoryAdmission admission,
+            ExecutionControl control,
+            BooleanSupplier holdsLocks,
+            Runnable highUsageListener) {
         this.admission = admission;
         this.control = control;
         this.holdsLocks = holdsLocks;
+        this.highUsageListener = highUsageListener;
     }
 
     /** Adds memory that all attempts of the statement use. */
@@ -119,7 +129,7 @@ public final class StatementMemory {
             if (neededBytes > getLimitBytes() || !admission.tryGrow(getClaim(), neededChunkCount)) {
                 return false;
             }
-            chunkCount = neededChunkCount;
+            recordGrowth(neededChunkCount);
         }
         return true;
     }
@@ -157,7 +167,7 @@ public final class StatementMemory {
         int neededChunkCount = countChunks(neededBytes);
         try {
             if (awaitDecision(admission.requestGrowth(getClaim(), neededChunkCount))) {
-                chunkCount = neededChunkCount;
+                recordGrowth(neededChunkCount);
             }
         } finally {
             admission.shrinkClaim(getClaim(), chunkCount);
@@ -175,6 +185,13 @@ public final class StatementMemory {
             }
         }
         return false;
+    }
+
+    private void recordGrowth(int newChunkCount) {
+        if (chunkCount < HIGH_USAGE_CHUNKS && newChunkCount >= HIGH_USAGE_CHUNKS) {
+            highUsageListener.run();
+        }
+        chunkCount = newChunkCount;
     }
 
     private MemoryAdmission.Claim getClaim() {

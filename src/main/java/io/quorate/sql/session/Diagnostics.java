@@ -1,7 +1,10 @@
 package io.quorate.sql.session;
 
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.ResultColumn;
@@ -14,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Diagnostics {
     private static final int MAX_RETAINED_COUNT = 1024;
     private static final int MAX_MESSAGE_LENGTH = 512;
+    private static final int MAX_EXCERPT_BYTES = 24 << 10;
+    private static final int CONDITION_OVERHEAD_BYTES = 64;
     private static final ColumnType TEXT = ColumnType.ofVarchar(MAX_MESSAGE_LENGTH, Collation.DEFAULT);
     private static final List<ResultColumn> COLUMNS = List.of(
             ResultColumn.of("Level", TEXT),
@@ -32,7 +37,11 @@ final class Diagnostics {
         }
     }
 
-    private record Condition(Level level, long errorNumber, String message) {}
+    private record Condition(Level level, long errorNumber, String message) {
+        int estimateBytes() {
+            return CONDITION_OVERHEAD_BYTES + message.length();
+        }
+    }
 
     private final List<Condition> conditions = new ArrayList<>();
     private int count;
@@ -53,6 +62,55 @@ final class Diagnostics {
 
     int getCount() {
         return count;
+    }
+
+    int estimateBytes() {
+        int bytes = 0;
+        for (Condition condition : conditions) {
+            bytes += condition.estimateBytes();
+        }
+        return bytes;
+    }
+
+    /** Returns these conditions if they are small, and otherwise the first ones, any error, and a note of the omission. */
+    Diagnostics createExcerpt() {
+        if (estimateBytes() <= MAX_EXCERPT_BYTES + 2 * (CONDITION_OVERHEAD_BYTES + MAX_MESSAGE_LENGTH)) {
+            return this;
+        }
+        Diagnostics excerpt = new Diagnostics();
+        excerpt.count = count;
+        int bytes = 0;
+        for (Condition condition : conditions) {
+            bytes += condition.estimateBytes();
+            if (bytes <= MAX_EXCERPT_BYTES || condition.level() == Level.ERROR) {
+                excerpt.conditions.add(condition);
+            }
+        }
+        excerpt.conditions.add(new Condition(
+                Level.NOTE,
+                ErrorCode.OUT_OF_RESOURCES.getNumber(),
+                "%d further conditions were not kept, because the session moved to another node or memory was short"
+                        .formatted(count - excerpt.conditions.size())));
+        return excerpt;
+    }
+
+    void write(ByteWriter writer) {
+        writer.writeVarInt(count);
+        writer.writeList(conditions, condition -> {
+            writer.writeString(condition.level().name());
+            writer.writeVarLong(condition.errorNumber());
+            writer.writeString(condition.message());
+        });
+    }
+
+    static Diagnostics read(ByteReader reader) {
+        Diagnostics diagnostics = new Diagnostics();
+        diagnostics.count = reader.readVarInt();
+        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+            diagnostics.conditions.add(
+                    new Condition(Level.valueOf(reader.readString()), reader.readVarLong(), reader.readString()));
+        }
+        return diagnostics;
     }
 
     RowSet toRowSet(boolean errorsOnly) {

@@ -33,7 +33,7 @@ public final class EngineServices {
     final MetadataService metadata;
     final StatementCache statements = new StatementCache(SqlLimits.MAX_PREPARED_STATEMENT_BYTES);
     final StatementResolver resolver = new StatementResolver(statements);
-    final NamedLocks namedLocks = new NamedLocks();
+    final NamedLocks namedLocks;
     final Semaphore memoryPool = MemoryAccount.createPool(Runtime.getRuntime().maxMemory() / MEMORY_POOL_DIVISOR);
     private final int memoryPoolSize = memoryPool.availablePermits();
     final MemoryAdmission admission = new MemoryAdmission(memoryPool);
@@ -50,6 +50,7 @@ public final class EngineServices {
     public EngineServices(Store store, CommitService commitService, DdlService ddlService) {
         this.store = store;
         this.commitService = commitService;
+        namedLocks = new NamedLocks(new LockGrantLog(store, commitService), workers);
         ddl = new DdlExecutor(store, ddlService);
         metadata = new MetadataService(store, ddlService);
         transactions = new TransactionManager(store, commitService, memoryPool);

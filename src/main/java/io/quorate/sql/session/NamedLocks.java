@@ -2,24 +2,45 @@ package io.quorate.sql.session;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.sql.CommitService;
 import io.quorate.sql.runtime.ExecutionControl;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The locks of GET_LOCK on one node. They are reentrant and independent of transactions. Thread-safe. */
 final class NamedLocks {
     private static final int MAX_LOCKS_PER_SESSION = 1024;
 
-    private record Holding(SqlSession owner, long count, CompletableFuture<Boolean> released) {}
+    private static final long RENEWAL_INTERVAL_SECONDS = 1;
+
+    /** {@code epoch} is the one in which this node was the primary at the grant, or {@code NO_EPOCH}. */
+    private record Holding(SqlSession owner, long epoch, long count, CompletableFuture<Boolean> released) {}
 
     private final Map<String, Holding> locks = new HashMap<>();
     private final Map<SqlSession, String> awaitedNames = new HashMap<>();
     /** The counts of each session that holds a lock. Only {@link #holdsLocks} reads it without the monitor. */
     private final Map<SqlSession, Map<String, Long>> countsBySession = new ConcurrentHashMap<>();
+
+    private final LockGrantLog grants;
+    private final Executor renewalExecutor;
+    private boolean renewalScheduled;
+
+    NamedLocks(LockGrantLog grants, Executor workers) {
+        this.grants = grants;
+        renewalExecutor = CompletableFuture.delayedExecutor(RENEWAL_INTERVAL_SECONDS, TimeUnit.SECONDS, workers);
+    }
+
+    /** Returns a future that completes once later primaries know that {@code session}, which holds the lock, got it. */
+    CompletableFuture<@Nullable Void> recordGrant(String name, SqlSession session, long epoch) {
+        return grants.recordGrant(name, session.options.connectionId(), epoch);
+    }
 
     boolean acquireLock(String name, SqlSession session, ExecutionControl control, Duration timeout) {
         long startNanos = System.nanoTime();
@@ -83,6 +104,11 @@ final class NamedLocks {
                         ErrorCode.LOCK_NOWAIT,
                         "Cannot restore named lock '" + name + "': connection " + owner + " holds it");
             }
+            if (session.isRoutedForReads() || !grants.isLastGrantee(name, session.options.connectionId())) {
+                throw new SqlException(
+                        ErrorCode.LOCK_NOWAIT,
+                        "Cannot restore named lock '" + name + "': another connection may have held it since");
+            }
         }
         releaseAll(session);
         counts.forEach((name, count) -> setCount(name, session, count));
@@ -132,7 +158,44 @@ final class NamedLocks {
             released.complete(true);
         } else {
             countsBySession.computeIfAbsent(session, _ -> new HashMap<>()).put(name, count);
-            locks.put(name, new Holding(session, count, released));
+            long epoch = previous != null && previous.owner().equals(session)
+                    ? previous.epoch()
+                    : grants.commitService().getWritableEpoch();
+            locks.put(name, new Holding(session, epoch, count, released));
+            scheduleRenewal();
+        }
+    }
+
+    private void scheduleRenewal() {
+        if (!renewalScheduled && !locks.isEmpty()) {
+            renewalScheduled = true;
+            renewalExecutor.execute(this::renewEvictedRecords);
+        }
+    }
+
+    /** Reads the store without the monitor, which event loops take. */
+    private void renewEvictedRecords() {
+        List<String> names;
+        synchronized (this) {
+            names = List.copyOf(locks.keySet());
+        }
+        try {
+            names.stream()
+                    .filter(name -> grants.isEnabled() && !grants.hasRecord(name))
+                    .forEach(this::renewRecord);
+        } finally {
+            synchronized (this) {
+                renewalScheduled = false;
+                scheduleRenewal();
+            }
+        }
+    }
+
+    /** The monitor orders the record before that of the next holder. The log refuses it if the epoch has ended. */
+    private synchronized void renewRecord(String name) {
+        Holding holding = locks.get(name);
+        if (holding != null && holding.epoch() != CommitService.NO_EPOCH) {
+            var _ = recordGrant(name, holding.owner(), holding.epoch());
         }
     }
 }

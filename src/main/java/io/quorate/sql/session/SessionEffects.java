@@ -2,6 +2,7 @@ package io.quorate.sql.session;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Text;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * statement to a worker thread, where it is not started again.
  */
 final class SessionEffects implements SessionAccess {
-    /** The time after a promotion in which routers restore the named locks of their sessions. */
+    /** The time after a promotion in which routers restore the named locks of their sessions. A later restoration fails if the lock has been granted since. */
     private static final Duration LOCK_RESTORATION_PERIOD = Duration.ofSeconds(2);
 
     private static final long FIRST_EPOCH = 1;
@@ -142,11 +143,7 @@ final class SessionEffects implements SessionAccess {
     public boolean acquireNamedLock(String name, Duration timeout) {
         checkStateChangeAllowed("GET_LOCK");
         beginIrreversibleEffect();
-        long epoch = session.getReadEpoch();
-        if (epoch > FIRST_EPOCH) {
-            sleep(LOCK_RESTORATION_PERIOD.minus(
-                    session.services.getTransactions().getEpochAge(epoch)));
-        }
+        long epoch = awaitLockRestoration();
         session.state.markChanged();
         boolean acquired = session.services.namedLocks.acquireLock(name, session, control, timeout);
         if (acquired && epoch != CommitService.NO_EPOCH) {
@@ -155,18 +152,42 @@ final class SessionEffects implements SessionAccess {
         return acquired;
     }
 
+    /** Returns the epoch of the session's named locks once routers have had time to restore those of earlier ones. */
+    private long awaitLockRestoration() {
+        long epoch = getLockEpoch();
+        if (epoch > FIRST_EPOCH) {
+            sleep(LOCK_RESTORATION_PERIOD.minus(
+                    session.services.getTransactions().getEpochAge(epoch)));
+        }
+        return epoch;
+    }
+
+    /** Returns {@code NO_EPOCH} for a direct session on a replica, whose locks are local to that node. */
+    private long getLockEpoch() {
+        return session.isRoutedForReads() ? session.requireWritableEpoch() : session.getReadEpoch();
+    }
+
+    /** Throws error 1290 if a later primary may have granted the locks that this node shows as held or as free. */
+    private void confirmLockEpoch(long epoch) {
+        if (epoch != CommitService.NO_EPOCH) {
+            control.awaitResult(CommitService.adaptCallback(
+                    callback -> session.services.commitService.confirmEpoch(epoch, callback)));
+        }
+    }
+
     /** Releases the lock and throws if {@code epoch} has ended, since its holder keeps it on the next primary. */
     private void confirmNamedLock(String name, long epoch) {
         CommitService commitService = session.services.commitService;
         try {
-            control.awaitResult(CommitService.adaptCallback(callback -> commitService.confirmEpoch(epoch, callback)));
+            // The lock is held until its record is applied, so that no restoration misses both.
+            control.awaitUninterruptibly(session.services.namedLocks.recordGrant(name, session, epoch));
             // A primary still confirms its epoch during a switchover, when routers already move their sessions.
             if (commitService.getWritableEpoch() != epoch) {
                 throw commitService.createWriteRefusal();
             }
         } catch (SqlException e) {
             session.services.namedLocks.releaseLock(name, session);
-            throw e;
+            throw e.getCode() == ErrorCode.OUTCOME_UNKNOWN ? commitService.createWriteRefusal() : e;
         }
     }
 
@@ -174,6 +195,7 @@ final class SessionEffects implements SessionAccess {
     public @Nullable Boolean releaseNamedLock(String name) {
         checkStateChangeAllowed("RELEASE_LOCK");
         beginIrreversibleEffect();
+        confirmLockEpoch(getLockEpoch());
         session.state.markChanged();
         return session.services.namedLocks.releaseLock(name, session);
     }
@@ -182,12 +204,17 @@ final class SessionEffects implements SessionAccess {
     public long releaseAllNamedLocks() {
         checkStateChangeAllowed("RELEASE_ALL_LOCKS");
         beginIrreversibleEffect();
+        if (session.holdsNamedLocks()) {
+            confirmLockEpoch(getLockEpoch());
+        }
         session.state.markChanged();
         return session.services.namedLocks.releaseAll(session);
     }
 
     @Override
     public @Nullable Long findNamedLockOwner(String name) {
+        control.requireWorker();
+        confirmLockEpoch(awaitLockRestoration());
         return session.services.namedLocks.findOwner(name);
     }
 

@@ -13,7 +13,10 @@ import io.quorate.sql.Role;
 import io.quorate.sql.Session;
 import io.quorate.sql.SessionOptions;
 import io.quorate.sql.StatementContext;
+import io.quorate.sql.UpdateResult;
 import io.quorate.sql.parse.LexicalMode;
+import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Locale;
@@ -32,18 +35,26 @@ final class SqlSession implements Session {
     Diagnostics diagnostics = new Diagnostics();
     long previousRowCount = -1;
     long previousFoundRows;
+    boolean ddlStarted;
+    private final MemoryAccount diagnosticsMemory;
     private volatile @Nullable StatementRunner runner;
     private volatile long lastActivityMillis = System.currentTimeMillis();
     private SessionSettings initialSettings = SessionSettings.DEFAULTS;
     private @Nullable CommitTag commitTag;
     private long requiredEpoch = ANY_EPOCH;
+    /** The last epoch in which this session has found its node to be the primary, or {@code NO_EPOCH}. */
+    private long lastPrimaryEpoch;
+
     private long lastInsertId;
     private boolean closed;
 
     SqlSession(EngineServices services, SessionOptions options) {
         this.services = services;
         this.options = options;
+        lastPrimaryEpoch = services.commitService.getWritableEpoch();
         this.state = new SessionState(services.memoryPool);
+        diagnosticsMemory = new MemoryAccount(
+                services.memoryPool, Long.MAX_VALUE, ErrorCode.OUT_OF_RESOURCES, "Cannot keep the warnings");
         this.transactions = new SessionTransactions(services, state, options);
     }
 
@@ -67,6 +78,7 @@ final class SqlSession implements Session {
         StatementRunner started = new StatementRunner(this, resolver, preparation, commitTag, sink);
         commitTag = null;
         lastActivityMillis = System.currentTimeMillis();
+        ddlStarted = false;
         runner = started;
         started.runAttempts();
     }
@@ -78,6 +90,7 @@ final class SqlSession implements Session {
 
     /** Called on the event loop directly before the terminal call of the statement. */
     void finishStatement() {
+        observeEpoch();
         runner = null;
         if (closed) {
             releaseResources();
@@ -103,11 +116,21 @@ final class SqlSession implements Session {
         return state.getSettings().getLexicalMode();
     }
 
-    /** Returns the epoch in which a read must be confirmed, or {@code NO_EPOCH} on a replica that may serve it. */
+    /** Returns the last epoch in which this session has found its node to be the primary, or {@code NO_EPOCH}. */
+    private long observeEpoch() {
+        lastPrimaryEpoch = Math.max(lastPrimaryEpoch, services.commitService.getWritableEpoch());
+        return lastPrimaryEpoch;
+    }
+
+    /**
+     * Returns the epoch in which a read must be confirmed, or {@code NO_EPOCH} on a replica that may serve it. A direct
+     * session that has been on a primary never reads as on a replica: the confirmation of an ended epoch fails.
+     */
     long getReadEpoch() {
-        long epoch = requiredEpoch > CommitService.NO_EPOCH
-                ? requireWritableEpoch()
-                : services.commitService.getWritableEpoch();
+        if (requiredEpoch > CommitService.NO_EPOCH) {
+            return requireWritableEpoch();
+        }
+        long epoch = isRoutedForReads() ? services.commitService.getWritableEpoch() : observeEpoch();
         if (epoch == CommitService.NO_EPOCH) {
             services.commitService.checkReadable();
         }
@@ -116,9 +139,12 @@ final class SqlSession implements Session {
 
     /** Returns whether this node is a replica, or stands in for one at a router's read address. */
     boolean isReplicaSession() {
-        return requiredEpoch == ANY_EPOCH
-                ? services.commitService.getWritableEpoch() == CommitService.NO_EPOCH
-                : requiredEpoch == CommitService.NO_EPOCH;
+        return requiredEpoch == ANY_EPOCH ? observeEpoch() == CommitService.NO_EPOCH : isRoutedForReads();
+    }
+
+    /** Returns whether the client is connected to a router's read address. */
+    boolean isRoutedForReads() {
+        return requiredEpoch == CommitService.NO_EPOCH;
     }
 
     long requireWritableEpoch() {
@@ -278,6 +304,45 @@ final class SqlSession implements Session {
     }
 
     @Override
+    public byte @Nullable [] exportStatementState() {
+        return carriesStatementState() ? StatementStateCodec.encodeState(this) : null;
+    }
+
+    @Override
+    public void importStatementState(byte[] encoded) {
+        StatementStateCodec.decodeState(encoded, this);
+    }
+
+    private boolean carriesStatementState() {
+        return services.store.getGroupVersion().isAtLeast(GroupVersion.V2);
+    }
+
+    @Override
+    public void recordOutcome(@Nullable UpdateResult update, @Nullable SqlException error) {
+        transactions.reset();
+        recordResult(new Diagnostics(), update, error);
+    }
+
+    /** Sets what ROW_COUNT() and SHOW WARNINGS report of the last statement. */
+    void recordResult(Diagnostics conditions, @Nullable UpdateResult update, @Nullable SqlException error) {
+        previousRowCount = update == null || error != null ? -1 : update.affectedRows();
+        if (error != null) {
+            conditions.addCondition(Diagnostics.Level.ERROR, error);
+        }
+        setDiagnostics(conditions);
+    }
+
+    void setDiagnostics(Diagnostics conditions) {
+        diagnostics = conditions;
+        diagnosticsMemory.releaseAll();
+        try {
+            diagnosticsMemory.addBytes(conditions.estimateBytes());
+        } catch (SqlException e) {
+            diagnostics = conditions.createExcerpt();
+        }
+    }
+
+    @Override
     public int getStateVersion() {
         return state.getVersion();
     }
@@ -293,13 +358,20 @@ final class SqlSession implements Session {
     }
 
     @Override
+    public boolean hasStartedDdl() {
+        return ddlStarted;
+    }
+
+    @Override
     public boolean holdsNamedLocks() {
         return services.namedLocks.holdsLocks(this);
     }
 
     @Override
     public boolean hasTransactionState() {
-        return transactions.hasState();
+        return carriesStatementState()
+                ? isInTransaction() || transactions.holdsSessionLocks()
+                : transactions.hasState();
     }
 
     @Override
@@ -307,7 +379,8 @@ final class SqlSession implements Session {
         releaseResources();
         state.setSettings(initialSettings);
 
-        diagnostics = new Diagnostics();
+        previousRowCount = 0;
+        previousFoundRows = 0;
         lastInsertId = 0;
     }
 
@@ -325,6 +398,7 @@ final class SqlSession implements Session {
     private void releaseResources() {
         transactions.reset();
         state.clearUserVariables();
+        setDiagnostics(new Diagnostics());
         services.namedLocks.releaseAll(this);
     }
 }

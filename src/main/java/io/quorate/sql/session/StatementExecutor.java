@@ -210,6 +210,7 @@ final class StatementExecutor {
         // A reply such as "table exists" has no log entry, and must not come from a deposed primary.
         runner.confirmRead();
         boolean databaseExisted = hasCurrentDatabase();
+        session.ddlStarted = true;
         UpdateResult result = session.services.ddl.execute(text, execution);
         if (databaseExisted && !hasCurrentDatabase()) {
             session.state.setDatabase(null);

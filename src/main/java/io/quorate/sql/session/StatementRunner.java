@@ -58,7 +58,8 @@ final class StatementRunner {
         this.commitTag = commitTag;
         this.sink = sink;
         this.preparation = preparation;
-        memory = new StatementMemory(session.services.admission, control, session::holdsLocks);
+        memory = new StatementMemory(
+                session.services.admission, control, session::holdsLocks, sink::reportHighMemoryUsage);
         results = new ResultBuffer(sink, control, memory);
     }
 
@@ -212,12 +213,13 @@ final class StatementRunner {
     }
 
     private void recordResult(@Nullable UpdateResult update, @Nullable SqlException error) {
-        if (execution == null || !(execution.getStatement() instanceof Statement.ShowWarnings)) {
-            session.diagnostics = execution == null ? new Diagnostics() : execution.diagnostics;
-        }
-        session.previousRowCount = update == null || error != null ? -1 : update.affectedRows();
+        Diagnostics conditions = execution == null
+                ? new Diagnostics()
+                : execution.getStatement() instanceof Statement.ShowWarnings
+                        ? session.diagnostics
+                        : execution.diagnostics;
+        session.recordResult(conditions, update, error);
         if (error != null) {
-            session.diagnostics.addCondition(Diagnostics.Level.ERROR, error);
             return;
         }
         session.setLastInsertId(requireNonNull(execution).effects.getLastInsertId());

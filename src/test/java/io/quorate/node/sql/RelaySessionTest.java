@@ -163,6 +163,33 @@ class RelaySessionTest {
     }
 
     @Test
+    void reportsOutcomeOfAbandonedStatementWithoutRunningIt() throws InterruptedException {
+        Request lookup = new Request(2, 0, 0, TestPackets.createQuery("UPDATE t SET n = n + 1"), false);
+        StreamClient connection = attachSession(1, 1);
+        connection.sendMessage(lookup);
+        assertThat(Responses.readError(TestPackets.decodePacket(((Response) readMessage(connection)).packets()))
+                        .getCode())
+                .isEqualTo(ErrorCode.QUERY_INTERRUPTED);
+        assertCounterEquals(0);
+
+        retryIncrement(connection);
+        connection.sendMessage(lookup);
+        assertThat(TestPackets.decodePacket(((Response) readMessage(connection)).packets())
+                        .getType())
+                .isEqualTo(Responses.OK);
+        assertCounterEquals(1);
+    }
+
+    @Test
+    void endsSessionInsteadOfDenyingEffectOfAbandonedMigration() throws InterruptedException {
+        StreamClient connection = attachSession(1, 1);
+        connection.sendMessage(new Request(2, 0, 0, TestPackets.createQuery("ALTER TABLE t DROP n"), false));
+
+        assertThat(connection.readPacket().getType()).isEqualTo(Responses.ERROR);
+        assertThat(connection.readPacket()).isNull();
+    }
+
+    @Test
     void refusesRetryWithoutMajorityConfirmation() throws InterruptedException {
         StreamClient connection = attachSession(2, 1);
         log.loseMajority();

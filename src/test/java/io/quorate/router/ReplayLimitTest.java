@@ -1,0 +1,37 @@
+package io.quorate.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplayLimitTest {
+    private final ReplayLimit limit = new ReplayLimit();
+
+    @Test
+    void allowsAnyNumberOfFailoversFromWhichNodesReturn() {
+        for (String nodeId : List.of("n1", "n2", "n3", "n4", "n5", "n1")) {
+            limit.recordLostAttempt(nodeId, true, false);
+            assertThat(limit.isExceeded(id -> !id.equals(nodeId))).isFalse();
+        }
+    }
+
+    @Test
+    void allowsSwitchoversAndResetsOfOneConnectionAtHighMemoryUsage() {
+        limit.recordLostAttempt("n1", false, true);
+        limit.recordLostAttempt("n2", false, true);
+        limit.recordLostAttempt("n3", true, true);
+        limit.recordLostAttempt("n3", true, true);
+
+        assertThat(limit.isExceeded(_ -> true)).isFalse();
+    }
+
+    @Test
+    void countsFrozenNodeAndStaysExceededAfterItsReturn() {
+        limit.recordLostAttempt("n1", false, true);
+        limit.recordLostAttempt("n2", true, true);
+
+        assertThat(limit.isExceeded(id -> !id.equals("n1"))).isTrue();
+        assertThat(limit.isExceeded(_ -> true)).isTrue();
+    }
+}
