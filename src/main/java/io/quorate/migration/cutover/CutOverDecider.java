@@ -1,4 +1,5 @@
 package io.quorate.migration.cutover;
+import io.quorate.schema.ErrorCode;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CutOverDecider {
     static final Duration MIN_GRACE_PERIOD = Duration.ofSeconds(2);
-    static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(1);
     /** The cut-over does not wait to spare a node a shorter block of its apply than this. */
     static final Duration TOLERATED_APPLY_BLOCK = Duration.ofMillis(100);
     /**
@@ -40,12 +40,14 @@ public final class CutOverDecider {
 
     private final String primaryNode;
     private final LongSupplier roundNumbers;
+    private final Duration maxGracePeriod;
     private OptionalLong majorityReadyNanos = OptionalLong.empty();
     private OptionalLong silentVoterRequiredNanos = OptionalLong.empty();
     private @Nullable Round round;
 
     /** {@code roundNumbers} gives increasing positive numbers; all deciders of one epoch share it. */
-    public CutOverDecider(String primaryNode, LongSupplier roundNumbers) {
+    public CutOverDecider(String primaryNode, LongSupplier roundNumbers, Duration maxGracePeriod) {
+ this.maxGracePeriod = maxGracePeriod;
         this.primaryNode = primaryNode;
         this.roundNumbers = roundNumbers;
     }
@@ -57,15 +59,15 @@ public final class CutOverDecider {
      * @param elapsedTime the time since the migration was submitted
      */
     public Decision decideNextStep(List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {
-        Decision obstacle = findObstacle(voters, controls, elapsedTime, nowNanos);
-        if (obstacle != null) {
+        Decision alternative = checkPreconditions(voters, controls, elapsedTime, nowNanos);
+        if (alternative != null) {
             round = null;
-            return obstacle;
+            return alternative;
         }
         return reconfirmMajority(voters, nowNanos);
     }
 
-    private @Nullable Decision findObstacle(
+    private @Nullable Decision checkPreconditions(
             List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {
         Decision failureDecision = decideForFailedBuilds(voters, controls, elapsedTime, nowNanos);
         if (failureDecision != null) {
@@ -104,7 +106,7 @@ public final class CutOverDecider {
             return null;
         }
         if (!isMajority(voters.size() - failed.size(), voters)) {
-            return new Decision.Rollback(describeFailures(failed));
+            return new Decision.Rollback(ErrorCode.STORAGE_ERROR, describeFailures(failed));
         }
         long startNanos = controls.allowsCutOver() ? silentVoterRequiredNanos.orElse(nowNanos) : nowNanos;
         silentVoterRequiredNanos = OptionalLong.of(startNanos);
@@ -112,7 +114,7 @@ public final class CutOverDecider {
                 Collections.max(List.of(MIN_SILENT_VOTER_TIMEOUT, elapsedTime.dividedBy(GRACE_PERIOD_DIVISOR)));
         String reason = describeFailures(failed) + ", and there is no report from " + String.join(", ", silent);
         return nowNanos - startNanos >= timeout.toNanos()
-                ? new Decision.Rollback(reason)
+                ? new Decision.Rollback(ErrorCode.STORAGE_ERROR, reason)
                 : new Decision.Wait(
                         "%s; start a node: the migration rolls back after %d s unless it is paused or postponed"
                                 .formatted(reason, timeout.toSeconds()));
@@ -160,11 +162,9 @@ public final class CutOverDecider {
         return new Decision.Reconfirm(round.number());
     }
 
-    private static Duration computeGracePeriod(Duration elapsedTime) {
-        return Duration.ofMillis(Math.clamp(
-                elapsedTime.toMillis() / GRACE_PERIOD_DIVISOR,
-                MIN_GRACE_PERIOD.toMillis(),
-                MAX_GRACE_PERIOD.toMillis()));
+    private Duration computeGracePeriod(Duration elapsedTime) {
+        Duration proportional = Collections.max(List.of(MIN_GRACE_PERIOD, elapsedTime.dividedBy(GRACE_PERIOD_DIVISOR)));
+        return Collections.min(List.of(proportional, maxGracePeriod));
     }
 
     private static boolean isMajority(int count, List<VoterState> voters) {

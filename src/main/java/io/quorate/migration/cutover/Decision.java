@@ -1,10 +1,20 @@
 package io.quorate.migration.cutover;
-
 import java.util.List;
+import io.quorate.schema.ErrorCode;
 
-/** The primary's next step for a running migration. */
+
+/** The primary's next step for an unfinished migration. */
 public sealed interface Decision {
     record Wait(String reason) implements Decision {}
+
+    /** Plan the migration, and append the entry that starts it, prepares its row numbers or rolls it back. */
+    record Start() implements Decision {}
+
+    /** Number the next batch of rows. */
+    record NumberRows(long maxRowsPerSecond) implements Decision {}
+
+    /** Find up to {@code limit} conflicts that hold on the current data, for {@link MigrationController#onConflictsFound}. */
+    record CheckConflicts(int limit) implements Decision {}
 
     /** Ask every voter for a new report that carries {@code round}. */
     record Reconfirm(long round) implements Decision {}
@@ -14,5 +24,5 @@ public sealed interface Decision {
 
     record Switchover(String target) implements Decision {}
 
-    record Rollback(String reason) implements Decision {}
+    record Rollback(ErrorCode code, String reason) implements Decision {}
 }

@@ -15,6 +15,10 @@ public record VoterState(String node, @Nullable BuildReport report, long confirm
         return report != null && report.isReady();
     }
 
+    boolean hasConflicts() {
+        return report != null && report.progress().conflictCount() > 0;
+    }
+
     boolean isFailed() {
         return report != null && report.isFailed();
     }

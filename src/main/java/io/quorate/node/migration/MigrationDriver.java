@@ -1,4 +1,6 @@
 package io.quorate.node.migration;
+import io.quorate.migration.cutover.MigrationController;
+import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
@@ -27,17 +29,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Advances one attempt of one migration on the primary of one epoch: starts it, rolls it back on a conflict, and cuts
- * it over. It has at most one operation in flight. Only the migration thread calls {@link #advanceMigration}.
- */
+/** Executes the decisions of a {@link MigrationController}. Only the migration thread calls {@link #advanceMigration}. */
 final class MigrationDriver {
-    static final int MAX_LISTED_CONFLICTS = 20;
-
     private static final Logger LOG = LoggerFactory.getLogger(MigrationDriver.class);
-    private static final Duration CONFLICT_CHECK_INTERVAL = Duration.ofMillis(250);
-    // Bounds the share of time for which failed cut-over attempts hold the table's writes.
-    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     /** What the drivers of one node share. {@code stepRequester} schedules the next {@link #advanceMigration}. */
     record Services(
@@ -51,18 +45,17 @@ final class MigrationDriver {
 
     private final Services services;
     private final long epoch;
-    private final CutOverDecider decider;
-    private long nextConflictCheckNanos = System.nanoTime();
-    private volatile long nextOperationNanos = System.nanoTime();
-    private volatile boolean operationInFlight;
+    private final MigrationController controller;
+    private @Nullable CompletableFuture<?> runningStep;
+    private @Nullable CompletableFuture<List<Conflict>> runningConflictCheck;
     private volatile List<Conflict> conflicts = List.of();
     private volatile @Nullable String waitReason;
     private volatile @Nullable PacedNumbering numbering;
 
-    MigrationDriver(Services services, long epoch, LongSupplier roundNumbers) {
+    MigrationDriver(Services services, long epoch, Migration migration, LongSupplier roundNumbers) {
         this.services = services;
         this.epoch = epoch;
-        this.decider = new CutOverDecider(services.replica().getNodeId().name(), roundNumbers);
+        controller = new MigrationController(services.replica().getNodeId().name(), migration, roundNumbers, System.nanoTime());
     }
 
     /** Returns the conflicts that held on the primary's data at the last check. */
@@ -80,38 +73,50 @@ final class MigrationDriver {
         return Optional.ofNullable(numbering).map(PacedNumbering::describeProgress);
     }
 
-    /** {@code migration} must be first in its table's queue. */
-    void advanceMigration(Migration migration) {
-        if (operationInFlight || System.nanoTime() - nextOperationNanos < 0) {
+    private void collectEndedStep() {
+        if (runningStep == null || !runningStep.isDone()) {
             return;
         }
-        if (!(migration.stage() instanceof Stage.Running running)) {
-            advanceQueued(migration);
-        } else if (mayChangeLaterWrites(migration.spec(), running.plan())) {
-            trackOperation(rollBack(
-                    migration,
-                    ErrorCode.NOT_SUPPORTED,
-                    "release 0.1.0 started this revert, which could round later writes; upgrade every node, then run 'quorate migration retry "
-                            + migration.getId() + "'"));
-        } else if (running.plan().getMethod() != MigrationPlan.Method.METADATA) {
-            advanceBuild(migration, running);
-        } else if (migration.controls().allowsCutOver()) {
-            trackOperation(cutOver(migration, running, List.of()));
+        boolean succeeded = !runningStep.isCompletedExceptionally();
+        if (succeeded && runningConflictCheck != null) {
+            controller.onConflictsFound(runningConflictCheck.join());
         }
+        controller.onStepEnded(succeeded, System.nanoTime());
+        runningStep = null;
+        runningConflictCheck = null;
     }
 
-    private static boolean mayChangeLaterWrites(MigrationSpec spec, MigrationPlan plan) {
-        return spec.revertedId() != null
-                && plan.getMethod() == MigrationPlan.Method.REWRITE
-                && !plan.hasRule(MigrationPlan.Rule.EXACT_VALUES);
-    }
-
-    private void advanceQueued(Migration migration) {
+    /** {@code migration} must be first in its table's queue. */
+    void advanceMigration(Migration migration) {
+        collectEndedStep();
+        List<VoterState> voters = migration.stage() instanceof Stage.Running running
+                ? services.reports().listVoterStates(running.buildId()) : List.of();
         PacedNumbering current = numbering;
-        if (current == null || current.isComplete()) {
-            trackOperation(startMigration(migration));
-        } else if (!migration.controls().paused()) {
-            trackOperation(current.numberBatch(migration.controls().maxRowsPerSecond()));
+        MigrationController.Observation observation = new MigrationController.Observation(
+                migration, voters, current != null && !current.isComplete(), migration.getElapsedTime(Instant.now()));
+        controller.decideNextStep(observation, System.nanoTime()).ifPresent(decision -> executeDecision(decision, migration));
+        conflicts = migration.spec().waitOnConflict() ? controller.getConflicts() : List.of();
+    }
+
+    private void executeDecision(Decision decision, Migration migration) {
+        switch (decision) {
+            case Decision.Wait(String reason) -> waitReason = reason;
+            case Decision.Start() -> trackStep(startMigration(migration));
+            case Decision.NumberRows(long maxRowsPerSecond) -> trackStep(requireNonNull(numbering).numberBatch(maxRowsPerSecond));
+            case Decision.CheckConflicts(int limit) -> {
+                runningConflictCheck = services.builds().findConflicts((Stage.Running) migration.stage(), limit);
+                trackStep(runningConflictCheck);
+            }
+            case Decision.Reconfirm(long round) -> {
+                services.reports().requestReports(epoch, round);
+                trackStep(CompletableFuture.completedFuture(null));
+            }
+            case Decision.CutOver(List<String> leftOutNodes) -> trackStep(cutOver(migration, (Stage.Running) migration.stage(), leftOutNodes));
+            case Decision.Rollback(ErrorCode code, String reason) -> trackStep(rollBack(migration, code, reason));
+            case Decision.Switchover(String target) -> {
+                LOG.info("migration {}: switching over to {}, because this node is far behind a ready majority", migration.getId(), target);
+                trackStep(services.replica().requestSwitchover(epoch, new NodeId(target)));
+            }
         }
     }
 
@@ -138,67 +143,6 @@ final class MigrationDriver {
                         () -> commitEntry(new MigrationEntry.Prepare(migration.getId(), preparation)))
                 .thenRun(() ->
                         numbering = new PacedNumbering(services.engine().get().openRowNumbering(table, epoch)));
-    }
-
-    private void advanceBuild(Migration migration, Stage.Running running) {
-        long nowNanos = System.nanoTime();
-        if (services.reports()
-                .findLocalBuild(running.buildId())
-                .filter(build -> build.progress().conflictCount() > 0)
-                .isEmpty()) {
-            conflicts = List.of();
-        } else if (nowNanos - nextConflictCheckNanos >= 0) {
-            nextConflictCheckNanos = nowNanos + CONFLICT_CHECK_INTERVAL.toNanos();
-            trackOperation(checkConflicts(migration, running));
-            return;
-        }
-        if (conflicts.isEmpty()) {
-            List<VoterState> voters = services.reports().listVoterStates(running.buildId());
-            Duration elapsedTime = migration.getElapsedTime(Instant.now());
-            executeDecision(
-                    decider.decideNextStep(voters, migration.controls(), elapsedTime, nowNanos), migration, running);
-        }
-    }
-
-    private void executeDecision(Decision decision, Migration migration, Stage.Running running) {
-        switch (decision) {
-            case Decision.Wait(String reason) -> waitReason = reason;
-            case Decision.Reconfirm(long round) -> {
-                services.reports().requestReports(epoch, round);
-                // In a group of one, no reply causes the next step.
-                services.stepRequester().run();
-            }
-            case Decision.CutOver(List<String> leftOutNodes) ->
-                trackOperation(cutOver(migration, running, leftOutNodes));
-            case Decision.Rollback(String reason) ->
-                trackOperation(rollBack(migration, ErrorCode.STORAGE_ERROR, reason));
-            case Decision.Switchover(String target) -> {
-                LOG.info(
-                        "migration {}: switching over to {}, because this node is far behind a ready majority",
-                        migration.getId(),
-                        target);
-                trackOperation(services.replica()
-                        .requestSwitchover(epoch, new NodeId(target))
-                        .thenRun(this::delayNextOperation));
-            }
-        }
-    }
-
-    private CompletableFuture<?> checkConflicts(Migration migration, Stage.Running running) {
-        boolean waitOnConflict = migration.spec().waitOnConflict();
-        return services.builds()
-                .findConflicts(running, waitOnConflict ? MAX_LISTED_CONFLICTS : 1)
-                .thenCompose(found -> {
-                    if (!found.isEmpty() && !waitOnConflict) {
-                        return rollBack(migration, found.getFirst().code(), describeConflict(found.getFirst()));
-                    }
-                    conflicts = found;
-                    return CompletableFuture.completedFuture(null);
-                });
-    }
-
-    static String describeConflict(Conflict conflict) {
-        return "%s (row with primary key %s)".formatted(conflict.message(), conflict.row());
     }
 
     /**
@@ -238,19 +182,13 @@ final class MigrationDriver {
         return services.committer().commitPayload(epoch, entry.encode());
     }
 
-    private void trackOperation(CompletableFuture<?> operation) {
-        operationInFlight = true;
-        var _ = operation.whenComplete((_, failure) -> {
+    private void trackStep(CompletableFuture<?> step) {
+        runningStep = step;
+        var _ = step.whenComplete((_, failure) -> {
             if (failure != null) {
                 LOG.info("a migration step failed and will be reconsidered: {}", failure.getMessage());
-                delayNextOperation();
             }
-            operationInFlight = false;
             services.stepRequester().run();
         });
-    }
-
-    private void delayNextOperation() {
-        nextOperationNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
     }
 }

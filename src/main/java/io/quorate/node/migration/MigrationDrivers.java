@@ -44,7 +44,7 @@ final class MigrationDrivers {
             driversByAttempt
                     .computeIfAbsent(
                             migration.attemptIndex(),
-                            _ -> new MigrationDriver(services, epoch, lastRoundNumber::incrementAndGet))
+                            _ -> new MigrationDriver(services, epoch, migration, lastRoundNumber::incrementAndGet))
                     .advanceMigration(migration);
         }
     }

@@ -1,0 +1,56 @@
+package io.quorate.migration.cutover;
+import io.quorate.migration.MigrationPlan;
+import java.time.ZoneOffset;
+import java.time.Instant;
+import io.quorate.store.StoreFixture;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.migration.Migration;
+import java.util.List;
+import java.time.Duration;
+import io.quorate.migration.MigrationSpec;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import io.quorate.migration.BuildReport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.quorate.migration.Controls;
+import io.quorate.migration.Stage;
+
+class MigrationControllerTest {
+    @ParameterizedTest
+    @CsvSource({"false,29,true", "false,31,false", "true,1,true", "true,2,false"})
+    void grantsGraceInProportionToLongCopyUnlessPostponed(boolean wasPostponed, long remainingMinutes, boolean expectedGrace) {
+        Migration migration = createMigration(null, wasPostponed);
+        List<VoterState> voters = List.of(
+                createVoter("n1", ShadowProgress.Phase.READY, 0),
+                createVoter("n2", ShadowProgress.Phase.READY, 0),
+                createVoter("n3", ShadowProgress.Phase.MERGE, remainingMinutes));
+
+        assertThat(decideFirstStep(migration, voters))
+                .isEqualTo(expectedGrace ? new Decision.Wait("grace period for n3") : new Decision.Reconfirm(1));
+    }
+
+    @Test
+    void rollsBackRevertThatDoesNotRequireExactValues() {
+        assertThat(decideFirstStep(createMigration("original", false), List.of(createVoter("n1", ShadowProgress.Phase.READY, 0))))
+                .isInstanceOf(Decision.Rollback.class);
+    }
+
+    private static Decision decideFirstStep(Migration migration, List<VoterState> voters) {
+        return new MigrationController("n1", migration, () -> 1, 0)
+                .decideNextStep(new MigrationController.Observation(migration, voters, false, Duration.ofHours(10)), 0)
+                .orElseThrow();
+    }
+
+    private static VoterState createVoter(String node, ShadowProgress.Phase phase, long remainingMinutes) {
+        ShadowProgress progress = new ShadowProgress(phase, 0, 0, 0, null, 0, null);
+        return new VoterState(node, new BuildReport(1, progress, Duration.ofMinutes(remainingMinutes)), 0, Duration.ZERO);
+    }
+
+    private static Migration createMigration(String revertedId, boolean wasPostponed) {
+        MigrationSpec spec = new MigrationSpec("m1", 1, "shop", "items", "ALTER TABLE items FORCE", "shop", ZoneOffset.UTC, revertedId, false);
+        MigrationPlan plan = new MigrationPlan(1, StoreFixture.ITEMS.assignKeyspaceIds(() -> 1), StoreFixture.ITEMS, 0);
+        return new Migration(spec, 1, 1, Instant.EPOCH, Controls.DEFAULT, new Stage.Running(1, plan), wasPostponed, List.of());
+    }
+}
