@@ -1,9 +1,9 @@
 package io.quorate.migration.cutover;
-import io.quorate.schema.ErrorCode;
 
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.Controls;
+import io.quorate.schema.ErrorCode;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,7 +47,7 @@ public final class CutOverDecider {
 
     /** {@code roundNumbers} gives increasing positive numbers; all deciders of one epoch share it. */
     public CutOverDecider(String primaryNode, LongSupplier roundNumbers, Duration maxGracePeriod) {
- this.maxGracePeriod = maxGracePeriod;
+        this.maxGracePeriod = maxGracePeriod;
         this.primaryNode = primaryNode;
         this.roundNumbers = roundNumbers;
     }

@@ -1,7 +1,7 @@
 package io.quorate.migration.cutover;
-import java.util.List;
-import io.quorate.schema.ErrorCode;
 
+import io.quorate.schema.ErrorCode;
+import java.util.List;
 
 /** The primary's next step for an unfinished migration. */
 public sealed interface Decision {

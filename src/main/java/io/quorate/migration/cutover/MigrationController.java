@@ -1,18 +1,18 @@
 package io.quorate.migration.cutover;
-import io.quorate.migration.MigrationPlan;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.quorate.migration.Migration;
-import java.util.List;
-import java.util.function.LongSupplier;
-import java.time.Duration;
-import io.quorate.schema.ErrorCode;
-import io.quorate.migration.MigrationSpec;
-import io.quorate.migration.shadow.Conflict;
 
-import java.time.temporal.ChronoUnit;
 import io.quorate.migration.Controls;
+import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationPlan;
+import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
+import io.quorate.migration.shadow.Conflict;
+import io.quorate.schema.ErrorCode;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides every step of one attempt of one migration on the primary of one epoch, without I/O, threads or clocks. The
@@ -35,7 +35,8 @@ public final class MigrationController {
      * @param hasUnnumberedRows whether this primary has begun to number the rows and has not finished
      * @param elapsedTime the time since the submission
      */
-    public record Observation(Migration migration, List<VoterState> voters, boolean hasUnnumberedRows, Duration elapsedTime) {}
+    public record Observation(
+            Migration migration, List<VoterState> voters, boolean hasUnnumberedRows, Duration elapsedTime) {}
 
     private final String primaryNode;
     private final CutOverDecider decider;
@@ -47,7 +48,9 @@ public final class MigrationController {
     /** {@code roundNumbers} gives increasing positive numbers; all controllers of one epoch share it. */
     public MigrationController(String primaryNode, Migration migration, LongSupplier roundNumbers, long nowNanos) {
         this.primaryNode = primaryNode;
-        decider = new CutOverDecider(primaryNode, roundNumbers,
+        decider = new CutOverDecider(
+                primaryNode,
+                roundNumbers,
                 migration.wasPostponed() ? MAX_POSTPONED_GRACE_PERIOD : ChronoUnit.FOREVER.getDuration());
         nextStepNanos = nowNanos;
         nextConflictCheckNanos = nowNanos;
@@ -90,21 +93,27 @@ public final class MigrationController {
             if (!observation.hasUnnumberedRows()) {
                 return new Decision.Start();
             }
-            return controls.paused() ? new Decision.Wait("paused") : new Decision.NumberRows(controls.maxRowsPerSecond());
+            return controls.paused()
+                    ? new Decision.Wait("paused")
+                    : new Decision.NumberRows(controls.maxRowsPerSecond());
         }
         if (mayChangeLaterWrites(migration.spec(), plan)) {
-            return new Decision.Rollback(ErrorCode.NOT_SUPPORTED,
+            return new Decision.Rollback(
+                    ErrorCode.NOT_SUPPORTED,
                     "release 0.1.0 started this revert, which could round later writes; upgrade every node, then run 'quorate migration retry "
                             + migration.getId() + "'");
         }
         if (plan.getMethod() == MigrationPlan.Method.METADATA) {
-            return controls.allowsCutOver() ? new Decision.CutOver(List.of()) : new Decision.Wait("the cut-over is paused or postponed");
+            return controls.allowsCutOver()
+                    ? new Decision.CutOver(List.of())
+                    : new Decision.Wait("the cut-over is paused or postponed");
         }
         return chooseBuildStep(observation, nowNanos);
     }
 
     private static boolean mayChangeLaterWrites(MigrationSpec spec, MigrationPlan plan) {
-        return spec.revertedId() != null && plan.getMethod() == MigrationPlan.Method.REWRITE
+        return spec.revertedId() != null
+                && plan.getMethod() == MigrationPlan.Method.REWRITE
                 && !plan.hasRule(MigrationPlan.Rule.EXACT_VALUES);
     }
 
@@ -114,14 +123,16 @@ public final class MigrationController {
         if (!conflicts.isEmpty() && !waitOnConflict) {
             return new Decision.Rollback(conflicts.getFirst().code(), describeConflict(conflicts.getFirst()));
         }
-        if (observation.voters().stream().noneMatch(voter -> voter.node().equals(primaryNode) && voter.hasConflicts())) {
+        if (observation.voters().stream()
+                .noneMatch(voter -> voter.node().equals(primaryNode) && voter.hasConflicts())) {
             conflicts = List.of();
         } else if (nowNanos - nextConflictCheckNanos >= 0) {
             nextConflictCheckNanos = nowNanos + CONFLICT_CHECK_INTERVAL.toNanos();
             return new Decision.CheckConflicts(waitOnConflict ? MAX_LISTED_CONFLICTS : 1);
         }
         return conflicts.isEmpty()
-                ? decider.decideNextStep(observation.voters(), migration.controls(), observation.elapsedTime(), nowNanos)
+                ? decider.decideNextStep(
+                        observation.voters(), migration.controls(), observation.elapsedTime(), nowNanos)
                 : new Decision.Wait("rows do not fit the new layout");
     }
 }

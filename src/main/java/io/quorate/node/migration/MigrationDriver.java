@@ -1,15 +1,14 @@
 package io.quorate.node.migration;
-import io.quorate.migration.cutover.MigrationController;
+
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
-import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
-import io.quorate.migration.cutover.CutOverDecider;
 import io.quorate.migration.cutover.Decision;
+import io.quorate.migration.cutover.MigrationController;
 import io.quorate.migration.cutover.VoterState;
 import io.quorate.migration.shadow.Conflict;
 import io.quorate.node.replica.Replica;
@@ -18,7 +17,6 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.SqlEngine;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /** Executes the decisions of a {@link MigrationController}. Only the migration thread calls {@link #advanceMigration}. */
 final class MigrationDriver {
+    static final int MAX_LISTED_CONFLICTS = MigrationController.MAX_LISTED_CONFLICTS;
+
     private static final Logger LOG = LoggerFactory.getLogger(MigrationDriver.class);
 
     /** What the drivers of one node share. {@code stepRequester} schedules the next {@link #advanceMigration}. */
@@ -55,7 +55,8 @@ final class MigrationDriver {
     MigrationDriver(Services services, long epoch, Migration migration, LongSupplier roundNumbers) {
         this.services = services;
         this.epoch = epoch;
-        controller = new MigrationController(services.replica().getNodeId().name(), migration, roundNumbers, System.nanoTime());
+        controller = new MigrationController(
+                services.replica().getNodeId().name(), migration, roundNumbers, System.nanoTime());
     }
 
     /** Returns the conflicts that held on the primary's data at the last check. */
@@ -90,11 +91,14 @@ final class MigrationDriver {
     void advanceMigration(Migration migration) {
         collectEndedStep();
         List<VoterState> voters = migration.stage() instanceof Stage.Running running
-                ? services.reports().listVoterStates(running.buildId()) : List.of();
+                ? services.reports().listVoterStates(running.buildId())
+                : List.of();
         PacedNumbering current = numbering;
         MigrationController.Observation observation = new MigrationController.Observation(
                 migration, voters, current != null && !current.isComplete(), migration.getElapsedTime(Instant.now()));
-        controller.decideNextStep(observation, System.nanoTime()).ifPresent(decision -> executeDecision(decision, migration));
+        controller
+                .decideNextStep(observation, System.nanoTime())
+                .ifPresent(decision -> executeDecision(decision, migration));
         conflicts = migration.spec().waitOnConflict() ? controller.getConflicts() : List.of();
     }
 
@@ -102,7 +106,8 @@ final class MigrationDriver {
         switch (decision) {
             case Decision.Wait(String reason) -> waitReason = reason;
             case Decision.Start() -> trackStep(startMigration(migration));
-            case Decision.NumberRows(long maxRowsPerSecond) -> trackStep(requireNonNull(numbering).numberBatch(maxRowsPerSecond));
+            case Decision.NumberRows(long maxRowsPerSecond) ->
+                trackStep(requireNonNull(numbering).numberBatch(maxRowsPerSecond));
             case Decision.CheckConflicts(int limit) -> {
                 runningConflictCheck = services.builds().findConflicts((Stage.Running) migration.stage(), limit);
                 trackStep(runningConflictCheck);
@@ -111,10 +116,14 @@ final class MigrationDriver {
                 services.reports().requestReports(epoch, round);
                 trackStep(CompletableFuture.completedFuture(null));
             }
-            case Decision.CutOver(List<String> leftOutNodes) -> trackStep(cutOver(migration, (Stage.Running) migration.stage(), leftOutNodes));
+            case Decision.CutOver(List<String> leftOutNodes) ->
+                trackStep(cutOver(migration, (Stage.Running) migration.stage(), leftOutNodes));
             case Decision.Rollback(ErrorCode code, String reason) -> trackStep(rollBack(migration, code, reason));
             case Decision.Switchover(String target) -> {
-                LOG.info("migration {}: switching over to {}, because this node is far behind a ready majority", migration.getId(), target);
+                LOG.info(
+                        "migration {}: switching over to {}, because this node is far behind a ready majority",
+                        migration.getId(),
+                        target);
                 trackStep(services.replica().requestSwitchover(epoch, new NodeId(target)));
             }
         }
@@ -143,6 +152,10 @@ final class MigrationDriver {
                         () -> commitEntry(new MigrationEntry.Prepare(migration.getId(), preparation)))
                 .thenRun(() ->
                         numbering = new PacedNumbering(services.engine().get().openRowNumbering(table, epoch)));
+    }
+
+    static String describeConflict(Conflict conflict) {
+        return MigrationController.describeConflict(conflict);
     }
 
     /**

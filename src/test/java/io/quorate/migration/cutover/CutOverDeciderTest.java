@@ -18,7 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CutOverDeciderTest {
-    private final CutOverDecider decider = new CutOverDecider("n1", new AtomicLong()::incrementAndGet, Duration.ofMinutes(1));
+    private final CutOverDecider decider =
+            new CutOverDecider("n1", new AtomicLong()::incrementAndGet, Duration.ofMinutes(1));
     private final Map<String, VoterState> voters = new TreeMap<>();
     private Controls controls = Controls.DEFAULT;
     private Duration elapsedTime = Duration.ZERO;

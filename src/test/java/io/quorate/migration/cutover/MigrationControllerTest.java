@@ -1,26 +1,28 @@
 package io.quorate.migration.cutover;
-import io.quorate.migration.MigrationPlan;
-import java.time.ZoneOffset;
-import java.time.Instant;
-import io.quorate.store.StoreFixture;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.quorate.migration.shadow.ShadowProgress;
-import io.quorate.migration.Migration;
-import java.util.List;
-import java.time.Duration;
-import io.quorate.migration.MigrationSpec;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import io.quorate.migration.BuildReport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.migration.BuildReport;
 import io.quorate.migration.Controls;
+import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationPlan;
+import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
+import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.store.StoreFixture;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MigrationControllerTest {
     @ParameterizedTest
     @CsvSource({"false,29,true", "false,31,false", "true,1,true", "true,2,false"})
-    void grantsGraceInProportionToLongCopyUnlessPostponed(boolean wasPostponed, long remainingMinutes, boolean expectedGrace) {
+    void grantsGraceInProportionToLongCopyUnlessPostponed(
+            boolean wasPostponed, long remainingMinutes, boolean expectedGrace) {
         Migration migration = createMigration(null, wasPostponed);
         List<VoterState> voters = List.of(
                 createVoter("n1", ShadowProgress.Phase.READY, 0),
@@ -33,7 +35,8 @@ class MigrationControllerTest {
 
     @Test
     void rollsBackRevertThatDoesNotRequireExactValues() {
-        assertThat(decideFirstStep(createMigration("original", false), List.of(createVoter("n1", ShadowProgress.Phase.READY, 0))))
+        assertThat(decideFirstStep(
+                        createMigration("original", false), List.of(createVoter("n1", ShadowProgress.Phase.READY, 0))))
                 .isInstanceOf(Decision.Rollback.class);
     }
 
@@ -45,12 +48,15 @@ class MigrationControllerTest {
 
     private static VoterState createVoter(String node, ShadowProgress.Phase phase, long remainingMinutes) {
         ShadowProgress progress = new ShadowProgress(phase, 0, 0, 0, null, 0, null);
-        return new VoterState(node, new BuildReport(1, progress, Duration.ofMinutes(remainingMinutes)), 0, Duration.ZERO);
+        return new VoterState(
+                node, new BuildReport(1, progress, Duration.ofMinutes(remainingMinutes)), 0, Duration.ZERO);
     }
 
     private static Migration createMigration(String revertedId, boolean wasPostponed) {
-        MigrationSpec spec = new MigrationSpec("m1", 1, "shop", "items", "ALTER TABLE items FORCE", "shop", ZoneOffset.UTC, revertedId, false);
+        MigrationSpec spec = new MigrationSpec(
+                "m1", 1, "shop", "items", "ALTER TABLE items FORCE", "shop", ZoneOffset.UTC, revertedId, false);
         MigrationPlan plan = new MigrationPlan(1, StoreFixture.ITEMS.assignKeyspaceIds(() -> 1), StoreFixture.ITEMS, 0);
-        return new Migration(spec, 1, 1, Instant.EPOCH, Controls.DEFAULT, new Stage.Running(1, plan), wasPostponed, List.of());
+        return new Migration(
+                spec, 1, 1, Instant.EPOCH, Controls.DEFAULT, new Stage.Running(1, plan), wasPostponed, List.of());
     }
 }

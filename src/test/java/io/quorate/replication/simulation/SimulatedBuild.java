@@ -20,8 +20,14 @@ record SimulatedBuild(long buildId, long remainingMillis, boolean failed) {
     BuildReport createReport(boolean hasConflict) {
         Phase finalPhase = hasConflict ? Phase.BLOCKED : Phase.READY;
         Phase phase = remainingMillis > 0 ? Phase.BACKFILL : finalPhase;
-        ShadowProgress progress =
-                new ShadowProgress(failed ? Phase.FAILED : phase, 0, 0, 0, null, 0, failed ? "injected failure" : null);
+        ShadowProgress progress = new ShadowProgress(
+                failed ? Phase.FAILED : phase,
+                0,
+                0,
+                0,
+                null,
+                phase == Phase.BLOCKED ? 1 : 0,
+                failed ? "injected failure" : null);
         return new BuildReport(buildId, progress, failed ? null : Duration.ofMillis(remainingMillis));
     }
 }

@@ -4,9 +4,10 @@ import io.quorate.migration.BuildReport;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.Stage;
-import io.quorate.migration.cutover.CutOverDecider;
 import io.quorate.migration.cutover.Decision;
+import io.quorate.migration.cutover.MigrationController;
 import io.quorate.migration.cutover.VoterState;
+import io.quorate.migration.shadow.Conflict;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
@@ -21,7 +22,7 @@ import java.util.function.Consumer;
 
 /**
  * Replaces the threads of {@code node.migration} in one process: advances the build, reports it and, on the primary,
- * executes the decisions of the production {@link CutOverDecider}.
+ * executes the decisions of the production {@link MigrationController}.
  */
 final class SimulatedMigrationDriver {
     private static final int STEP_INTERVAL_MILLIS = 50;
@@ -30,17 +31,19 @@ final class SimulatedMigrationDriver {
     /** A committed cut-over repeats a failed build, after two seconds on average. */
     private static final double REBUILD_PROBABILITY = STEP_INTERVAL_MILLIS / 2000.0;
 
+    private static final Conflict CONFLICT = new Conflict(ErrorCode.OUT_OF_RANGE, "1", "a row does not fit");
+
     private record Round(long epoch, long number) {}
 
     private record Report(long incarnation, Round round, BuildReport build, long receiveMillis) {}
 
-    private record DeciderKey(long epoch, long buildId) {}
+    private record ControllerKey(long epoch, long attemptIndex) {}
 
     private final SimulatedGroup group;
     private final NodeProcess process;
     private final Machine machine;
     private final Map<NodeId, Report> reports = new HashMap<>();
-    private final Map<DeciderKey, CutOverDecider> deciders = new HashMap<>();
+    private final Map<ControllerKey, MigrationController> controllers = new HashMap<>();
     private Round lastRound = new Round(0, 0);
     private long roundCount;
     private boolean stepScheduled;
@@ -84,12 +87,9 @@ final class SimulatedMigrationDriver {
         if (migration != null && migration.stage() instanceof Stage.Running) {
             advanceBuild(migration);
             sendReport(layout);
-            if (deciding) {
-                decideNextStep(migration, layout);
-            }
-        } else if (migration != null && deciding) {
-            process.clients.submitWrite(
-                    new MigrationEntry.Start(migration.getId(), MigrationOperator.createPlan(layout)).encode());
+        }
+        if (migration != null && deciding) {
+            decideNextStep(migration, layout);
         }
     }
 
@@ -131,25 +131,32 @@ final class SimulatedMigrationDriver {
 
     private void decideNextStep(Migration migration, TableLayout layout) {
         long buildId = layout.getBuildId();
-        if (layout.hasConflict()
-                && machine.build.isComplete(buildId)
-                && !migration.spec().waitOnConflict()) {
-            rollBack(migration, "a row does not fit");
-            return;
-        }
         long epoch = process.roleState.epoch();
         List<Member> voters =
                 process.membership.members().stream().filter(Member::voter).toList();
         List<VoterState> states =
                 voters.stream().map(voter -> getVoterState(voter, buildId)).toList();
-        CutOverDecider decider = deciders.computeIfAbsent(
-                new DeciderKey(epoch, buildId), _ -> new CutOverDecider(machine.id.name(), () -> ++roundCount));
-        switch (decider.decideNextStep(
-                states, migration.controls(), Duration.ZERO, 1000 * group.scheduler.getNowMicros())) {
+        long nowNanos = 1000 * group.scheduler.getNowMicros();
+        MigrationController controller = controllers.computeIfAbsent(
+                new ControllerKey(epoch, migration.attemptIndex()),
+                _ -> new MigrationController(machine.id.name(), migration, () -> ++roundCount, nowNanos));
+        Decision decision = controller
+                .decideNextStep(new MigrationController.Observation(migration, states, false, Duration.ZERO), nowNanos)
+                .orElse(null);
+        if (decision == null) {
+            return;
+        }
+        switch (decision) {
+            case Decision.Start() ->
+                process.clients.submitWrite(
+                        new MigrationEntry.Start(migration.getId(), MigrationOperator.createPlan(layout)).encode());
+            case Decision.NumberRows _ -> throw new AssertionError("the simulated table has no rows to number");
+            case Decision.CheckConflicts _ ->
+                controller.onConflictsFound(layout.hasConflict() ? List.of(CONFLICT) : List.of());
             case Decision.Wait _ -> {}
             case Decision.Reconfirm(long number) ->
                 voters.forEach(voter -> sendMessage(voter.id(), driver -> driver.lastRound = new Round(epoch, number)));
-            case Decision.Rollback(String reason) -> rollBack(migration, reason);
+            case Decision.Rollback(ErrorCode _, String reason) -> rollBack(migration, reason);
             case Decision.Switchover(String target) ->
                 process.protocol.requestSwitchover(epoch, new NodeId(target), _ -> {});
             case Decision.CutOver(List<String> leftOutNodes) -> {
@@ -157,6 +164,7 @@ final class SimulatedMigrationDriver {
                 heldCutOver = new MigrationEntry.CutOver(migration.getId(), buildId, Instant.EPOCH, leftOutNodes);
             }
         }
+        controller.onStepEnded(true, nowNanos);
     }
 
     private VoterState getVoterState(Member voter, long buildId) {
