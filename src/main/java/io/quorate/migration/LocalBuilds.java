@@ -267,6 +267,7 @@ public final class LocalBuilds implements AutoCloseable {
 
     private static boolean ownsKeyspace(Stage.Running stage, KeyspaceName name) {
         return switch (name) {
+            case KeyspaceName.Shared _ -> false;
             case KeyspaceName.Local local ->
                 local.ownerId() == stage.buildId() && !local.label().equals(VERSION_1_DELTA_LABEL);
             case KeyspaceName.Index(long keyspaceId) ->

@@ -36,7 +36,8 @@ public final class NodeStorage implements AutoCloseable {
         lockFile = directory.acquireLock();
         Path witnessPath = DiskWitness.preparePath(witnessDirectory);
         boolean small = profile == MemoryProfile.SMALL;
-        StoreOptions storeOptions = small ? StoreOptions.SMALL : StoreOptions.STANDARD;
+        StoreOptions storeOptions =
+                small ? StoreOptions.SMALL : StoreOptions.forMemory(NativeMemory.getMachineBytes() / 8);
         LogFiles.Location location = new LogFiles.Location(
                 directory.getLogDirectory(),
                 witnessPath,

@@ -137,6 +137,7 @@ public final class Applier {
                 spilledBatch = new SpilledBatch(store.getGeneration().database(), partCount::incrementAndGet);
             }
             spilledBatch.appendPart(batch);
+            batch.waitForThrottles();
         }
     }
 
@@ -156,6 +157,9 @@ public final class Applier {
                         "A concurrent statement added a table to the database; retry the statement");
             }
             editor.applyChange(change);
+        }
+        if (groupVersion.isAtLeast(GroupVersion.V2)) {
+            getTables().shareExcessKeyspaces(editor.buildCatalog(), batch);
         }
         getTables().commitCatalog(editor, batch);
         return recordSuccess(index, entry.sessionResult());
@@ -194,9 +198,12 @@ public final class Applier {
         Generation generation = store.getGeneration();
         generation
                 .database()
-                .dropKeyspaces(generation.listUnreferencedKeyspaces().stream()
-                        .filter(keyspace -> !isClaimed.test(keyspace.getName()))
-                        .toList());
+                .getKeyspaces()
+                .dropKeyspaces(
+                        generation.listUnreferencedKeyspaces().stream()
+                                .filter(keyspace -> !isClaimed.test(keyspace.getName()))
+                                .toList(),
+                        Runnable::run);
     }
 
     /** Writes the batch together with the applied index, and shows the result to new read views. */
@@ -215,6 +222,7 @@ public final class Applier {
         store.publishVersion(getTables().createVersion(appliedIndex));
         store.scheduleDrop(batch.drainDroppedKeyspaces());
         batch.drainAfterWriteActions().forEach(Runnable::run);
+        batch.waitForThrottles();
     }
 
     /** Writes the batch, runs {@code task} with an empty one, and writes that too. */

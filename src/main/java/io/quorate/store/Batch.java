@@ -1,6 +1,8 @@
 package io.quorate.store;
 
+import io.quorate.platform.Threads;
 import io.quorate.store.cache.RowKey;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +18,7 @@ public final class Batch {
     private final List<Keyspace> droppedKeyspaces = new ArrayList<>();
     private final List<Runnable> afterWriteActions = new ArrayList<>();
     private final BatchRecords records = new BatchRecords();
+    private long delayNanos;
 
     Batch() {}
 
@@ -32,7 +35,8 @@ public final class Batch {
             int valueOffset,
             int valueLength) {
         keyspace.getWriteTracker().recordPut();
-        records.startPut(keyspace.getColumnFamilyId(), key, keyOffset, keyLength)
+        delayNanos += keyspace.getThrottle().recordWrite(keyLength + valueLength);
+        records.startPut(keyspace.getColumnFamilyId(), keyspace.getPrefix(), key, keyOffset, keyLength)
                 .writeSizedBytes(value, valueOffset, valueLength);
         if (keyspace.isRowCacheEnabled()) {
             addRowWrite(
@@ -50,14 +54,15 @@ public final class Batch {
 
     public void delete(Keyspace keyspace, byte[] key, int keyOffset, int keyLength) {
         keyspace.getWriteTracker().recordDeletion(key, keyOffset, keyLength);
-        records.addDeletion(keyspace.getColumnFamilyId(), key, keyOffset, keyLength);
+        delayNanos += keyspace.getThrottle().recordWrite(keyLength);
+        records.addDeletion(keyspace.getColumnFamilyId(), keyspace.getPrefix(), key, keyOffset, keyLength);
         if (keyspace.isRowCacheEnabled()) {
             addRowWrite(keyspace, key, keyOffset, keyLength, null);
         }
     }
 
     private void addRowWrite(Keyspace keyspace, byte[] key, int keyOffset, int keyLength, byte @Nullable [] row) {
-        byte[] keyBytes = Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength);
+        byte[] keyBytes = keyspace.toStoredKey(key, keyOffset, keyLength);
         rowWrites.add(new RowWrite(new RowKey(keyspace.getColumnFamilyId(), keyBytes), row));
     }
 
@@ -99,6 +104,14 @@ public final class Batch {
 
     BatchRecords getRecords() {
         return records;
+    }
+
+    /** Sleeps for the delay that the {@link WriteThrottle}s have charged since the last call. */
+    void waitForThrottles() {
+        if (delayNanos > 0) {
+            Threads.sleepUninterruptibly(Duration.ofNanos(Math.min(delayNanos, WriteThrottle.MAX_DELAY.toNanos())));
+            delayNanos = 0;
+        }
     }
 
     List<RowWrite> drainRowWrites() {

@@ -13,6 +13,7 @@ import java.util.List;
  */
 final class BatchRecords {
     private static final int METADATA_COLUMN_FAMILY_ID = 0;
+    private static final byte[] NO_PREFIX = {};
     private static final int COUNT_OFFSET = Long.BYTES;
     private static final int HEADER_BYTES = COUNT_OFFSET + Integer.BYTES;
     private static final int DELETE_TAG = 0x4;
@@ -33,23 +34,24 @@ final class BatchRecords {
     }
 
     /** Returns the writer to which the caller must append the value with its size. */
-    ByteWriter startPut(int columnFamilyId, byte[] key, int keyOffset, int keyLength) {
-        startRecord(PUT_TAG, columnFamilyId, key, keyOffset, keyLength);
+    ByteWriter startPut(int columnFamilyId, byte[] prefix, byte[] key, int keyOffset, int keyLength) {
+        startRecord(PUT_TAG, columnFamilyId, prefix, key, keyOffset, keyLength);
         return records;
     }
 
-    void addDeletion(int columnFamilyId, byte[] key, int keyOffset, int keyLength) {
-        startRecord(DELETE_TAG, columnFamilyId, key, keyOffset, keyLength);
+    void addDeletion(int columnFamilyId, byte[] prefix, byte[] key, int keyOffset, int keyLength) {
+        startRecord(DELETE_TAG, columnFamilyId, prefix, key, keyOffset, keyLength);
     }
 
     void putMetadata(String key, byte[] value) {
         byte[] encodedKey = key.getBytes(UTF_8);
-        startPut(METADATA_COLUMN_FAMILY_ID, encodedKey, 0, encodedKey.length).writeSizedBytes(value);
+        startPut(METADATA_COLUMN_FAMILY_ID, NO_PREFIX, encodedKey, 0, encodedKey.length)
+                .writeSizedBytes(value);
     }
 
     void deleteMetadata(String key) {
         byte[] encodedKey = key.getBytes(UTF_8);
-        addDeletion(METADATA_COLUMN_FAMILY_ID, encodedKey, 0, encodedKey.length);
+        addDeletion(METADATA_COLUMN_FAMILY_ID, NO_PREFIX, encodedKey, 0, encodedKey.length);
     }
 
     int getRecordCount() {
@@ -89,11 +91,13 @@ final class BatchRecords {
         return serialized;
     }
 
-    private void startRecord(int tag, int columnFamilyId, byte[] key, int keyOffset, int keyLength) {
+    private void startRecord(int tag, int columnFamilyId, byte[] prefix, byte[] key, int keyOffset, int keyLength) {
         recordCount++;
         records.writeByte(tag);
         records.writeVarInt(columnFamilyId);
-        records.writeSizedBytes(key, keyOffset, keyLength);
+        records.writeVarInt(prefix.length + keyLength);
+        records.writeBytes(prefix);
+        records.writeBytes(key, keyOffset, keyLength);
     }
 
     private void clearRecords() {

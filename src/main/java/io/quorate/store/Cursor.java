@@ -1,13 +1,9 @@
 package io.quorate.store;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 
 /** Iterates over a key range of a read view, and may outlive the view. One thread at a time may use it. */
 public final class Cursor implements AutoCloseable {
@@ -21,9 +17,7 @@ public final class Cursor implements AutoCloseable {
     private final StoreVersion version;
     private final Keyspace keyspace;
     private final boolean descending;
-    private final List<Slice> bounds = new ArrayList<>(2);
-    private final ReadOptions readOptions;
-    private final RocksIterator iterator;
+    private final KeyspaceIterator iterator;
     private State state;
 
     Cursor(
@@ -36,21 +30,9 @@ public final class Cursor implements AutoCloseable {
         this.version = version;
         this.keyspace = keyspace;
         this.descending = descending;
-        readOptions = new ReadOptions().setSnapshot(version.snapshot);
-        if (start != null) {
-            readOptions.setIterateLowerBound(createBound(start));
-        }
-        if (end != null) {
-            readOptions.setIterateUpperBound(createBound(end));
-        }
-        iterator = keyspace.getRocksDb().newIterator(keyspace.getHandle(), readOptions);
+        iterator = new KeyspaceIterator(keyspace, new ReadOptions().setSnapshot(version.snapshot), start, end);
         boolean emptyRange = start != null && end != null && Arrays.compareUnsigned(start, end) >= 0;
         state = emptyRange ? State.EXHAUSTED : State.BEFORE_FIRST;
-    }
-
-    private Slice createBound(byte[] key) {
-        bounds.add(new Slice(key));
-        return bounds.getLast();
     }
 
     /** Moves to the first or the next entry, and returns whether there is one. */
@@ -59,21 +41,23 @@ public final class Cursor implements AutoCloseable {
             return false;
         }
         moveIterator();
-        state = iterator.isValid() ? State.POSITIONED : State.EXHAUSTED;
-        if (state == State.EXHAUSTED) {
-            checkStatus();
+        try {
+            state = iterator.hasEntry() ? State.POSITIONED : State.EXHAUSTED;
+        } catch (RocksDBException e) {
+            state = State.EXHAUSTED;
+            throw keyspace.recordReadFailure(e);
         }
         return state == State.POSITIONED;
     }
 
     public byte[] getKey() {
         checkPositioned();
-        return iterator.key();
+        return iterator.getKey();
     }
 
     public byte[] getValue() {
         checkPositioned();
-        return iterator.value();
+        return iterator.getValue();
     }
 
     private void moveIterator() {
@@ -87,9 +71,9 @@ public final class Cursor implements AutoCloseable {
         }
         checkPositioned();
         if (descending) {
-            iterator.prev();
+            iterator.moveToPrevious();
         } else {
-            iterator.next();
+            iterator.moveToNext();
         }
     }
 
@@ -99,22 +83,11 @@ public final class Cursor implements AutoCloseable {
         }
     }
 
-    /** An iterator is also invalid after a read error, which must not pass for the end of the range. */
-    private void checkStatus() {
-        try {
-            iterator.status();
-        } catch (RocksDBException e) {
-            throw keyspace.recordReadFailure(e);
-        }
-    }
-
     @Override
     public void close() {
         if (state != State.CLOSED) {
             state = State.CLOSED;
             iterator.close();
-            readOptions.close();
-            bounds.forEach(Slice::close);
             version.release();
         }
     }

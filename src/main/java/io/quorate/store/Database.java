@@ -13,23 +13,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Status;
 
 /**
  * One open RocksDB directory. Its default column family holds the metadata records. Thread-safe for callers that hold
@@ -48,9 +44,7 @@ final class Database extends ReferenceCounted {
     private final Flusher flusher = new Flusher(this);
     private final RowCache rowCache;
     private final DiskReadDetector diskReadDetector = new DiskReadDetector(new DiskReadMonitor()::pollDiskReads);
-    // Read without a lock. Changed under the monitor, which is held during manifest writes.
-    private final Map<KeyspaceName, Keyspace> keyspaces = new ConcurrentHashMap<>();
-    private boolean closed;
+    private final KeyspaceRegistry keyspaces = new KeyspaceRegistry(this);
     private volatile boolean damaged;
     private volatile @Nullable Executor deletionExecutor;
 
@@ -63,19 +57,19 @@ final class Database extends ReferenceCounted {
     }
 
     static Database open(Path directory, StoreOptions storeOptions, Cache cache) {
-        RocksOptions options = new RocksOptions(storeOptions, cache);
+        int tableFileCount = requireNonNull(directory.toFile().list((_, name) -> name.endsWith(".sst"))).length;
+        RocksOptions options = new RocksOptions(storeOptions, cache, tableFileCount);
         try {
-            List<KeyspaceName> names = listKeyspaceNames(directory);
+            List<KeyspaceName> names = listKeyspaceNames(directory, tableFileCount);
             List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
             descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.getKeyspaceOptions(0)));
             for (KeyspaceName name : names) {
-                descriptors.add(new ColumnFamilyDescriptor(
-                        encodeName(name), options.getKeyspaceOptions(name, descriptors.size())));
+                descriptors.add(options.createDescriptor(name, descriptors.size()));
             }
             List<ColumnFamilyHandle> handles = new ArrayList<>();
             RocksDB rocksDb = RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, handles);
             Database database = new Database(directory, options, rocksDb, new RowCache(storeOptions.rowCacheBytes()));
-            database.registerKeyspaces(names, handles.subList(1, handles.size()));
+            database.keyspaces.registerColumnFamilies(names, handles.subList(1, handles.size()));
             return database;
         } catch (RocksDBException e) {
             options.close();
@@ -83,9 +77,9 @@ final class Database extends ReferenceCounted {
         }
     }
 
-    private static List<KeyspaceName> listKeyspaceNames(Path directory) throws RocksDBException {
+    private static List<KeyspaceName> listKeyspaceNames(Path directory, int tableFileCount) throws RocksDBException {
         if (!Files.exists(directory.resolve("CURRENT"))) {
-            if (requireNonNull(directory.toFile().list((_, name) -> name.endsWith(".sst"))).length > 0) {
+            if (tableFileCount > 0) {
                 throw StoreException.createCorruption("there are table files, but no file CURRENT");
             }
             return List.of();
@@ -95,16 +89,6 @@ final class Database extends ReferenceCounted {
                     .filter(name -> !Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY))
                     .map(name -> KeyspaceName.parse(new String(name, UTF_8)))
                     .toList();
-        }
-    }
-
-    private static byte[] encodeName(KeyspaceName name) {
-        return name.toString().getBytes(UTF_8);
-    }
-
-    private void registerKeyspaces(List<? extends KeyspaceName> names, List<ColumnFamilyHandle> handles) {
-        for (int i = 0; i < names.size(); i++) {
-            keyspaces.put(names.get(i), new Keyspace(this, names.get(i), handles.get(i)));
         }
     }
 
@@ -140,54 +124,8 @@ final class Database extends ReferenceCounted {
         return options;
     }
 
-    List<Keyspace> listKeyspaces() {
-        return List.copyOf(keyspaces.values());
-    }
-
-    boolean hasKeyspaces(List<? extends KeyspaceName> names) {
-        return keyspaces.keySet().containsAll(names);
-    }
-
-    /** Returns the keyspaces in the order of {@code names}. Blocks only if it must create some of them. */
-    List<Keyspace> openKeyspaces(List<? extends KeyspaceName> names) {
-        if (!hasKeyspaces(names)) {
-            createMissingKeyspaces(names);
-        }
-        return names.stream().map(name -> requireNonNull(keyspaces.get(name))).toList();
-    }
-
-    private synchronized void createMissingKeyspaces(List<? extends KeyspaceName> names) {
-        if (closed) {
-            throw new StoreException("cannot create keyspaces " + names + ": " + this + " is closed");
-        }
-        List<? extends KeyspaceName> missing =
-                names.stream().filter(name -> !keyspaces.containsKey(name)).toList();
-        try {
-            List<ColumnFamilyDescriptor> descriptors = missing.stream()
-                    .map(name -> new ColumnFamilyDescriptor(
-                            encodeName(name), options.getKeyspaceOptions(name, keyspaces.size())))
-                    .toList();
-            registerKeyspaces(missing, rocksDb.createColumnFamilies(descriptors));
-        } catch (RocksDBException e) {
-            throw new StoreException("cannot create keyspaces " + missing, e);
-        }
-    }
-
-    /** Drops those of {@code candidates} that still exist. They stay readable while they have references. */
-    synchronized void dropKeyspaces(List<Keyspace> candidates) {
-        List<Keyspace> dropped = candidates.stream()
-                .distinct()
-                .filter(keyspace -> keyspace.equals(keyspaces.get(keyspace.getName())))
-                .toList();
-        try {
-            rocksDb.dropColumnFamilies(dropped.stream().map(Keyspace::getHandle).toList());
-        } catch (RocksDBException e) {
-            throw new StoreException("cannot drop " + dropped, e);
-        }
-        for (Keyspace keyspace : dropped) {
-            keyspaces.remove(keyspace.getName());
-            keyspace.release();
-        }
+    KeyspaceRegistry getKeyspaces() {
+        return keyspaces;
     }
 
     void write(Batch batch) {
@@ -208,28 +146,6 @@ final class Database extends ReferenceCounted {
 
     void flushThrough(long sequence) {
         flusher.flushThrough(sequence);
-    }
-
-    /**
-     * Seals the memtables of all keyspaces at one sequence number and queues their flush, unless writes are stopped. The
-     * monitor keeps the list of keyspaces complete, and is not held while table files are written.
-     */
-    synchronized boolean tryStartFlush() throws RocksDBException {
-        if (closed) {
-            throw new StoreException("cannot flush " + this + ": it is closed");
-        }
-        List<ColumnFamilyHandle> handles = new ArrayList<>(List.of(rocksDb.getDefaultColumnFamily()));
-        keyspaces.values().forEach(keyspace -> handles.add(keyspace.getHandle()));
-        try (FlushOptions flushOptions =
-                new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
-            rocksDb.flush(flushOptions, handles);
-            return true;
-        } catch (RocksDBException e) {
-            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.TryAgain) {
-                return false;
-            }
-            throw e;
-        }
     }
 
     /** Reads every file and throws if a block is damaged. */
@@ -297,11 +213,8 @@ final class Database extends ReferenceCounted {
     }
 
     /** Releases the creator's references. RocksDB closes once every other reference is released too. */
-    synchronized void close() {
-        if (!closed) {
-            closed = true;
-            keyspaces.values().forEach(Keyspace::release);
-            keyspaces.clear();
+    void close() {
+        if (keyspaces.tryClose()) {
             release();
         }
     }

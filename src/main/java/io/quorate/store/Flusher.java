@@ -44,7 +44,7 @@ final class Flusher {
                     writeMarker();
                     throw new StoreException("cannot flush " + database + ": writing a table file has failed");
                 }
-                isStarted = isStarted || database.tryStartFlush();
+                isStarted = isStarted || database.getKeyspaces().tryStartFlush();
                 Threads.sleepUninterruptibly(POLL_INTERVAL);
             }
         } catch (RocksDBException e) {

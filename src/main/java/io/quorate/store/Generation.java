@@ -15,7 +15,6 @@ import org.rocksdb.Cache;
 record Generation(Database database, Tables tables, SessionResults sessions) {
     // Holds the group version, so that an older release refuses the store and its snapshots.
     private static final String FORMAT_KEY = "format-version";
-    private static final int KEYSPACES_PER_EXTRA_SPARE = 16;
 
     static Generation open(Path directory, StoreOptions options, Cache cache) {
         Database database = Database.open(directory, options, cache);
@@ -24,6 +23,7 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
             Optional.ofNullable(database.readMetadata(BatchWriter.REDO_KEY))
                     .ifPresent(database.getWriter()::completeInterruptedBatch);
             SpilledBatch.recoverDatabase(database);
+            database.getKeyspaces().loadSharedKeyspaces();
             SessionResults sessions = new SessionResults(database);
             return new Generation(database, new Tables(database), sessions);
         } catch (RuntimeException e) {
@@ -56,19 +56,16 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
     List<Keyspace> listUnreferencedKeyspaces() {
         Set<KeyspaceName> referenced =
                 Set.copyOf(KeyspaceSet.listNames(tables.getCatalog().listTables()));
-        return database.listKeyspaces().stream()
+        return database.getKeyspaces().listKeyspaces().stream()
                 .filter(keyspace -> !referenced.contains(keyspace.getName()) && !isSpare(keyspace))
                 .toList();
     }
 
-    /**
-     * Ensures that the keyspaces for the next {@code count} ids exist. RocksDB rewrites the options of all column
-     * families whenever it creates some, so a store with many of them creates more than it needs.
-     */
+    /** Creates the column families for the next {@code count} ids, unless there are too many already. */
     void createSpareKeyspaces(int count) {
-        if (!database.hasKeyspaces(listNextNames(count))) {
-            database.openKeyspaces(
-                    listNextNames(count + database.listKeyspaces().size() / KEYSPACES_PER_EXTRA_SPARE));
+        List<KeyspaceName.Index> names = listNextNames(count);
+        if (database.getKeyspaces().hasCapacityFor(names)) {
+            database.getKeyspaces().openKeyspaces(names);
         }
     }
 
@@ -87,7 +84,7 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
 
     /** Durably removes everything that belongs to the node on which this database was created as a checkpoint. */
     void removeLocalState() {
-        database.dropKeyspaces(listUnreferencedKeyspaces());
+        database.getKeyspaces().dropKeyspaces(listUnreferencedKeyspaces(), Runnable::run);
         Batch batch = new Batch();
         database.listMetadata(Database.LOCAL_PREFIX).keySet().forEach(batch::deleteLocalMetadata);
         database.write(batch);

@@ -1,12 +1,21 @@
 package io.quorate.store;
 
+import static java.util.Objects.requireNonNull;
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
+
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Slice;
 
 /**
- * One column family. The store holds a reference until the keyspace is dropped, a snapshot is installed or the store
+ * One column family, or the keys with one prefix in the shared column family (journal/many-tables.md). The store holds a reference until the keyspace is dropped, a snapshot is installed or the store
  * closes. A thread that can outlive those events holds its own reference, which keeps the handle and its database
  * open. Thread-safe.
  */
@@ -17,6 +26,12 @@ public final class Keyspace extends ReferenceCounted {
     private final KeyspaceName name;
     private final ColumnFamilyHandle handle;
     private final int columnFamilyId;
+    /** The keyspace that owns the column family, which may be this one. */
+    private final Keyspace columnFamily;
+
+    private final byte[] prefix;
+    private final WriteThrottle throttle;
+    private volatile @Nullable Executor fileDeleter;
     private volatile WriteTracker writeTracker = WriteTracker.NONE;
     private final RowChangeCounter rowChanges = new RowChangeCounter();
 
@@ -29,6 +44,52 @@ public final class Keyspace extends ReferenceCounted {
         this.name = name;
         this.handle = handle;
         this.columnFamilyId = handle.getID();
+        columnFamily = this;
+        prefix = new byte[0];
+        throttle = new WriteThrottle(this::countLevel0Files);
+    }
+
+    /** Creates a keyspace inside {@code columnFamily}, whose keys are stored after its id. */
+    Keyspace(Keyspace columnFamily, KeyspaceName.Index name) {
+        columnFamily.retain();
+        this.columnFamily = columnFamily;
+        this.name = name;
+        database = columnFamily.database;
+        handle = columnFamily.handle;
+        columnFamilyId = columnFamily.columnFamilyId;
+        prefix = Database.encodeNumber(name.keyspaceId());
+        throttle = columnFamily.throttle;
+    }
+
+    /** Returns whether the table files also hold other keyspaces, and so cannot be read or ingested directly. */
+    public boolean isShared() {
+        return prefix.length > 0;
+    }
+
+    Keyspace getColumnFamily() {
+        return columnFamily;
+    }
+
+    byte[] getPrefix() {
+        return prefix;
+    }
+
+    byte[] toStoredKey(byte[] key) {
+        return isShared() ? toStoredKey(key, 0, key.length) : key;
+    }
+
+    byte[] toStoredKey(byte[] key, int keyOffset, int keyLength) {
+        byte[] storedKey = Arrays.copyOf(prefix, prefix.length + keyLength);
+        System.arraycopy(key, keyOffset, storedKey, prefix.length, keyLength);
+        return storedKey;
+    }
+
+    /** Returns the stored form of an exclusive upper bound. Null is unbounded. */
+    byte @Nullable [] toStoredEnd(byte @Nullable [] end) {
+        if (end != null) {
+            return toStoredKey(end);
+        }
+        return isShared() ? Database.encodeNumber(Database.decodeNumber(prefix) + 1) : null;
     }
 
     public KeyspaceName getName() {
@@ -44,15 +105,33 @@ public final class Keyspace extends ReferenceCounted {
     }
 
     public long estimateKeyCount() {
-        return readProperty("rocksdb.estimate-num-keys");
+        return isShared() || database.getOptions().opensFilesLazily()
+                ? KeyCountEstimator.estimateKeyCount(this)
+                : readProperty("rocksdb.estimate-num-keys");
     }
 
     /** Returns the size of the files and memtables. */
     public long estimateBytes() {
-        return getFileBytes() + readProperty("rocksdb.cur-size-all-mem-tables");
+        return isShared()
+                ? estimateStoredBytes(prefix, requireNonNull(toStoredEnd(null)))
+                : getFileBytes() + readProperty("rocksdb.cur-size-all-mem-tables");
     }
 
-    /** Returns whether any entry, a deletion included, is stored. */
+    /** Returns the approximate size of the entries from {@code start} to {@code end}, superseded ones included. */
+    public long estimateBytes(byte[] start, byte[] end) {
+        return estimateStoredBytes(toStoredKey(start), toStoredKey(end));
+    }
+
+    private long estimateStoredBytes(byte[] start, byte[] end) {
+        try (Slice startSlice = new Slice(start);
+                Slice endSlice = new Slice(end)) {
+            return getRocksDb()
+                    .getApproximateSizes(
+                            handle, List.of(new Range(startSlice, endSlice)), INCLUDE_FILES, INCLUDE_MEMTABLES)[0];
+        }
+    }
+
+    /** Returns whether any entry, a deletion included, is stored in the column family. */
     public boolean hasData() {
         // In the order in which entries move, so that a concurrent flush cannot hide them.
         return readProperty("rocksdb.num-entries-active-mem-table") > 0
@@ -79,6 +158,7 @@ public final class Keyspace extends ReferenceCounted {
         return failure;
     }
 
+    /** Returns the size of the column family's files. */
     long getFileBytes() {
         return readProperty("rocksdb.live-sst-files-size");
     }
@@ -95,6 +175,18 @@ public final class Keyspace extends ReferenceCounted {
 
     WriteTracker getWriteTracker() {
         return writeTracker;
+    }
+
+    WriteThrottle getThrottle() {
+        return throttle;
+    }
+
+    int countLevel0Files() {
+        try {
+            return Integer.parseInt(getRocksDb().getProperty(handle, "rocksdb.num-files-at-level0"));
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot count the files of " + this, e);
+        }
     }
 
     int getColumnFamilyId() {
@@ -116,10 +208,10 @@ public final class Keyspace extends ReferenceCounted {
 
     /** Deletes the keyspace durably, without a flush. Blocks; no unwritten batch may refer to the keyspace. */
     public void drop() {
-        database.dropKeyspaces(List.of(this));
+        database.getKeyspaces().dropKeyspaces(List.of(this), Runnable::run);
     }
 
-    private long readProperty(String property) {
+    long readProperty(String property) {
         try {
             return getRocksDb().getLongProperty(handle, property);
         } catch (RocksDBException e) {
@@ -129,8 +221,31 @@ public final class Keyspace extends ReferenceCounted {
 
     @Override
     void dispose() {
-        handle.close();
-        database.release();
+        Executor deleter = fileDeleter;
+        if (!isShared()) {
+            handle.close();
+            database.release();
+        } else if (deleter == null) {
+            columnFamily.release();
+        } else {
+            deleter.execute(this::deleteSharedFiles);
+        }
+    }
+
+    /** Makes {@code executor} free the space of this dropped keyspace after its last reader, if it is shared. */
+    void deleteFilesAfterUse(Executor executor) {
+        fileDeleter = executor;
+    }
+
+    /** Deletes the files below level 0 that hold no other keyspace. Unlike a compaction, that needs no free space. */
+    private void deleteSharedFiles() {
+        try {
+            getRocksDb().deleteFilesInRanges(handle, List.of(prefix, requireNonNull(toStoredEnd(null))), false);
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot delete the files of " + this, e);
+        } finally {
+            columnFamily.release();
+        }
     }
 
     @Override

@@ -72,7 +72,7 @@ final class KeyspaceMaintenance implements AutoCloseable {
         }
         dueKeyspaces.forEach((database, keyspaces) -> runTask(database, () -> {
             database.flush();
-            database.dropKeyspaces(keyspaces);
+            database.getKeyspaces().dropKeyspaces(keyspaces, this::executeDeletion);
         }));
     }
 
@@ -80,7 +80,7 @@ final class KeyspaceMaintenance implements AutoCloseable {
     void executeDeletion(Runnable deletion) {
         var _ = CompletableFuture.runAsync(deletion, executor.isShutdown() ? Runnable::run : executor)
                 .exceptionally(failure -> {
-                    LOG.warn("cannot delete a superseded generation; the next start deletes it", failure);
+                    LOG.warn("cannot delete obsolete files; a compaction or the next start deletes them", failure);
                     return null;
                 });
     }

@@ -23,11 +23,20 @@ public sealed interface KeyspaceName {
         }
     }
 
+    /** The column family that holds the keyspaces which have none of their own. */
+    record Shared() implements KeyspaceName {
+        @Override
+        public String toString() {
+            return "shared";
+        }
+    }
+
     static KeyspaceName parse(String columnFamilyName) {
         String[] parts = columnFamilyName.split("/", 3);
         return switch (parts[0]) {
             case "index" -> new Index(Long.parseLong(parts[1]));
             case "local" -> new Local(Long.parseLong(parts[1]), parts[2]);
+            case "shared" -> new Shared();
             default -> throw new StoreException("unknown column family '" + columnFamilyName + "'");
         };
     }

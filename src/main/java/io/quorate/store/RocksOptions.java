@@ -1,9 +1,12 @@
 package io.quorate.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -23,9 +26,11 @@ final class RocksOptions implements AutoCloseable {
     private static final long MIB = 1L << 20;
     private static final long DELETE_BYTES_PER_SECOND = 256 * MIB;
     private static final long DELETE_STEP_BYTES = 4 * MIB;
-    /** Writes slow down long before level 0 has this size. A stop can last long enough to depose a primary. */
-    private static final long MIN_LEVEL0_BYTES_FOR_STOP = 3840 * MIB;
 
+    /** A start opens every table file of a smaller store, and so finds more damage. Others open at their first read. */
+    private static final int MIN_FILE_COUNT_FOR_LAZY_OPEN = 256;
+
+    private static final int MAX_OPEN_FILE_COUNT = 200_000;
     private static final double MAX_TRASH_TO_DATA_RATIO = 5;
 
     /** A memtable filter is allocated in full even for an idle keyspace, so their number is bounded. */
@@ -41,9 +46,10 @@ final class RocksOptions implements AutoCloseable {
     private final ColumnFamilyOptions filteredKeyspaceOptions;
     private final ColumnFamilyOptions writeOptimizedOptions;
 
-    RocksOptions(StoreOptions options, Cache cache) {
+    RocksOptions(StoreOptions options, Cache cache, int tableFileCount) {
         writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
         databaseOptions = createDatabaseOptions(options)
+                .setMaxOpenFiles(tableFileCount < MIN_FILE_COUNT_FOR_LAZY_OPEN ? -1 : MAX_OPEN_FILE_COUNT)
                 .setWriteBufferManager(writeBufferManager)
                 .setSstFileManager(fileManager);
         keyspaceOptions = createKeyspaceOptions(options)
@@ -51,7 +57,7 @@ final class RocksOptions implements AutoCloseable {
         writeOptimizedOptions = new ColumnFamilyOptions(keyspaceOptions)
                 .setMemTableConfig(new VectorMemTableConfig())
                 .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION))
-                .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(cache))
+                .setTableFormatConfig(createTableConfig(cache))
                 .setLevel0FileNumCompactionTrigger(16);
         // About 8 bits for each row of 200 bytes.
         filteredKeyspaceOptions = new ColumnFamilyOptions(keyspaceOptions)
@@ -90,7 +96,8 @@ final class RocksOptions implements AutoCloseable {
                 .setBytesPerSync(MIB / 4)
                 .setStrictBytesPerSync(true)
                 .setWritableFileMaxBufferSize(MIB / 4)
-                .setMaxBackgroundJobs(options.backgroundThreadCount())
+                // With 8 jobs there would be two flush threads, whose flushes could commit out of order.
+                .setMaxBackgroundJobs(Math.min(options.backgroundThreadCount(), 7))
                 .setMaxFileOpeningThreads(options.backgroundThreadCount())
                 .setAllowFAllocate(false)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -101,25 +108,30 @@ final class RocksOptions implements AutoCloseable {
     }
 
     private static ColumnFamilyOptions createKeyspaceOptions(StoreOptions options) {
-        long memtableBytes = options.writeBufferBytes() / 4;
+        long memtableBytes = options.memtableBytes();
         return new ColumnFamilyOptions()
                 .setWriteBufferSize(memtableBytes)
                 .setArenaBlockSize(memtableBytes / 256)
                 .setMaxWriteBufferNumber(8)
                 // Migrations wait for flushes, whose files are soon rewritten. The last type covers all other levels.
                 .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
-                // With small memtables, level 0 would fill up during one compaction of the default sizes.
-                .setMaxBytesForLevelBase(options.writeBufferBytes())
-                .setTargetFileSizeBase(memtableBytes)
+                .setMaxBytesForLevelBase(options.baseLevelBytes())
+                .setTargetFileSizeBase(options.fileBytes())
                 .setOptimizeFiltersForHits(true)
-                .setLevel0SlowdownWritesTrigger(40)
-                .setLevel0StopWritesTrigger(Math.max(60, Math.toIntExact(MIN_LEVEL0_BYTES_FOR_STOP / memtableBytes)));
+                // These limits would delay or stop the writes to all keyspaces. WriteThrottle replaces them.
+                .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
+                .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
+                .setSoftPendingCompactionBytesLimit(Long.MAX_VALUE)
+                .setHardPendingCompactionBytesLimit(Long.MAX_VALUE);
     }
 
-    /** Indexes and filters stay in memory outside the cache; they take about 0.5% of the size of the files. */
+    /** Indexes and filters take about 0.5% of the size of the files, and stay in the cache longer than data blocks. */
     private static BlockBasedTableConfig createTableConfig(Cache cache) {
         return new BlockBasedTableConfig()
                 .setBlockCache(cache)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinL0FilterAndIndexBlocksInCache(true)
                 .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
     }
 
@@ -132,7 +144,15 @@ final class RocksOptions implements AutoCloseable {
         return openKeyspaceCount < MAX_MEMTABLE_FILTER_COUNT ? filteredKeyspaceOptions : keyspaceOptions;
     }
 
-    ColumnFamilyOptions getKeyspaceOptions(KeyspaceName name, int openKeyspaceCount) {
+    ColumnFamilyDescriptor createDescriptor(KeyspaceName name, int openKeyspaceCount) {
+        return new ColumnFamilyDescriptor(name.toString().getBytes(UTF_8), getKeyspaceOptions(name, openKeyspaceCount));
+    }
+
+    boolean opensFilesLazily() {
+        return databaseOptions.maxOpenFiles() > 0;
+    }
+
+    private ColumnFamilyOptions getKeyspaceOptions(KeyspaceName name, int openKeyspaceCount) {
         return name instanceof KeyspaceName.Local local
                         && local.label().equals(KeyspaceName.Local.WRITE_OPTIMIZED_LABEL)
                 ? writeOptimizedOptions

@@ -108,7 +108,7 @@ public final class Store implements AutoCloseable {
 
     /** Returns the keyspaces in the order of {@code names}. Creating the missing ones blocks for some fsyncs. */
     public List<Keyspace> openKeyspaces(List<? extends KeyspaceName> names) {
-        return callDatabase(database -> database.openKeyspaces(names));
+        return callDatabase(database -> database.getKeyspaces().openKeyspaces(names));
     }
 
     /** Returns whether many of the recent point reads waited for the disk. */
@@ -120,7 +120,9 @@ public final class Store implements AutoCloseable {
     public long estimateTableBytes() {
         try (ReadView view = openReadView()) {
             return KeyspaceSet.listNames(view.getCatalog().listTables()).stream()
-                    .mapToLong(name -> view.getKeyspace(name.keyspaceId()).getFileBytes())
+                    .map(name -> view.getKeyspace(name.keyspaceId()).getColumnFamily())
+                    .distinct()
+                    .mapToLong(Keyspace::getFileBytes)
                     .sum();
         }
     }

@@ -1,32 +1,64 @@
 package io.quorate.store;
 
-import io.quorate.platform.NativeMemory;
-
 /**
- * The resources of a store.
+ * The resources of a store, and the shape of its trees.
  *
  * @param rowCacheBytes the cache for rows by primary key
- * @param blockCacheBytes the cache for data blocks
+ * @param blockCacheBytes the cache for data, index and filter blocks
  * @param writeBufferBytes the budget for the memtables of all keyspaces
  * @param backgroundThreadCount the threads for flushes and compactions
+ * @param memtableBytes the size at which one keyspace's memtable starts a flush
+ * @param fileBytes the size of the table files that compactions write
+ * @param baseLevelBytes the largest target size of the level below level 0
  */
-public record StoreOptions(long rowCacheBytes, long blockCacheBytes, long writeBufferBytes, int backgroundThreadCount) {
-    private static final int MACHINE_BYTES_PER_ROW_CACHE_BYTE = 32;
+public record StoreOptions(
+        long rowCacheBytes,
+        long blockCacheBytes,
+        long writeBufferBytes,
+        int backgroundThreadCount,
+        long memtableBytes,
+        long fileBytes,
+        long baseLevelBytes) {
+    private static final long MAX_WRITE_BUFFER_BYTES = 256L << 20;
+
     /** The kernel frees a killed process's memory before it closes its sockets, so more would delay a failover. */
     private static final long MAX_ROW_CACHE_BYTES = 2L << 30;
 
-    public static final StoreOptions SMALL = new StoreOptions(2L << 20, 16L << 20, 16L << 20, 2);
-    public static final StoreOptions STANDARD = new StoreOptions(
-            Math.min(NativeMemory.getMachineBytes() / MACHINE_BYTES_PER_ROW_CACHE_BYTE, MAX_ROW_CACHE_BYTES),
-            scaleToMachine(32, 256L << 20),
-            scaleToMachine(16, 256L << 20),
-            4);
+    /** Index blocks need the block cache, so the row cache gets the larger share only of what exceeds this. */
+    private static final long PREFERRED_BLOCK_CACHE_BYTES = 256L << 20;
 
-    /**
-     * The allocator can hold twice these sizes, and a small machine needs the rest as page cache
-     * (journal/large-tables.md).
-     */
-    private static long scaleToMachine(int divisor, long maxBytes) {
-        return Math.min(NativeMemory.getMachineBytes() / divisor, maxBytes);
+    public static final StoreOptions SMALL = new StoreOptions(2L << 20, 16L << 20, 16L << 20, 2);
+
+    /** The sizes of files and levels follow the memtables, or level 0 would fill up during one compaction. */
+    public StoreOptions(long rowCacheBytes, long blockCacheBytes, long writeBufferBytes, int backgroundThreadCount) {
+        this(
+                rowCacheBytes,
+                blockCacheBytes,
+                writeBufferBytes,
+                backgroundThreadCount,
+                writeBufferBytes / 4,
+                writeBufferBytes / 4,
+                writeBufferBytes);
+    }
+
+    /** Divides {@code memoryBytes} among the memtables and the two caches. */
+    public static StoreOptions forMemory(long memoryBytes) {
+        long writeBufferBytes = Math.min(memoryBytes / 3, MAX_WRITE_BUFFER_BYTES);
+        long cacheBytes = memoryBytes - writeBufferBytes;
+        long rowCacheBytes = Math.min(
+                Math.max(cacheBytes / 4, (cacheBytes - PREFERRED_BLOCK_CACHE_BYTES) * 2 / 3), MAX_ROW_CACHE_BYTES);
+        return new StoreOptions(rowCacheBytes, cacheBytes - rowCacheBytes, writeBufferBytes, 4);
+    }
+
+    /** For scale models: divides the memtables, files and levels. RocksDB raises a memtable to at least 64 KiB. */
+    public StoreOptions divideTreeSizes(int divisor) {
+        return new StoreOptions(
+                rowCacheBytes,
+                blockCacheBytes,
+                writeBufferBytes / divisor,
+                backgroundThreadCount,
+                memtableBytes / divisor,
+                fileBytes / divisor,
+                baseLevelBytes / divisor);
     }
 }

@@ -35,10 +35,10 @@ final class StoreVersion extends ReferenceCounted {
 
     byte @Nullable [] readValue(Keyspace keyspace, byte[] key) {
         if (!DiskReadDetector.shouldSample()) {
-            return readThroughCache(keyspace, key);
+            return readThroughCache(keyspace, keyspace.toStoredKey(key));
         }
         long startNanos = System.nanoTime();
-        byte[] value = readThroughCache(keyspace, key);
+        byte[] value = readThroughCache(keyspace, keyspace.toStoredKey(key));
         database.getDiskReadDetector().recordSample(System.nanoTime() - startNanos);
         return value;
     }

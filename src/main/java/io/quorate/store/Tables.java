@@ -97,7 +97,7 @@ final class Tables {
 
     private TableWriter createWriter(long tableId) {
         TableDefinition table = requireNonNull(catalog.findTable(tableId));
-        return new TableWriter(table, database.openKeyspaces(KeyspaceSet.listNames(List.of(table))));
+        return new TableWriter(table, database.getKeyspaces().openKeyspaces(KeyspaceSet.listNames(List.of(table))));
     }
 
     long allocateId(Batch batch) {
@@ -112,6 +112,14 @@ final class Tables {
 
     CatalogEditor editCatalog() {
         return new CatalogEditor(catalog, lastId);
+    }
+
+    /** Creates the new keyspaces of {@code nextCatalog} in the shared column family, if they cannot have their own. */
+    void shareExcessKeyspaces(Catalog nextCatalog, Batch batch) {
+        List<KeyspaceName.Index> names = KeyspaceSet.listNames(nextCatalog.listTables());
+        if (!database.getKeyspaces().hasCapacityFor(names)) {
+            database.getKeyspaces().createSharedKeyspaces(names, batch);
+        }
     }
 
     /** Adopts the catalog of {@code editor}, and drops the keyspaces and counters that it no longer has. */
@@ -129,7 +137,7 @@ final class Tables {
         }
         Set<KeyspaceName> unusedNames = new HashSet<>(KeyspaceSet.listNames(previousTables));
         KeyspaceSet.listNames(catalog.listTables()).forEach(unusedNames::remove);
-        database.openKeyspaces(List.copyOf(unusedNames)).forEach(batch::dropKeyspace);
+        database.getKeyspaces().openKeyspaces(List.copyOf(unusedNames)).forEach(batch::dropKeyspace);
         writers.clear();
         hasUncachedTables = true;
         refreshReadableKeyspaces(List.of());

@@ -31,7 +31,7 @@ public final class TestEngine implements DdlService, AutoCloseable {
     private final List<TestSession> sessions = new ArrayList<>();
 
     public TestEngine(Path directory) {
-        store = Store.open(directory, StoreOptions.STANDARD);
+        store = Store.open(directory, StoreOptions.forMemory(2L << 30));
         log = new TestLog(store);
         engine = new SqlEngine(store, log, this);
         changeCatalog(

@@ -81,7 +81,7 @@ final class ApplyBenchmark {
     static void main(String[] arguments) throws IOException {
         int rowCount = Integer.parseInt(arguments[1]);
         int writeCount = Integer.parseInt(arguments[2]);
-        try (Store store = Store.open(Path.of(arguments[0]), StoreOptions.STANDARD)) {
+        try (Store store = Store.open(Path.of(arguments[0]), StoreOptions.forMemory(2L << 30))) {
             ApplyBenchmark benchmark = new ApplyBenchmark(store, rowCount + writeCount);
             benchmark.measureWrites("load", rowCount, 500, benchmark::createInsert);
             benchmark.measureWrites("mix", writeCount, Integer.parseInt(arguments[3]), benchmark::createMixedWrite);

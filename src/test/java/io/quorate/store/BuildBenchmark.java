@@ -44,7 +44,7 @@ final class BuildBenchmark implements ApplyExecutor {
 
     static void main(String[] arguments) throws IOException, InterruptedException {
         Path directory = Path.of(arguments[0]);
-        try (Store store = Store.open(directory.resolve("store"), StoreOptions.STANDARD)) {
+        try (Store store = Store.open(directory.resolve("store"), StoreOptions.forMemory(2L << 30))) {
             BuildBenchmark benchmark = new BuildBenchmark(store, Integer.parseInt(arguments[1]));
             for (int number = 1; number <= Integer.parseInt(arguments[4]); number++) {
                 benchmark.measureBuild(

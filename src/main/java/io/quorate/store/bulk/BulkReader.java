@@ -65,7 +65,7 @@ public final class BulkReader implements AutoCloseable {
 
     /** {@code view} must have been opened after this reader. */
     public void readRange(ReadView view, KeyRange range, RangeConsumer consumer) throws IOException {
-        Sources sources = openSources(view, range);
+        Sources sources = keyspace.isShared() ? null : openSources(view, range);
         if (sources == null) {
             readWithIterator(view, range, consumer);
             return;

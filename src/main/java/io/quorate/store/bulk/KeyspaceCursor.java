@@ -1,37 +1,25 @@
 package io.quorate.store.bulk;
 
+import io.quorate.store.KeyspaceIterator;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 
 /** Reads a key range through a RocksDB iterator, without allocating for each entry. */
 final class KeyspaceCursor extends EntryCursor {
-    private final @Nullable Slice upperBound;
-    private final ReadOptions options;
-    private final RocksIterator iterator;
+    private final KeyspaceIterator iterator;
     private boolean started;
 
     KeyspaceCursor(KeyspaceView view, KeyRange range, ReadTier tier) {
-        upperBound = range.end() == null ? null : new Slice(range.end());
-        options = view.createReadOptions().setReadTier(tier).setIterateUpperBound(upperBound);
-        iterator = view.database().newIterator(view.handle(), options);
-        iterator.seek(range.start());
+        iterator = view.openIterator(range, tier);
+        iterator.seekToFirst();
     }
 
-    /** Returns whether {@code iterator} has an entry. A read error must not pass for the end of a range. */
-    static boolean hasEntry(RocksIterator iterator) throws IOException {
-        if (iterator.isValid()) {
-            return true;
-        }
+    static boolean hasEntry(KeyspaceIterator iterator) throws IOException {
         try {
-            iterator.status();
-            return false;
+            return iterator.hasEntry();
         } catch (RocksDBException e) {
             throw new IOException("cannot scan a keyspace: " + e.getMessage(), e);
         }
@@ -40,7 +28,7 @@ final class KeyspaceCursor extends EntryCursor {
     @Override
     public boolean advance() throws IOException {
         if (started) {
-            iterator.next();
+            iterator.moveToNext();
         }
         started = true;
         if (!hasEntry(iterator)) {
@@ -55,9 +43,9 @@ final class KeyspaceCursor extends EntryCursor {
     /** Returns false if the buffer was too small, after growing it. */
     private boolean copyEntry() {
         byte[] array = entry.array();
-        keyLength = iterator.key(array);
+        keyLength = iterator.copyKey(array);
         int valueOffset = Math.min(keyLength, array.length);
-        int length = keyLength + iterator.value(array, valueOffset, array.length - valueOffset);
+        int length = keyLength + iterator.copyValue(array, valueOffset);
         entry.reset();
         entry.reserve(length);
         return length <= array.length;
@@ -66,9 +54,5 @@ final class KeyspaceCursor extends EntryCursor {
     @Override
     public void close() {
         iterator.close();
-        options.close();
-        if (upperBound != null) {
-            upperBound.close();
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.store.bulk;
 
+import io.quorate.store.KeyspaceIterator;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -9,9 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
+import org.rocksdb.ReadTier;
 
 /**
  * Divides a keyspace into consecutive ranges of similar size, by bisecting between existing keys. The size estimates
@@ -28,12 +27,12 @@ public final class RangeSplitter {
     }
 
     private final KeyspaceView view;
-    private final RocksIterator iterator;
+    private final KeyspaceIterator iterator;
     private final List<byte[]> boundaries = new ArrayList<>();
     private long targetBytes;
     private long currentRangeBytes;
 
-    private RangeSplitter(KeyspaceView view, RocksIterator iterator) {
+    private RangeSplitter(KeyspaceView view, KeyspaceIterator iterator) {
         this.view = view;
         this.iterator = iterator;
     }
@@ -62,12 +61,8 @@ public final class RangeSplitter {
     }
 
     private static <T> T runSearch(KeyspaceView view, @Nullable KeyRange bounds, Search<T> search) throws IOException {
-        try (Slice lowerBound = bounds == null ? null : new Slice(bounds.start());
-                Slice upperBound = bounds == null || bounds.end() == null ? null : new Slice(bounds.end());
-                ReadOptions options = view.createReadOptions()
-                        .setIterateLowerBound(lowerBound)
-                        .setIterateUpperBound(upperBound);
-                RocksIterator iterator = view.database().newIterator(view.handle(), options)) {
+        try (KeyspaceIterator iterator =
+                view.openIterator(bounds == null ? KeyRange.ALL_KEYS : bounds, ReadTier.READ_ALL_TIER)) {
             return search.run(new RangeSplitter(view, iterator));
         }
     }
@@ -81,9 +76,9 @@ public final class RangeSplitter {
             if (start != null && (entryCount >= maxEntryCount || byteCount >= maxBytes)) {
                 return Optional.of(start);
             }
-            start = iterator.key();
-            byteCount += start.length + iterator.value().length;
-            iterator.prev();
+            start = iterator.getKey();
+            byteCount += start.length + iterator.getValue().length;
+            iterator.moveToPrevious();
         }
         return Optional.empty();
     }
@@ -104,7 +99,7 @@ public final class RangeSplitter {
         byte[] high = lastKey;
         byte[] start = lastKey;
         while (Arrays.compareUnsigned(low, high) < 0) {
-            iterator.seek(computeMidpoint(low, high));
+            iterator.seekTo(computeMidpoint(low, high));
             byte[] middle = readKey();
             long byteCount = estimateBytes(middle, lastKey);
             if (byteCount > maxBytes + maxBytes / SUBRANGES_PER_RANGE) {
@@ -113,7 +108,7 @@ public final class RangeSplitter {
                 return Optional.of(middle);
             } else {
                 start = middle;
-                iterator.prev();
+                iterator.moveToPrevious();
                 high = readKey();
             }
         }
@@ -147,9 +142,9 @@ public final class RangeSplitter {
             currentRangeBytes += subrangeBytes;
             return;
         }
-        iterator.seek(computeMidpoint(firstKey, lastKey));
+        iterator.seekTo(computeMidpoint(firstKey, lastKey));
         byte[] upperFirstKey = readKey();
-        iterator.prev();
+        iterator.moveToPrevious();
         addSubranges(firstKey, readKey(), depth + 1);
         addSubranges(upperFirstKey, lastKey, depth + 1);
     }
@@ -171,7 +166,7 @@ public final class RangeSplitter {
         if (!KeyspaceCursor.hasEntry(iterator)) {
             throw new IllegalStateException("a key disappeared from a snapshot");
         }
-        return iterator.key();
+        return iterator.getKey();
     }
 
     private long estimateBytes(byte[] firstKey, byte[] lastKey) {
