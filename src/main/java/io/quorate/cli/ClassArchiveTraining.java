@@ -70,7 +70,7 @@ public final class ClassArchiveTraining {
     }
 
     private static Node startNode(LocalCluster cluster, NodeConfig node) {
-        return Node.start(new NodeOptions(node, cluster.getCredentials(), MemoryProfile.SMALL, false));
+        return Node.start(new NodeOptions(node, cluster.getCredentials(), MemoryProfile.SMALL, null, false));
     }
 
     private static void runCommand(LocalCluster cluster, String command) {

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The validated content of a cluster file. All paths are absolute.
  *
+ * @param logRetention the most log that a node keeps for absent members, or null for the default
  * @param coordinatorGroup the group whose tables hold the coordinators' state
  */
 public record ClusterConfig(
         Path file,
         Path credentialsDirectory,
         MemoryProfile memoryProfile,
+        @Nullable ByteSize logRetention,
         String coordinatorGroup,
         List<GroupConfig> groups,
         List<RouterConfig> routers,
@@ -28,7 +30,14 @@ public record ClusterConfig(
 
     public ClusterConfig withGroups(List<GroupConfig> newGroups) {
         return new ClusterConfig(
-                file, credentialsDirectory, memoryProfile, coordinatorGroup, newGroups, routers, coordinators);
+                file,
+                credentialsDirectory,
+                memoryProfile,
+                logRetention,
+                coordinatorGroup,
+                newGroups,
+                routers,
+                coordinators);
     }
 
     public List<NodeConfig> listNodes() {

@@ -55,6 +55,9 @@ public final class ClusterFile {
             root.put("credentials_directory", config.credentialsDirectory().toString());
         }
         root.put("memory_profile", Names.formatConstant(config.memoryProfile()));
+        if (config.logRetention() != null) {
+            root.put("log_retention", config.logRetention().toString());
+        }
         root.put("coordinator_group", config.coordinatorGroup());
         root.put(
                 "groups",

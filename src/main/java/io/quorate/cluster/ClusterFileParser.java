@@ -13,6 +13,7 @@ final class ClusterFileParser {
             "version",
             "credentials_directory",
             "memory_profile",
+            "log_retention",
             "coordinator_group",
             "groups",
             "routers",
@@ -60,6 +61,7 @@ final class ClusterFileParser {
                         .orElse(ClusterFile.getDefaultCredentialsDirectory(file)),
                 root.findValue("memory_profile", ClusterFileParser::parseMemoryProfile)
                         .orElse(MemoryProfile.STANDARD),
+                root.findValue("log_retention", ByteSize::parse).orElse(null),
                 coordinatorGroup,
                 groups,
                 root.getItems("routers", ROUTER_KEYS).stream()

@@ -3,6 +3,7 @@ package io.quorate.log;
 import io.quorate.replication.DurableState;
 import io.quorate.replication.LogEntry;
 import io.quorate.replication.LogStorage;
+import io.quorate.replication.budget.RetainedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -12,7 +13,7 @@ import java.util.function.LongConsumer;
  * The protocol's storage on real files. Its methods are confined to the replication thread and never wait for the disk:
  * changes go to the {@link LogWriter}, and reads of old entries to the {@link EntryLoader}.
  */
-public final class DurableLog implements LogStorage, AutoCloseable {
+public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable {
     private final LogFiles files;
     private final SegmentChain chain;
     private final Executor replicationExecutor;
@@ -105,19 +106,28 @@ public final class DurableLog implements LogStorage, AutoCloseable {
         return files.getSpaceWaiter().isWaiting();
     }
 
-    /** Returns whether so little space is free that retained entries should give way. Thread-safe; may block. */
-    public boolean isDiskNearlyFull() {
-        return files.getSpaceWaiter().getFreeBytes() < files.getSettings().retentionBytes() / 4;
+    /** Thread-safe. */
+    @Override
+    public long getSizeBytes() {
+        return chain.getSegments().stream().mapToLong(this::getSegmentBytes).sum();
     }
 
-    /** Returns the index through which to trim so that at most {@code retainedBytes} stay, or 0. Thread-safe. */
+    /** Gives the unused segment files, except one, to a flush that lacks space. Thread-safe; blocks. */
+    public void deleteSpareSegments() {
+        chain.getPool().deleteSpareFiles();
+    }
+
+    private long getSegmentBytes(Segment segment) {
+        return Math.max(files.getSettings().segmentBytes(), segment.getFileBytes());
+    }
+
+    /** Thread-safe. */
+    @Override
     public long findTrimIndex(long retainedBytes) {
         List<Segment> segments = chain.getSegments();
         long byteCount = 0;
         for (int segmentIndex = segments.size() - 1; segmentIndex > 0; segmentIndex--) {
-            byteCount += Math.max(
-                    files.getSettings().segmentBytes(),
-                    segments.get(segmentIndex).getPath().toFile().length());
+            byteCount += getSegmentBytes(segments.get(segmentIndex));
             if (byteCount >= retainedBytes) {
                 return segments.get(segmentIndex).getFirstIndex() - 1;
             }

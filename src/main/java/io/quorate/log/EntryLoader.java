@@ -5,7 +5,9 @@ import io.quorate.replication.MalformedDataException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -30,6 +32,9 @@ final class EntryLoader implements AutoCloseable {
     private final List<List<LogEntry>> chunks = new ArrayList<>();
     private final Set<Long> loadingIndexes = new HashSet<>();
     private long generation;
+
+    /** Confined to the reading thread; the least recently read segment is first. */
+    private final SequencedSet<Segment> readSegments = new LinkedHashSet<>();
 
     EntryLoader(
             FileOpener opener, Supplier<List<Segment>> segments, Executor replicationExecutor, LogListener listener) {
@@ -125,6 +130,10 @@ final class EntryLoader implements AutoCloseable {
 
     private List<LogEntry> readChunk(Read read) throws IOException {
         Segment segment = read.segment();
+        readSegments.addLast(segment);
+        if (readSegments.size() > Segment.MAX_MAPPED_COUNT) {
+            readSegments.removeFirst().clearOffsets();
+        }
         List<LogEntry> chunk = new ArrayList<>();
         long byteCount = 0;
         long offset = segment.findOffset(read.fromIndex());

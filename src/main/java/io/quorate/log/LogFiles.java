@@ -20,10 +20,14 @@ import org.slf4j.LoggerFactory;
 public final class LogFiles implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(LogFiles.class);
 
+    /** Covers the unflushed log of a node whose apply keeps up, and bounds the start of one whose apply does not. */
+    static final int MAX_SCANNED_SEGMENT_COUNT = 10;
+
     /** Where and how a log is stored. */
     public record Location(Path directory, Path witnessPath, LogSettings settings, FileOpener opener) {}
 
     private final LogSettings settings;
+    private final Path fullScanMarker;
     private final FileOpener segmentOpener;
     private final SpaceWaiter spaceWaiter;
     private final StateFile stateFile;
@@ -56,7 +60,9 @@ public final class LogFiles implements Closeable {
         spaceWaiter = new SpaceWaiter(directory);
         stateFile = new StateFile(location.opener(), directory);
         saved = Objects.requireNonNullElse(stateFile.loadState(), StateFile.SavedState.INITIAL);
-        LogScan scan = new LogScan(segmentOpener, directory, getBaseIndex(), appliedIndex.orElse(0));
+        fullScanMarker = directory.resolve("scan-required");
+        int maxScannedCount = Files.exists(fullScanMarker) ? Integer.MAX_VALUE : MAX_SCANNED_SEGMENT_COUNT;
+        LogScan scan = new LogScan(segmentOpener, directory, getBaseIndex(), appliedIndex.orElse(0), maxScannedCount);
         boolean hasTables = appliedIndex.orElse(-1) >= saved.state().flushedIndex();
         condition = classifyDisk(saved, scan, hasTables, location.witnessPath());
 
@@ -68,6 +74,12 @@ public final class LogFiles implements Closeable {
         witness = DiskWitness.create(location.witnessPath(), saved, chain.getChangeCounter());
         recoveredState =
                 new RecoveredState(state, scan.getLastIndex(), scan.getControlEntries(), appliedIndex.orElse(0));
+        Files.deleteIfExists(fullScanMarker);
+    }
+
+    /** Makes the next start validate all unapplied entries, and so repair damage that a read has found. Thread-safe. */
+    public void requestFullScan() throws IOException {
+        Files.write(fullScanMarker, new byte[0]);
     }
 
     private static DiskCondition classifyDisk(

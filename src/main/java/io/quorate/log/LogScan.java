@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the retained segments and the end of the log in a directory, without changing it. */
@@ -16,7 +18,7 @@ final class LogScan {
     private record FoundSegment(Segment segment, Frame.Header header, long firstFrameOffset) {}
 
     private final FileOpener opener;
-    private final List<Path> unusedFiles;
+    private final Set<Path> unusedFiles;
     private final List<Path> tornFiles = new ArrayList<>();
     private final List<Segment> segments = new ArrayList<>();
     private final List<LogEntry> controlEntries = new ArrayList<>();
@@ -27,15 +29,16 @@ final class LogScan {
     private @Nullable String damage;
 
     /**
-     * Reads every header, and the segments that hold entries above {@code appliedIndex}. Older segments are validated
-     * when a peer needs them.
+     * Reads every header, and those of the last {@code maxScannedCount} segments that hold entries above {@code
+     * appliedIndex}. Older segments are validated when apply or a peer needs them.
      */
-    LogScan(FileOpener opener, Path directory, long baseIndex, long appliedIndex) throws IOException {
+    LogScan(FileOpener opener, Path directory, long baseIndex, long appliedIndex, int maxScannedCount)
+            throws IOException {
         this.opener = opener;
-        unusedFiles = new ArrayList<>(SegmentPool.listFiles(directory));
+        unusedFiles = new LinkedHashSet<>(SegmentPool.listFiles(directory));
         lastIndex = baseIndex;
         List<FoundSegment> chain = findChain(baseIndex);
-        unusedFiles.removeAll(tornFiles);
+        tornFiles.forEach(unusedFiles::remove);
         for (int segmentIndex = 0; segmentIndex < chain.size() && damage == null; segmentIndex++) {
             FoundSegment found = chain.get(segmentIndex);
             segments.add(found.segment());
@@ -43,8 +46,11 @@ final class LogScan {
             long nextFirstIndex = segmentIndex + 1 < chain.size()
                     ? chain.get(segmentIndex + 1).header().firstIndex()
                     : Long.MAX_VALUE;
-            if (nextFirstIndex > appliedIndex + 1) {
+            if (nextFirstIndex > appliedIndex + 1 && chain.size() - segmentIndex <= maxScannedCount) {
                 scanSegment(found, nextFirstIndex);
+            }
+            if (chain.size() - segmentIndex > Segment.MAX_MAPPED_COUNT) {
+                found.segment().clearOffsets();
             }
         }
         controlEntries.removeIf(entry -> entry.index() <= baseIndex);
@@ -137,7 +143,7 @@ final class LogScan {
         return segments;
     }
 
-    List<Path> getUnusedFiles() {
+    Set<Path> getUnusedFiles() {
         return unusedFiles;
     }
 

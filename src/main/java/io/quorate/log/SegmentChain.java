@@ -59,6 +59,10 @@ final class SegmentChain implements Closeable {
         return segments;
     }
 
+    SegmentPool getPool() {
+        return pool;
+    }
+
     long getLastIndex() {
         return lastIndex;
     }
@@ -113,11 +117,14 @@ final class SegmentChain implements Closeable {
     /** Releases the segments with no entry above {@code index}. The durable log base must be at least {@code index}. */
     void trimThrough(long index) {
         controlEntries.removeIf(entry -> entry.index() <= index);
-        while (segments.size() > 1 && segments.get(1).getFirstIndex() <= index + 1) {
-            Segment oldest = segments.getFirst();
-            segments = List.copyOf(segments.subList(1, segments.size()));
-            pool.releaseFile(oldest.getPath());
+        List<Segment> previous = segments;
+        int trimmedCount = 0;
+        while (trimmedCount + 1 < previous.size()
+                && previous.get(trimmedCount + 1).getFirstIndex() <= index + 1) {
+            trimmedCount++;
         }
+        segments = List.copyOf(previous.subList(trimmedCount, previous.size()));
+        previous.subList(0, trimmedCount).forEach(segment -> pool.releaseFile(segment.getPath()));
     }
 
     private void startSegment(List<Segment> retainedPrefix) throws IOException {
@@ -128,6 +135,10 @@ final class SegmentChain implements Closeable {
             writer = createSegment();
             previous.appendFrame(new Frame.End(), END_FRAME_BYTES);
             previous.syncFrames();
+            previous.getSegment().measureFile();
+        }
+        if (segments.size() > Segment.MAX_MAPPED_COUNT) {
+            segments.get(segments.size() - 1 - Segment.MAX_MAPPED_COUNT).clearOffsets();
         }
         superseded.forEach(segment -> pool.releaseFile(segment.getPath()));
     }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -73,6 +74,12 @@ final class SegmentPool implements AutoCloseable {
         if (path.toFile().length() != segmentBytes || !freeFiles.offer(path)) {
             executor.execute(() -> deleteFile(path));
         }
+    }
+
+    void deleteSpareFiles() {
+        List<Path> spareFiles = new ArrayList<>();
+        freeFiles.drainTo(spareFiles, freeFiles.size() - 1);
+        spareFiles.forEach(SegmentPool::deleteFile);
     }
 
     /** Runs {@link #prewriteFile} in the background. */

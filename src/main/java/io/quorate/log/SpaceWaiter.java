@@ -49,11 +49,7 @@ final class SpaceWaiter {
     /** Java reports no error number, and the message depends on the locale. */
     private boolean isCausedByFullDisk(IOException error) {
         return String.valueOf(error.getMessage()).contains("No space left on device")
-                || (Files.isDirectory(directory) && getFreeBytes() < FULL_DISK_BYTES);
-    }
-
-    long getFreeBytes() {
-        return directory.toFile().getUsableSpace();
+                || (Files.isDirectory(directory) && directory.toFile().getUsableSpace() < FULL_DISK_BYTES);
     }
 
     boolean isWaiting() {

@@ -19,6 +19,8 @@ import io.quorate.node.admin.AdminService;
 import io.quorate.node.admin.DrainMarker;
 import io.quorate.node.admin.RecoveryEndpoints;
 import io.quorate.node.admin.TrafficMonitor;
+import io.quorate.node.disk.DiskManager;
+import io.quorate.node.disk.DiskMeter;
 import io.quorate.node.migration.MigrationService;
 import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.replica.ApplyLoop;
@@ -27,12 +29,14 @@ import io.quorate.node.replica.FaultInjection;
 import io.quorate.node.replica.ReplicationDriver;
 import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.node.snapshot.SnapshotServer;
+import io.quorate.node.snapshot.TransferContext;
 import io.quorate.node.sql.SqlListener;
 import io.quorate.node.version.GroupUpgrader;
 import io.quorate.node.warmup.WarmUpTask;
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.OperationResult;
+import io.quorate.replication.budget.TransferPacer;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.SqlEngine;
@@ -44,6 +48,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,15 +59,16 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration SWITCHOVER_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
     private static final int FAILURE_EXIT_CODE = 1;
 
     private final CloseableStack resources = new CloseableStack();
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final TrafficMonitor traffic = new TrafficMonitor(registry);
     private final Pacer pacer = new Pacer();
+    private final TransferPacer transferPacer = new TransferPacer(System.nanoTime());
     private final NodeOptions options;
-    private final DiskSpace diskSpace;
+    private final DiskSpace diskSpace = new DiskSpace();
+    private final DiskMeter diskMeter;
     private final DrainMarker drainMarker;
     private final NodeStorage storage;
     private final Store store;
@@ -71,6 +77,7 @@ public final class Node implements AutoCloseable {
     private final PeerNetwork network;
     private final ApplyLoop applyLoop;
     private final SnapshotServer snapshotServer;
+    private final SnapshotInstaller snapshots;
     private final ReplicationDriver driver;
 
     private Node(NodeOptions options) throws IOException {
@@ -81,7 +88,7 @@ public final class Node implements AutoCloseable {
                     BackgroundScheduler.ADJUSTMENT_INTERVAL,
                     new BackgroundScheduler()::adjustThreads));
         }
-        diskSpace = new DiskSpace(options.getDataDirectory().root());
+
         drainMarker = new DrainMarker(options.config().dataDirectory());
         NodeConfig config = options.config();
         DataDirectory directory = options.getDataDirectory();
@@ -89,20 +96,22 @@ public final class Node implements AutoCloseable {
                 WitnessDirectory.getNodeDirectory(options.credentials().clusterId(), config.id());
         storage = resources.register(new NodeStorage(directory, witnessDirectory, options.memoryProfile()));
         store = storage.getStore();
+        diskMeter = new DiskMeter(
+                directory.getTablesDirectory(),
+                directory.getLogDirectory(),
+                storage.getLogFiles().getSettings(),
+                options.logRetention());
         events = resources.register(new EventHistory(directory.getEventFile()));
         // Opened last, because its libraries are still being loaded in the background.
         tls = resources.register(TlsContexts.open(options.credentials(), config.id()));
         network = new PeerNetwork(
                 NettyTransport.createEventLoopGroup("replication", 1).next(), tls, config.group());
         applyLoop = new ApplyLoop(store, pacer, this::haltOnFailure);
-        snapshotServer = resources.register(new SnapshotServer(
-                store, storage.getLogFiles()::getGroupId, directory.getOutgoingSnapshotDirectory(), network));
-        SnapshotInstaller snapshots = resources.register(new SnapshotInstaller(
-                store,
-                storage.getLogFiles()::getGroupId,
-                directory.getIncomingSnapshotDirectory(),
-                network,
-                applyLoop::installSnapshot));
+        TransferContext transfers =
+                new TransferContext(store, storage.getLogFiles()::getGroupId, network, transferPacer);
+        snapshotServer = resources.register(new SnapshotServer(transfers, directory.getOutgoingSnapshotDirectory()));
+        snapshots = resources.register(
+                new SnapshotInstaller(transfers, directory.getIncomingSnapshotDirectory(), applyLoop::installSnapshot));
         driver = new ReplicationDriver(
                 config,
                 new ReplicationDriver.Dependencies(
@@ -112,7 +121,7 @@ public final class Node implements AutoCloseable {
                         applyLoop,
                         snapshots,
                         events,
-                        pacer,
+                        this::recordSyncLatency,
                         traffic::recordWrite,
                         this::haltOnFailure));
     }
@@ -141,10 +150,16 @@ public final class Node implements AutoCloseable {
         SqlEngine engine = createSqlEngine(migrations.getDdlService());
         createdEngine.complete(engine);
 
+        DiskManager disk = new DiskManager(
+                diskMeter,
+                store,
+                driver,
+                new DiskManager.Consumers(diskSpace, snapshotServer, snapshots, migrations::discardUnfinishedBuilds));
         startReplication(engine);
+        resources.register(disk).start();
         migrations.start();
         startSqlListener(engine, accounts, routes);
-        startAdminServer(routes, migrations);
+        startAdminServer(routes, migrations, disk);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             WarmUpTask warmUp = resources.register(new WarmUpTask(
                     options.getDataDirectory().getWarmUpDirectory(), migrations.hasUnfinishedMigration()));
@@ -199,12 +214,11 @@ public final class Node implements AutoCloseable {
         resources.register(applyLoop);
         resources.register(driver);
         driver.start(engine::isMemoryUsageHigh, engine::areWorkersSaturated);
-        resources.register(PeriodicTask.start("maintain the storage", MAINTENANCE_INTERVAL, driver::maintainStorage));
         resources.register(GroupUpgrader.start(store, driver.getReplica(), driver.getCommitService(), network));
         network.startListening(options.config().peerAddress());
     }
 
-    private void startAdminServer(HttpRoutes routes, MigrationService migrations) {
+    private void startAdminServer(HttpRoutes routes, MigrationService migrations, DiskManager disk) {
         FaultInjection faults = options.faultInjectionEnabled() ? driver.getFaultInjection() : null;
         AdminService.registerRoutes(
                 routes,
@@ -217,11 +231,18 @@ public final class Node implements AutoCloseable {
                         traffic,
                         drainMarker,
                         events::listEvents,
-                        migrations::listAlerts,
+                        () -> Stream.concat(disk.listAlerts().stream(), migrations.listAlerts().stream())
+                                .toList(),
                         diskSpace,
+                        diskMeter,
                         faults));
         RecoveryEndpoints.registerRoutes(routes, driver.getReplica(), snapshotServer);
         resources.register(HttpServer.start(options.config().httpAddress(), tls, routes));
+    }
+
+    private void recordSyncLatency(long nanos) {
+        pacer.recordSyncLatency(nanos);
+        transferPacer.recordSyncLatency(nanos, System.nanoTime());
     }
 
     private void haltOnFailure(Throwable failure) {

@@ -1,12 +1,18 @@
 package io.quorate.node;
 
+import io.quorate.cluster.ByteSize;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.security.Credentials;
+import org.jspecify.annotations.Nullable;
 
 /** What a node is started with. */
 public record NodeOptions(
-        NodeConfig config, Credentials credentials, MemoryProfile memoryProfile, boolean faultInjectionEnabled) {
+        NodeConfig config,
+        Credentials credentials,
+        MemoryProfile memoryProfile,
+        @Nullable ByteSize logRetention,
+        boolean faultInjectionEnabled) {
     private static final int LOCAL_GROUP_SIZE = 5;
 
     /**

@@ -6,7 +6,6 @@ import io.quorate.log.DiskWitness;
 import io.quorate.log.FileOpener;
 import io.quorate.log.LogFiles;
 import io.quorate.log.LogSettings;
-import io.quorate.platform.Directories;
 import io.quorate.platform.NativeMemory;
 import io.quorate.replication.RecoveredState;
 import io.quorate.store.NativeLibrary;
@@ -60,9 +59,7 @@ public final class NodeStorage implements AutoCloseable {
             store = intactStore;
         }
         RecoveredState recovered = logFiles.getRecoveredState();
-        if (recovered.appliedIndex() >= recovered.state().base().position().index()) {
-            Directories.deleteRecursively(directory.getIncomingSnapshotDirectory());
-        }
+
         LOG.info(
                 "opened {}: disk={}, trust={}, epoch={}, last index={}, applied index={}",
                 directory.root(),

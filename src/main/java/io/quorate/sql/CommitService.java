@@ -56,6 +56,9 @@ public interface CommitService {
     /** Throws {@code SqlException} if this node, while not writable, may not serve reads as a replica. */
     void checkReadable();
 
+    /** Throws error 1021 if the group lacks disk space for an entry. One that adds no data may use the reserve. */
+    default void reserveDiskSpace(int entryBytes, boolean addsData) {}
+
     /**
      * Appends an entry if {@code epoch} is still writable. Call order is log order, and once an entry of an epoch
      * fails, every later one of that epoch fails. Success means committed and visible to a new read view.

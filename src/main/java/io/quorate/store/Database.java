@@ -61,6 +61,7 @@ final class Database extends ReferenceCounted {
         RocksOptions options = new RocksOptions(storeOptions, cache, tableFileCount);
         try {
             List<KeyspaceName> names = listKeyspaceNames(directory, tableFileCount);
+            options.limitCompactionBytes(directory.toFile().getTotalSpace());
             List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
             descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.getKeyspaceOptions(0)));
             for (KeyspaceName name : names) {

@@ -159,6 +159,14 @@ final class RocksOptions implements AutoCloseable {
                 : getKeyspaceOptions(openKeyspaceCount);
     }
 
+    /** A compaction holds its input and its output, and must fit in the reserve of a small file system. */
+    void limitCompactionBytes(long fileSystemBytes) {
+        long fileBytes = keyspaceOptions.targetFileSizeBase();
+        long maxBytes = Math.clamp(fileSystemBytes / 48, 3 * fileBytes, 25 * fileBytes);
+        keyspaceOptions.setMaxCompactionBytes(maxBytes);
+        filteredKeyspaceOptions.setMaxCompactionBytes(maxBytes);
+    }
+
     WriteOptions getWriteOptions() {
         return writeOptions;
     }

@@ -229,6 +229,28 @@ class DiskFaultTest {
         assertThat(readImage()).containsExactlyInAnyOrderEntriesOf(image);
     }
 
+    @Test
+    void startsWithoutReadingOldUnappliedSegmentsUnlessAFullScanIsRequested() throws Exception {
+        try (LogHarness harness = openLog(0)) {
+            appendEntries(harness, 10 * ENTRY_COUNT);
+        }
+        List<Path> segments = listSegments();
+        assertThat(segments).hasSizeGreaterThan(2 * Segment.MAX_MAPPED_COUNT);
+        try (LogHarness harness = openLog(0)) {
+            assertThat(harness.readRecoveredEntries()).isEqualTo(expectedEntries);
+        }
+        flipBit(segments.get(1), findFirstEntryOffset(segments.get(1)));
+
+        try (LogHarness harness = openLog(0)) {
+            assertThat(harness.files.getCondition()).isEqualTo(DiskCondition.MATCHES_WITNESS);
+            assertThat(harness.readRecoveredEntries()).hasSizeLessThan(ENTRY_COUNT);
+            assertThat(harness.unreadableIndex).isPositive();
+            harness.files.requestFullScan();
+        }
+
+        assertRestart(DiskCondition.DAMAGED, TrustState.STALE);
+    }
+
     private LogHarness openLog(long appliedIndex) throws IOException {
         return new LogHarness(root, disk, OptionalLong.of(appliedIndex));
     }
@@ -254,7 +276,7 @@ class DiskFaultTest {
     }
 
     private List<Path> listSegments() throws IOException {
-        return new LogScan(disk, root.resolve("log"), 0, 0)
+        return new LogScan(disk, root.resolve("log"), 0, 0, Integer.MAX_VALUE)
                 .getSegments().stream().map(Segment::getPath).toList();
     }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.cluster.local.LocalProcess;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +56,14 @@ final class DiskFaultInjector {
 
     void startFault(Fault fault) throws IOException {
         Files.createFile(directory.resolve(fault.name()));
+    }
+
+    /** Makes the data directory behave as a file system of this size. */
+    void setCapacity(long byteCount) throws IOException {
+        try (RandomAccessFile file =
+                new RandomAccessFile(directory.resolve("CAPACITY").toFile(), "rw")) {
+            file.setLength(byteCount);
+        }
     }
 
     void endFault(Fault fault) throws IOException {

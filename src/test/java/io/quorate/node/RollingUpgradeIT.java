@@ -13,6 +13,8 @@ import io.quorate.cluster.local.LaunchOptions;
 import io.quorate.cluster.local.LocalCluster;
 import io.quorate.cluster.local.LocalTopology;
 import io.quorate.cluster.local.PortReservation;
+import io.quorate.platform.Directories;
+import io.quorate.replication.ReplicationSettings;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.workload.Check;
 import io.quorate.workload.bench.Correctness;
@@ -34,6 +36,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Upgrades a cluster of the previous release one process at a time, under load and during migrations. */
@@ -62,7 +65,7 @@ class RollingUpgradeIT {
     }
 
     @Test
-    void keepsEveryWriteAndRaisesGroupVersionAfterLastNode() throws Exception {
+    void keepsEveryWriteAndRaisesGroupVersionAfterLastNode() throws Throwable {
         Path clusterDirectory = Files.createDirectory(directory.resolve("cluster"));
         ClusterConfig config =
                 new LocalTopology(1, 1, 0, MemoryProfile.SMALL, ports.getLayout()).createConfig(clusterDirectory);
@@ -83,11 +86,16 @@ class RollingUpgradeIT {
         }
     }
 
-    private void upgradeProcesses() {
+    private void upgradeProcesses() throws Throwable {
         String rewrite = "ALTER TABLE " + TableLayout.TABLE + " ALGORITHM=COPY, FORCE";
+        waitUntil(
+                "an empty node needs a snapshot",
+                () -> admin.readGroup().listStatuses().stream()
+                        .allMatch(status -> status.appliedIndex() > ReplicationSettings.DEFAULT.maxPromotionBacklog()));
         promoteNode("g1-n5");
         admin.startPostponedMigration("old-primary", rewrite, ROW_COUNT / 10);
         upgradeProcess("g1-n1");
+        restartWithEmptyDisk("g1-n1", () -> cluster.startProcess("g1-n1", ClusterFixture.TIMEOUT));
         upgradeProcess("g1-n2");
         upgradeProcess("g1-n3");
         completeMigration("old-primary");
@@ -105,6 +113,8 @@ class RollingUpgradeIT {
         upgradeProcess("g1-n4");
         promoteNode("g1-n2");
         assertThat(listAppliedVersions()).containsExactly(1, 1, 1, 1);
+        restartWithEmptyDisk(
+                "g1-n5", () -> runPreviousRelease("local", "start-node", "--dir=" + cluster.getDirectory(), "g1-n5"));
 
         upgradeProcess("g1-n5");
         waitUntil("every node has group version 2", () -> listAppliedVersions().equals(List.of(2, 2, 2, 2, 2)));
@@ -125,6 +135,16 @@ class RollingUpgradeIT {
         cluster.getProcess(id).stop();
         cluster.startProcess(id, ClusterFixture.TIMEOUT);
         waitUntilHealthy();
+    }
+
+    /** The node's release differs from that of all of its peers. */
+    private void restartWithEmptyDisk(String id, Executable starter) throws Throwable {
+        cluster.getProcess(id).stop();
+        Directories.deleteRecursively(cluster.getConfig().getNode(id).dataDirectory());
+        Files.delete(cluster.getProcess(id).getLogFile());
+        starter.execute();
+        waitUntilHealthy();
+        assertThat(cluster.getProcess(id).getLogFile()).content().contains("installed a snapshot");
     }
 
     private void promoteNode(String id) {

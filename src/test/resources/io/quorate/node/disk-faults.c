@@ -3,12 +3,16 @@
  * QUORATE_FAULT_DIRECTORY, and affects the files under QUORATE_FAULT_PREFIX.
  */
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
+#include <ftw.h>
 #include <limits.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -29,6 +33,49 @@ static bool is_fault_active(const char *name, int descriptor) {
     return is_fault_active_for(name, "", descriptor);
 }
 
+/* The size of the file CAPACITY, if there is one, is the size of the file system under the prefix. */
+static long read_capacity(void) {
+    char path[PATH_MAX];
+    struct stat status;
+    snprintf(path, sizeof path, "%s/CAPACITY", getenv("QUORATE_FAULT_DIRECTORY"));
+    return stat(path, &status) == 0 ? status.st_size : 0;
+}
+
+static __thread long used_bytes;
+
+static int add_file_size(const char *path, const struct stat *status, int type) {
+    used_bytes += type == FTW_F && status->st_nlink > 0 ? status->st_size / status->st_nlink : 0;
+    return 0;
+}
+
+static long measure_free_bytes(void) {
+    used_bytes = 0;
+    ftw(getenv("QUORATE_FAULT_PREFIX"), add_file_size, 8);
+    long capacity = read_capacity();
+    return capacity > used_bytes ? capacity - used_bytes : 0;
+}
+
+/* A negative offset stands for the end of the file. */
+static bool lacks_space(int descriptor, long offset, long count) {
+    struct stat status;
+    if (is_fault_active("CAPACITY", descriptor) && fstat(descriptor, &status) == 0) {
+        long added_bytes = offset < 0 ? count : offset + count - status.st_size;
+        return added_bytes > 0 && added_bytes > measure_free_bytes();
+    }
+    return is_fault_active("FULL_DISK", descriptor);
+}
+
+int statvfs64(const char *path, struct statvfs64 *result) {
+    int (*real_statvfs)(const char *, struct statvfs64 *) = dlsym(RTLD_NEXT, "statvfs64");
+    int code = real_statvfs(path, result);
+    const char *prefix = getenv("QUORATE_FAULT_PREFIX");
+    if (code == 0 && read_capacity() > 0 && strncmp(path, prefix, strlen(prefix)) == 0) {
+        result->f_blocks = read_capacity() / result->f_frsize;
+        result->f_bfree = result->f_bavail = measure_free_bytes() / result->f_frsize;
+    }
+    return code;
+}
+
 static int return_error(int error) {
     errno = error;
     return -1;
@@ -45,10 +92,10 @@ int fdatasync(int descriptor) {
 }
 
 ssize_t write(int descriptor, const void *bytes, size_t count) {
-    return is_fault_active("FULL_DISK", descriptor) ? return_error(ENOSPC) : syscall(SYS_write, descriptor, bytes, count);
+    return lacks_space(descriptor, -1, count) ? return_error(ENOSPC) : syscall(SYS_write, descriptor, bytes, count);
 }
 
 ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset) {
-    return is_fault_active("FULL_DISK", descriptor) ? return_error(ENOSPC)
-                                                    : syscall(SYS_pwrite64, descriptor, bytes, count, offset);
+    return lacks_space(descriptor, offset, count) ? return_error(ENOSPC)
+                                                  : syscall(SYS_pwrite64, descriptor, bytes, count, offset);
 }

@@ -46,7 +46,8 @@ public final class NodeCommand {
 
         @Override
         protected AutoCloseable startServer(ClusterConfig cluster, Credentials credentials, NodeConfig node) {
-            return Node.start(new NodeOptions(node, credentials, cluster.memoryProfile(), faultInjectionEnabled));
+            return Node.start(new NodeOptions(
+                    node, credentials, cluster.memoryProfile(), cluster.logRetention(), faultInjectionEnabled));
         }
     }
 

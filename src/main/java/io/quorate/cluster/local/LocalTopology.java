@@ -31,6 +31,7 @@ public record LocalTopology(
                 file,
                 ClusterFile.getDefaultCredentialsDirectory(file),
                 memoryProfile,
+                null,
                 groups.getFirst().name(),
                 groups,
                 IntStream.range(0, routerCount).mapToObj(this::createRouter).toList(),

@@ -11,6 +11,7 @@ import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.WebResponse;
 import io.quorate.cluster.security.TlsContexts;
 import io.quorate.migration.DiskSpace;
+import io.quorate.node.disk.DiskMeter;
 import io.quorate.node.replica.FaultInjection;
 import io.quorate.node.replica.Replica;
 import io.quorate.replication.NodeId;
@@ -35,6 +36,7 @@ public final class AdminService {
             Supplier<List<GroupEvent>> events,
             Supplier<List<NodeStatus.Alert>> alerts,
             DiskSpace diskSpace,
+            DiskMeter diskMeter,
             @Nullable FaultInjection faultInjection) {}
 
     private AdminService() {}
@@ -75,6 +77,10 @@ public final class AdminService {
                         .setBlockedPeers(
                                 request.peers().stream().map(NodeId::new).collect(Collectors.toSet()),
                                 request.minMessageBytes()));
+        routes.addAction(NodeApi.LIMIT_RETENTION, request -> {
+            requireFaultInjection(node);
+            node.diskMeter().injectRetentionLimit(request.bytes());
+        });
         routes.addAction(NodeApi.LIMIT_DISK, request -> {
             requireFaultInjection(node);
             node.diskSpace().injectLimit(request.availableBytes());

@@ -108,6 +108,11 @@ public final class MigrationService implements AutoCloseable {
         return alerts.listAlerts();
     }
 
+    /** The last resort of a node whose disk is almost full. */
+    public void discardUnfinishedBuilds() {
+        builds.adaptToDiskSpace(-1);
+    }
+
     public boolean hasUnfinishedMigration() {
         return !storedMigrations.getMigrations().listUnfinished().isEmpty();
     }

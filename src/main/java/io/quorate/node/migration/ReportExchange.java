@@ -79,7 +79,11 @@ final class ReportExchange {
         // The round is read before the builds, so that a report never confirms a round with older state.
         Reconfirm reconfirm = lastReconfirm;
         long round = reconfirm.epoch() == role.epoch() ? reconfirm.round() : 0;
-        List<BuildReport> buildReports = builds.listReports();
+        // A snapshot replaces this node's builds, so no cut-over may count on them.
+        boolean isSnapshotPending = replica.isSnapshotPending();
+        List<BuildReport> buildReports = builds.listReports().stream()
+                .filter(build -> !(isSnapshotPending && build.isReady()))
+                .toList();
         Report report = new Report(
                 role.epoch(),
                 self.incarnation(),

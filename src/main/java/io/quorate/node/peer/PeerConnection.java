@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class PeerConnection extends ByteToMessageDecoder {
     static final byte PROTOCOL_FRAME = 3;
     static final byte APPLICATION_FRAME = 4;
+    static final byte STORAGE_FRAME = 5;
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
     private static final byte HELLO_FRAME = 1;
@@ -44,6 +46,11 @@ final class PeerConnection extends ByteToMessageDecoder {
 
     /** Receives the events of a connection. */
     interface Listener {
+        /** Returns the event loop on which to run the connection, or null for that of replication. */
+        default @Nullable EventLoop getEventLoop() {
+            return null;
+        }
+
         /** The peer is authenticated and belongs to the group. */
         default void onEstablished(PeerConnection connection) {}
 
@@ -67,6 +74,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     private final Function<String, @Nullable Listener> listenersByService;
     private @Nullable Listener listener;
     private @Nullable NodeId peer;
+    private @Nullable Future<?> livenessChecks;
     private int silentCheckCount;
     private boolean writtenSinceCheck;
     /** The received part of a large frame, from its type byte on. It is allocated once, at its final size. */
@@ -137,11 +145,16 @@ final class PeerConnection extends ByteToMessageDecoder {
                 }
                 sendFrame(HELLO_FRAME, new Hello(group, target.service()).encode());
             }
-            Future<?> checks = channel.eventLoop()
-                    .scheduleWithFixedDelay(
-                            this::checkLiveness, CHECK_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-            channel.closeFuture().addListener(_ -> checks.cancel(false));
+            startLivenessChecks();
         }
+    }
+
+    private void startLivenessChecks() {
+        Future<?> checks = channel.eventLoop()
+                .scheduleWithFixedDelay(
+                        this::checkLiveness, CHECK_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(_ -> checks.cancel(false));
+        livenessChecks = checks;
     }
 
     private void checkLiveness() {
@@ -198,7 +211,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     private void handleFrame(byte type, ByteBuf body) {
         if (listener == null && type == HELLO_FRAME) {
             acceptHello(Hello.decode(body.nioBuffer()));
-        } else if (listener != null && (type == PROTOCOL_FRAME || type == APPLICATION_FRAME)) {
+        } else if (listener != null && (type == PROTOCOL_FRAME || type == APPLICATION_FRAME || type == STORAGE_FRAME)) {
             listener.onFrame(this, type, body);
         } else if (listener == null || type != PING_FRAME) {
             throw new MalformedDataException("unexpected frame type=" + type);
@@ -214,10 +227,31 @@ final class PeerConnection extends ByteToMessageDecoder {
         if (serviceListener == null) {
             throw new MalformedDataException("the peer asks for a service that this node does not offer");
         }
+        listener = serviceListener;
+        EventLoop serviceLoop = serviceListener.getEventLoop();
+        if (serviceLoop == null || serviceLoop.inEventLoop()) {
+            establishConnection(hello, serviceListener);
+        } else {
+            moveToEventLoop(serviceLoop, () -> establishConnection(hello, serviceListener));
+        }
+    }
+
+    /** The peer sends only pings until it has the answer to its hello, so no frame is in progress. */
+    private void moveToEventLoop(EventLoop eventLoop, Runnable continuation) {
+        Objects.requireNonNull(livenessChecks).cancel(false);
+        channel.deregister()
+                .addListener(_ -> eventLoop.register(channel).addListener(registration -> {
+                    if (registration.isSuccess()) {
+                        startLivenessChecks();
+                        continuation.run();
+                    }
+                }));
+    }
+
+    private void establishConnection(Hello hello, Listener serviceListener) {
         if (target == null) {
             sendFrame(HELLO_FRAME, hello.encode());
         }
-        listener = serviceListener;
         serviceListener.onEstablished(this);
     }
 

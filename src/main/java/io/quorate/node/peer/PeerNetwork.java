@@ -18,16 +18,21 @@ import io.quorate.replication.NodeId;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Listens for and opens the connections between this node and its peers, all on one event loop. Thread-safe. */
+/** Listens for and opens the connections between this node and its peers. Thread-safe.
+ *
+ * <p>Request channels have an event loop of their own, so that encrypting a snapshot delays no commit.
+ */
 public final class PeerNetwork {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 5000;
@@ -35,6 +40,7 @@ public final class PeerNetwork {
     private static final WriteBufferWaterMark SEND_BUFFER_LIMITS = new WriteBufferWaterMark(12 << 20, 16 << 20);
 
     private final EventLoop eventLoop;
+    private final EventLoop requestLoop;
     private final TlsContexts tls;
     private final String group;
     private final Map<String, Supplier<PeerConnection.Listener>> services = new ConcurrentHashMap<>();
@@ -46,6 +52,10 @@ public final class PeerNetwork {
         this.eventLoop = eventLoop;
         this.tls = tls;
         this.group = group;
+        requestLoop = NettyTransport.createEventLoopGroup("peer-requests", 1).next();
+        eventLoop.terminationFuture().addListener(_ -> {
+            var _ = requestLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        });
     }
 
     /** Accepts connections until the event loop shuts down. */
@@ -83,6 +93,10 @@ public final class PeerNetwork {
         return eventLoop;
     }
 
+    EventLoop getRequestLoop() {
+        return requestLoop;
+    }
+
     boolean isBlocked(NodeId peer) {
         return blockedPeers.contains(peer);
     }
@@ -95,16 +109,17 @@ public final class PeerNetwork {
         services.put(service, listenerFactory);
     }
 
-    /** Calls {@code endHandler} on the event loop once the attempt has failed or the connection has closed. */
+    /** Calls {@code endHandler} on the listener's event loop once the attempt has failed or the connection has closed. */
     void connect(PeerConnection.Target target, PeerConnection.Listener listener, Consumer<Throwable> endHandler) {
+        EventLoop connectionLoop = Objects.requireNonNullElse(listener.getEventLoop(), eventLoop);
         Address address = addresses.get(target.peer());
         if (address == null) {
-            eventLoop.execute(
+            connectionLoop.execute(
                     () -> endHandler.accept(new UnknownHostException("no address for node " + target.peer())));
             return;
         }
         Bootstrap bootstrap = new Bootstrap()
-                .group(eventLoop)
+                .group(connectionLoop)
                 .channel(NettyTransport.getSocketChannelClass())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .disableResolver()

@@ -20,10 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a connection to each peer and carries protocol and application messages over it. Either side connects when it
- * has no connection; if both do, both connections stay and the newer one is used. Except for the {@link PeerMessenger}
- * methods, it is confined to the event loop.
+ * has no connection; if both do, both connections stay and the newer one is used. Except for its messengers, it is confined to the event loop.
  */
-public final class PeerTransport implements Transport, PeerMessenger {
+public final class PeerTransport implements Transport {
     private static final String SERVICE = "replication";
     private static final int MAX_RECONNECT_DELAY_MILLIS = 250;
 
@@ -33,7 +32,8 @@ public final class PeerTransport implements Transport, PeerMessenger {
     private final PeerConnection.Listener connectionListener = new ConnectionListener();
 
     private Set<NodeId> peers = Set.of();
-    private volatile BiConsumer<NodeId, byte[]> messageHandler = (_, _) -> {};
+    private final Messenger applicationMessenger = new Messenger(PeerConnection.APPLICATION_FRAME);
+    private final Messenger storageMessenger = new Messenger(PeerConnection.STORAGE_FRAME);
 
     public PeerTransport(PeerNetwork network, PeerListener listener) {
         this.network = network;
@@ -71,22 +71,13 @@ public final class PeerTransport implements Transport, PeerMessenger {
         }
     }
 
-    @Override
-    public void sendMessage(NodeId recipient, byte[] message) {
-        if (network.getEventLoop().isShuttingDown()) {
-            return;
-        }
-        network.getEventLoop().execute(() -> {
-            PeerConnection connection = findWritableConnection(recipient);
-            if (connection != null) {
-                connection.sendFrame(PeerConnection.APPLICATION_FRAME, message);
-            }
-        });
+    public PeerMessenger getApplicationMessenger() {
+        return applicationMessenger;
     }
 
-    @Override
-    public void setMessageHandler(BiConsumer<NodeId, byte[]> handler) {
-        messageHandler = handler;
+    /** A node of release 0.1.0 closes the connection when it receives one of these messages. */
+    public PeerMessenger getStorageMessenger() {
+        return storageMessenger;
     }
 
     private Link getLink(NodeId peer) {
@@ -97,6 +88,33 @@ public final class PeerTransport implements Transport, PeerMessenger {
         Link link = links.get(peer);
         PeerConnection connection = link == null ? null : link.connections.peekLast();
         return connection != null && connection.isWritable() ? connection : null;
+    }
+
+    private final class Messenger implements PeerMessenger {
+        private final byte frameType;
+        private volatile BiConsumer<NodeId, byte[]> handler = (_, _) -> {};
+
+        Messenger(byte frameType) {
+            this.frameType = frameType;
+        }
+
+        @Override
+        public void sendMessage(NodeId recipient, byte[] message) {
+            if (network.getEventLoop().isShuttingDown()) {
+                return;
+            }
+            network.getEventLoop().execute(() -> {
+                PeerConnection connection = findWritableConnection(recipient);
+                if (connection != null) {
+                    connection.sendFrame(frameType, message);
+                }
+            });
+        }
+
+        @Override
+        public void setMessageHandler(BiConsumer<NodeId, byte[]> messageHandler) {
+            handler = messageHandler;
+        }
     }
 
     private final class ConnectionListener implements PeerConnection.Listener {
@@ -116,7 +134,8 @@ public final class PeerTransport implements Transport, PeerMessenger {
             if (type == PeerConnection.PROTOCOL_FRAME) {
                 listener.onMessage(connection.getPeer(), MessageCodec.decode(body.nioBuffer()));
             } else {
-                messageHandler.accept(connection.getPeer(), ByteBufUtil.getBytes(body));
+                Messenger messenger = type == PeerConnection.STORAGE_FRAME ? storageMessenger : applicationMessenger;
+                messenger.handler.accept(connection.getPeer(), ByteBufUtil.getBytes(body));
             }
         }
 

@@ -2,6 +2,7 @@ package io.quorate.node.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoop;
 import io.quorate.cluster.OperationException;
 import io.quorate.replication.NodeId;
 import java.io.IOException;
@@ -33,7 +34,7 @@ public final class RequestChannel implements AutoCloseable {
     /** The result fails with an {@link IOException} if the connection fails or the peer stops responding. */
     public CompletableFuture<byte[]> sendRequest(byte[] request) {
         CompletableFuture<byte[]> response = new CompletableFuture<>();
-        network.getEventLoop().execute(() -> {
+        network.getRequestLoop().execute(() -> {
             if (failure != null) {
                 response.completeExceptionally(failure);
                 return;
@@ -48,6 +49,11 @@ public final class RequestChannel implements AutoCloseable {
 
     PeerConnection.Listener createListener() {
         return new PeerConnection.Listener() {
+            @Override
+            public EventLoop getEventLoop() {
+                return network.getRequestLoop();
+            }
+
             @Override
             public void onEstablished(PeerConnection established) {
                 connection = established;
@@ -79,7 +85,7 @@ public final class RequestChannel implements AutoCloseable {
 
     @Override
     public void close() {
-        network.getEventLoop().execute(() -> {
+        network.getRequestLoop().execute(() -> {
             failRequests(new ClosedChannelException());
             if (connection != null) {
                 connection.close();

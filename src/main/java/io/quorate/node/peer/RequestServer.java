@@ -2,6 +2,7 @@ package io.quorate.node.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoop;
 import io.quorate.replication.NodeId;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,6 +26,11 @@ final class RequestServer implements PeerConnection.Listener {
     }
 
     @Override
+    public EventLoop getEventLoop() {
+        return network.getRequestLoop();
+    }
+
+    @Override
     public void onFrame(PeerConnection connection, byte type, ByteBuf body) {
         NodeId peer = connection.getPeer();
         if (network.isBlocked(peer) || !connection.isWritable() || ++pendingCount > RequestChannel.MAX_PENDING_COUNT) {
@@ -43,6 +49,6 @@ final class RequestServer implements PeerConnection.Listener {
                                 connection.close();
                             }
                         },
-                        network.getEventLoop());
+                        getEventLoop());
     }
 }

@@ -48,6 +48,7 @@ final class CommitPipeline implements CommitService {
     private final ReplicaState state;
     private final ApplyFeeder feeder;
     private final CommitReplies replies;
+    private final WriteAdmission admission = new WriteAdmission();
     /** Holds at most one request of each client session. */
     private final Queue<Request> requests = new MpscUnboundedArrayQueue<>(1024);
 
@@ -148,6 +149,15 @@ final class CommitPipeline implements CommitService {
                     "Node %s serves no reads until it has caught up with a primary after its start; use another node"
                             .formatted(state.getNodeId()));
         }
+    }
+
+    WriteAdmission getAdmission() {
+        return admission;
+    }
+
+    @Override
+    public void reserveDiskSpace(int entryBytes, boolean addsData) {
+        admission.reserveSpace(entryBytes, addsData);
     }
 
     @Override

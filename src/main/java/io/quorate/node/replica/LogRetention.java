@@ -2,28 +2,35 @@ package io.quorate.node.replica;
 
 import io.quorate.cluster.OperationException;
 import io.quorate.log.DurableLog;
-import io.quorate.log.LogSettings;
+import io.quorate.log.LogFiles;
 import io.quorate.store.Store;
+import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Bounds the log on disk, and the part of it that a restart applies again, by flushing the tables and trimming. */
+/** Trims the log as the disk policy has decided, and bounds the part of it that a restart applies again. */
 final class LogRetention {
     private static final Logger LOG = LoggerFactory.getLogger(LogRetention.class);
 
     private final DurableLog log;
-    private final LogSettings settings;
+    private final LogFiles files;
     private final Store store;
     private final LongConsumer trimmer;
     private final AtomicLong unreadableIndex = new AtomicLong();
+    private volatile long decidedIndex;
 
-    LogRetention(DurableLog log, LogSettings settings, Store store, LongConsumer trimmer) {
+    LogRetention(DurableLog log, LogFiles files, Store store, LongConsumer trimmer) {
         this.log = log;
-        this.settings = settings;
+        this.files = files;
         this.store = store;
         this.trimmer = trimmer;
+    }
+
+    /** Thread-safe. */
+    void setTrimIndex(long index) {
+        decidedIndex = index;
     }
 
     /**
@@ -31,6 +38,11 @@ final class LogRetention {
      */
     void discardUnreadableEntries(long lastIndex, Exception cause) {
         if (lastIndex > store.getAppliedIndex()) {
+            try {
+                files.requestFullScan();
+            } catch (IOException e) {
+                cause.addSuppressed(e);
+            }
             throw OperationException.ofFailure("cannot read the log, which a restart repairs from peers", cause);
         }
         if (unreadableIndex.getAndAccumulate(lastIndex, Math::max) < lastIndex) {
@@ -40,15 +52,17 @@ final class LogRetention {
 
     /** Blocks while the tables are flushed. */
     void enforceLimits() {
-        long trimIndex = Math.max(
-                unreadableIndex.get(), log.findTrimIndex(log.isDiskNearlyFull() ? 0 : settings.retentionBytes()));
-        long flushIndex = Math.max(trimIndex, log.findTrimIndex(settings.replayBytes()));
-        long flushedIndex = flushIndex == 0 ? 0 : store.getFlushedIndex();
-        if (flushedIndex < flushIndex && store.getAppliedIndex() >= flushIndex) {
-            flushedIndex = store.flush();
+        long trimIndex = Math.max(unreadableIndex.get(), decidedIndex);
+        long flushIndex =
+                Math.max(trimIndex, log.findTrimIndex(files.getSettings().replayBytes()));
+        if (flushIndex == 0) {
+            return;
         }
-        if (trimIndex > 0) {
-            trimmer.accept(Math.min(trimIndex, flushedIndex));
+        // Trims first, because the flush may need the space.
+        long flushedIndex = store.getFlushedIndex();
+        trimmer.accept(Math.min(trimIndex, flushedIndex));
+        if (flushedIndex < flushIndex && store.getAppliedIndex() >= flushIndex) {
+            trimmer.accept(Math.min(trimIndex, store.flush()));
         }
     }
 }

@@ -56,4 +56,7 @@ public interface Replica {
 
     /** Installs a peer's tables unless apply reaches {@code minimumIndex} first. */
     void requestSnapshot(long minimumIndex);
+
+    /** Returns whether a snapshot may soon replace the tables and the builds of this node. */
+    boolean isSnapshotPending();
 }

@@ -133,6 +133,11 @@ final class ReplicaHandle implements Replica, FaultInjection {
         requestSnapshot(minimumIndex, List.of());
     }
 
+    @Override
+    public boolean isSnapshotPending() {
+        return dependencies.snapshots().isSnapshotPending();
+    }
+
     void requestSnapshot(long minimumIndex, List<NodeId> preferredSources) {
         dependencies.snapshots().requestSnapshot(minimumIndex, () -> listSnapshotSources(preferredSources));
     }

@@ -15,6 +15,7 @@ final class ReplicaState {
     private volatile RoleState roleState;
     private volatile Membership membership = Membership.EMPTY;
     private volatile boolean readBarrierApplied;
+    private volatile boolean suspended;
     private volatile @Nullable String exclusionReason;
 
     ReplicaState(NodeId nodeId, long epoch) {
@@ -35,11 +36,14 @@ final class ReplicaState {
     }
 
     boolean isServingReads() {
-        return readBarrierApplied && exclusionReason == null;
+        return readBarrierApplied && !suspended && exclusionReason == null;
     }
 
     @Nullable
     String getExclusionReason() {
+        if (suspended) {
+            return "its disk is full, so it receives no writes; use another node";
+        }
         return exclusionReason;
     }
 
@@ -59,6 +63,11 @@ final class ReplicaState {
 
     void publishExclusion(@Nullable String reason) {
         exclusionReason = reason;
+        listeners.forEach(Runnable::run);
+    }
+
+    void publishSuspension(boolean isSuspended) {
+        suspended = isSuspended;
         listeners.forEach(Runnable::run);
     }
 

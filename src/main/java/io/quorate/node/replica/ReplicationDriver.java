@@ -5,7 +5,6 @@ import io.quorate.cluster.OperationException;
 import io.quorate.log.DurableLog;
 import io.quorate.log.LogFiles;
 import io.quorate.log.LogListener;
-import io.quorate.migration.pacing.Pacer;
 import io.quorate.node.peer.PeerListener;
 import io.quorate.node.peer.PeerMessenger;
 import io.quorate.node.peer.PeerNetwork;
@@ -21,7 +20,11 @@ import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.ReplicationSettings;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
+import io.quorate.replication.budget.DiskDecision;
+import io.quorate.replication.budget.DiskDecision.Participation;
+import io.quorate.replication.budget.RetainedLog;
 import io.quorate.replication.message.Envelope;
+import io.quorate.replication.message.Message;
 import io.quorate.replication.protocol.ReplicationEngine;
 import io.quorate.sql.CommitService;
 import io.quorate.store.Store;
@@ -48,7 +51,7 @@ public final class ReplicationDriver implements AutoCloseable {
             ApplyLoop applyLoop,
             SnapshotInstaller snapshots,
             EventHistory events,
-            Pacer pacer,
+            LongConsumer syncLatencyRecorder,
             LongConsumer commitLatencyRecorder,
             Consumer<Throwable> failureHandler) {}
 
@@ -70,6 +73,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private BooleanSupplier isMemoryUsageHigh = () -> false;
     private BooleanSupplier areWorkersSaturated = () -> false;
     private volatile BooleanSupplier isWarmingUp = () -> false;
+    private volatile Participation participation = Participation.NORMAL;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
     private volatile boolean awaitingApply;
 
@@ -81,8 +85,7 @@ public final class ReplicationDriver implements AutoCloseable {
         executor = new ReplicationExecutor(
                 dependencies.network().getEventLoop(), this::pollProtocol, dependencies.failureHandler());
         state = new ReplicaState(id, recovered.state().epoch());
-        log = new DurableLog(
-                dependencies.logFiles(), executor, new DiskInputs(), dependencies.pacer()::recordSyncLatency);
+        log = new DurableLog(dependencies.logFiles(), executor, new DiskInputs(), dependencies.syncLatencyRecorder());
         transport = new PeerTransport(dependencies.network(), new PeerInputs());
         replies = new CommitReplies(dependencies.store(), dependencies.commitLatencyRecorder());
         feeder = new ApplyFeeder(log::readEntries, applyLoop, replies);
@@ -94,7 +97,7 @@ public final class ReplicationDriver implements AutoCloseable {
         tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);
         retention = new LogRetention(
                 log,
-                dependencies.logFiles().getSettings(),
+                dependencies.logFiles(),
                 dependencies.store(),
                 index -> executor.execute(() -> protocol.trimLog(index)));
     }
@@ -135,7 +138,31 @@ public final class ReplicationDriver implements AutoCloseable {
     }
 
     public PeerMessenger getMessenger() {
-        return transport;
+        return transport.getApplicationMessenger();
+    }
+
+    public PeerMessenger getStorageMessenger() {
+        return transport.getStorageMessenger();
+    }
+
+    public RetainedLog getRetainedLog() {
+        return log;
+    }
+
+    public WriteAdmission getWriteAdmission() {
+        return commits.getAdmission();
+    }
+
+    /** The next {@link #maintainStorage} trims the log. */
+    public void followDiskDecision(DiskDecision decision) {
+        retention.setTrimIndex(decision.trimIndex());
+        if (decision.deletionBytes() < 0) {
+            log.deleteSpareSegments();
+        }
+        if (participation != decision.participation()) {
+            participation = decision.participation();
+            executor.execute(() -> state.publishSuspension(participation == Participation.SUSPENDED));
+        }
     }
 
     /** Repairs and flushes the tables and trims the log as needed. Call it periodically, on a thread that may block. */
@@ -181,10 +208,10 @@ public final class ReplicationDriver implements AutoCloseable {
     }
 
     private Readiness findReadiness() {
-        if (log.isDiskFull()) {
+        if (log.isDiskFull() || participation == Participation.SUSPENDED) {
             return Readiness.UNABLE;
         }
-        if (applyLoop.isBlocked() || tableRepair.isApplyPaused()) {
+        if (participation == Participation.REPLICA_ONLY || applyLoop.isBlocked() || tableRepair.isApplyPaused()) {
             return Readiness.DELAYED;
         }
         return isWarmingUp.getAsBoolean() ? Readiness.WARMING_UP : Readiness.READY;
@@ -242,7 +269,10 @@ public final class ReplicationDriver implements AutoCloseable {
     private final class PeerInputs implements PeerListener {
         @Override
         public void onMessage(NodeId sender, Envelope envelope) {
-            executor.runInput(() -> protocol.onMessage(sender, envelope));
+            if (!(envelope.message() instanceof Message.Append append)
+                    || commits.getAdmission().tryReserveSpace(append.entries())) {
+                executor.runInput(() -> protocol.onMessage(sender, envelope));
+            }
         }
 
         @Override

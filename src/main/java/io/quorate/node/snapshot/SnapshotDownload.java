@@ -13,37 +13,54 @@ import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.NodeId;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to copy a peer's snapshot into {@code ROOT/PEER/SNAPSHOT_ID}. A file gets its final name once it is
- * complete and durable, so a later attempt, in this process or another, continues with the remaining files.
+ * complete and durable, so a later attempt, in this process or another, continues with the remaining files. If the peer has
+ * only a newer snapshot, the table files that both contain are kept.
  */
 public final class SnapshotDownload {
-    private static final long MAX_BYTES_PER_SECOND = 128 << 20;
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
+
+    /** Covers the properties of a table file, which identify the database session that wrote it. */
+    private static final int TAIL_BYTES = 32 << 10;
     /** Bounds the dirty data that an fsync of the log can queue behind. */
     private static final int SYNC_INTERVAL_BYTES = 8 * SnapshotMessage.CHUNK_BYTES;
 
-    private static final int PIPELINE_DEPTH = RequestChannel.MAX_PENDING_COUNT / 2;
+    private static final int PIPELINE_DEPTH = RequestChannel.MAX_PENDING_COUNT - 1;
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(60);
+
+    /** The receiver's limits on a download. */
+    interface Limits {
+        /** Called before each file. Throws unless {@code remainingBytes} more fit on the disk. */
+        void requireSpace(long remainingBytes) throws IOException;
+
+        /** Called after each chunk, and may block. */
+        default void paceChunk(int byteCount) {}
+    }
 
     private final Function<byte[], CompletableFuture<byte[]>> channel;
     private final Path root;
     private final Path peerDirectory;
     private final BooleanSupplier isCancelled;
-    private long nextChunkNanos = System.nanoTime();
 
     /** {@code channel} sends a request to the {@link SnapshotServer} of {@code peer}. */
     public SnapshotDownload(
@@ -56,24 +73,82 @@ public final class SnapshotDownload {
 
     /** Returns the directory of a durable copy whose applied index is at least {@code minimumIndex}. */
     public Path downloadSnapshot(long groupId, long minimumIndex) throws IOException {
+        return downloadSnapshot(
+                groupId,
+                minimumIndex,
+                remainingBytes -> requireSpace(remainingBytes, root.toFile().getUsableSpace()));
+    }
+
+    static void requireSpace(long requiredBytes, long availableBytes) throws IOException {
+        if (requiredBytes > Math.max(0, availableBytes)) {
+            throw new IOException("the disk is too small for the snapshot: required=%d MiB, available=%d MiB"
+                    .formatted(Math.ceilDiv(requiredBytes, 1 << 20), Math.max(0, availableBytes) >> 20));
+        }
+    }
+
+    Path downloadSnapshot(long groupId, long minimumIndex, Limits limits) throws IOException {
         long resumedId = findResumedId();
         Manifest manifest =
                 awaitResponse(channel.apply(new Open(groupId, minimumIndex, resumedId).encode()), Manifest.class);
-        if (manifest.snapshotId() != resumedId) {
+        Path directory = resolveDirectory(manifest.snapshotId());
+        if (resumedId == 0) {
             Directories.deleteRecursively(root);
+            Files.createDirectories(directory);
+        } else if (manifest.snapshotId() != resumedId) {
+            deleteChangedFiles(resolveDirectory(resumedId), manifest);
+            Files.move(resolveDirectory(resumedId), directory, StandardCopyOption.ATOMIC_MOVE);
+            Directories.syncDirectory(peerDirectory);
         }
-        Path directory =
-                Files.createDirectories(peerDirectory.resolve(HexFormat.of().toHexDigits(manifest.snapshotId())));
+        List<SnapshotFile> missingFiles = manifest.files().stream()
+                .filter(file -> !Files.exists(directory.resolve(file.name())))
+                .toList();
+        long remainingBytes =
+                missingFiles.stream().mapToLong(SnapshotFile::byteCount).sum();
+        limits.requireSpace(remainingBytes);
+        LOG.info(
+                "downloading a snapshot: source={}, applied index={}, files={}, missing files={}, missing bytes={}",
+                peerDirectory.getFileName(),
+                manifest.appliedIndex(),
+                manifest.files().size(),
+                missingFiles.size(),
+                remainingBytes);
         Path partialFile = root.resolve(".partial");
-        for (SnapshotFile file : manifest.files()) {
-            if (!Files.exists(directory.resolve(file.name()))) {
-                downloadFile(manifest.snapshotId(), file, partialFile);
-                Files.move(partialFile, directory.resolve(file.name()), StandardCopyOption.ATOMIC_MOVE);
-            }
+        for (SnapshotFile file : missingFiles) {
+            limits.requireSpace(remainingBytes);
+            downloadFile(manifest.snapshotId(), file, partialFile, limits);
+            Files.move(partialFile, directory.resolve(file.name()), StandardCopyOption.ATOMIC_MOVE);
+            remainingBytes -= file.byteCount();
         }
         Directories.syncDirectory(directory);
         var _ = channel.apply(new Release().encode());
         return directory;
+    }
+
+    private Path resolveDirectory(long snapshotId) {
+        return peerDirectory.resolve(HexFormat.of().toHexDigits(snapshotId));
+    }
+
+    /** A store never changes a table file, but a peer whose store was replaced uses the same names again. */
+    private void deleteChangedFiles(Path directory, Manifest manifest) throws IOException {
+        Set<SnapshotFile> currentFiles = Set.copyOf(manifest.files());
+        for (Path path : Directories.listChildren(directory)) {
+            SnapshotFile file = SnapshotFile.describeFile(path);
+            if (!file.isTableFile()
+                    || !currentFiles.contains(file)
+                    || !hasSameTail(path, file, manifest.snapshotId())) {
+                Files.delete(path);
+            }
+        }
+        Directories.syncDirectory(directory);
+    }
+
+    private boolean hasSameTail(Path path, SnapshotFile file, long snapshotId) throws IOException {
+        long offset = Math.max(0, file.byteCount() - TAIL_BYTES);
+        Chunk tail = awaitResponse(channel.apply(new Read(snapshotId, file.name(), offset).encode()), Chunk.class);
+        try (InputStream input = Files.newInputStream(path)) {
+            input.skipNBytes(offset);
+            return Arrays.equals(input.readAllBytes(), tail.bytes());
+        }
     }
 
     private long findResumedId() {
@@ -81,7 +156,7 @@ public final class SnapshotDownload {
         return names == null || names.length == 0 ? 0 : HexFormat.fromHexDigitsToLong(names[0]);
     }
 
-    private void downloadFile(long snapshotId, SnapshotFile file, Path target) throws IOException {
+    private void downloadFile(long snapshotId, SnapshotFile file, Path target, Limits limits) throws IOException {
         Queue<CompletableFuture<byte[]>> responses = new ArrayDeque<>();
         long requestedBytes = 0;
         try (FileOutputStream output = new FileOutputStream(target.toFile())) {
@@ -100,15 +175,9 @@ public final class SnapshotDownload {
                 if (offset % SYNC_INTERVAL_BYTES == 0 || offset == file.byteCount()) {
                     output.getFD().sync();
                 }
-                limitRate(bytes.length);
+                limits.paceChunk(bytes.length);
             }
         }
-    }
-
-    private void limitRate(int byteCount) {
-        long waitNanos = nextChunkNanos - System.nanoTime();
-        LockSupport.parkNanos(waitNanos);
-        nextChunkNanos += TimeUnit.SECONDS.toNanos(byteCount) / MAX_BYTES_PER_SECOND - Math.min(0, waitNanos);
     }
 
     private <T extends SnapshotMessage> T awaitResponse(CompletableFuture<byte[]> response, Class<T> type)

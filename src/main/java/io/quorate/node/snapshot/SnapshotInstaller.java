@@ -1,23 +1,21 @@
 package io.quorate.node.snapshot;
 
 import io.quorate.cluster.OperationException;
-import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.peer.RequestChannel;
-import io.quorate.platform.Directories;
 import io.quorate.replication.NodeId;
 import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
+import io.quorate.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -34,30 +32,50 @@ public final class SnapshotInstaller implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
     private static final int REPAIR_ROUND_COUNT = 3;
 
+    /** How long after a start an interrupted transfer is kept for a request that continues it. */
+    private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(2);
+
     private record Requirement(long minimumIndex, Supplier<List<NodeId>> sources) {}
 
+    private final TransferContext context;
     private final Store store;
-    private final LongSupplier groupId;
-    private final Path directory;
-    private final PeerNetwork network;
+    private final IncomingDirectory directory;
     private final Function<PreparedSnapshot, CompletableFuture<Boolean>> installer;
-    private final ExecutorService executor = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("snapshot-installer").daemon().factory());
+    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("snapshot-installer").daemon().factory());
     private final Map<NodeId, String> lastErrors = new HashMap<>();
+    private long lastProgressNanos = System.nanoTime();
     private volatile Requirement requirement = new Requirement(0, List::of);
+    private volatile boolean isAttemptRunning;
+    private volatile long remainingBytes;
+    private volatile long availableBytes = Long.MAX_VALUE;
 
     /** Downloads into {@code directory}, which must be on the store's file system. */
     public SnapshotInstaller(
-            Store store,
-            LongSupplier groupId,
-            Path directory,
-            PeerNetwork network,
-            Function<PreparedSnapshot, CompletableFuture<Boolean>> installer) {
-        this.store = store;
-        this.groupId = groupId;
-        this.directory = directory;
-        this.network = network;
+            TransferContext context, Path directory, Function<PreparedSnapshot, CompletableFuture<Boolean>> installer) {
+        this.context = context;
+        this.directory = new IncomingDirectory(directory);
         this.installer = installer;
+        store = context.store();
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        if (Files.exists(directory)) {
+            var _ = executor.schedule(this::installRequiredSnapshot, RESUME_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Returns whether a snapshot may soon replace the tables. */
+    public boolean isSnapshotPending() {
+        return isAttemptRunning || !isFinished();
+    }
+
+    /** Returns the size of the files that the current transfer has yet to receive, or 0 if there is none. */
+    public long getRemainingBytes() {
+        return remainingBytes;
+    }
+
+    /** A transfer waits while its remaining files exceed {@code byteCount}. */
+    public void setAvailableBytes(long byteCount) {
+        availableBytes = byteCount;
     }
 
     /**
@@ -81,9 +99,9 @@ public final class SnapshotInstaller implements AutoCloseable {
                     for (int round = 0; round < REPAIR_ROUND_COUNT && !isEnded.getAsBoolean(); round++) {
                         // Lets apply finish its queued entries, and the peers reach that index.
                         LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
-                        tryInstallFromAny(sources, store::getAppliedIndex, isEnded);
+                        tryInstallFromAny(orderSources(sources, Long.MAX_VALUE), store::getAppliedIndex, isEnded);
                     }
-                    Directories.deleteRecursively(directory);
+                    endTransfer();
                     return !store.isDamaged();
                 },
                 executor);
@@ -95,41 +113,74 @@ public final class SnapshotInstaller implements AutoCloseable {
 
     private void installRequiredSnapshot() {
         while (!isFinished()) {
-            if (!tryInstallFromAny(requirement.sources().get(), () -> requirement.minimumIndex(), this::isFinished)) {
+            long stalledMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNanos);
+            List<NodeId> sources = orderSources(requirement.sources().get(), stalledMillis);
+            if (!tryInstallFromAny(sources, () -> requirement.minimumIndex(), this::isFinished)) {
                 LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
             }
         }
         if (!executor.isShutdown()) {
-            Directories.deleteRecursively(directory);
+            endTransfer();
         }
     }
 
+    private void endTransfer() {
+        remainingBytes = 0;
+        directory.deleteFiles();
+    }
+
+    private List<NodeId> orderSources(List<NodeId> sources, long stalledMillis) {
+        return directory
+                .findPartialTransfer()
+                .map(transfer -> transfer.chooseSources(sources, stalledMillis))
+                .orElse(sources);
+    }
+
     private boolean tryInstallFromAny(List<NodeId> sources, LongSupplier minimumIndex, BooleanSupplier isEnded) {
-        // The source of an interrupted transfer comes first.
         return sources.stream()
-                .sorted(Comparator.comparing(source -> !Files.exists(directory.resolve(source.name()))))
                 .anyMatch(
                         source -> isEnded.getAsBoolean() || tryInstallFrom(source, minimumIndex.getAsLong(), isEnded));
     }
 
     private boolean tryInstallFrom(NodeId source, long minimumIndex, BooleanSupplier isEnded) {
-        try (RequestChannel channel = network.openRequestChannel(source, SnapshotMessage.SERVICE)) {
-            Path copy = new SnapshotDownload(channel::sendRequest, directory, source, isEnded)
-                    .downloadSnapshot(groupId.getAsLong(), minimumIndex);
-            // Preparation changes the files, so the copy must no longer look resumable.
-            Path preparedCopy = directory.resolve(".prepared");
-            PreparedSnapshot snapshot = store.prepareSnapshot(Files.move(copy, preparedCopy));
+        isAttemptRunning = true;
+        try (RequestChannel channel = context.network().openRequestChannel(source, SnapshotMessage.SERVICE)) {
+            Path download = new SnapshotDownload(channel::sendRequest, directory.root(), source, isEnded)
+                    .downloadSnapshot(context.groupId().getAsLong(), minimumIndex, new NodeLimits());
+            PreparedSnapshot snapshot = store.prepareSnapshot(directory.createWorkingCopy(download));
             if (installer.apply(snapshot).join()) {
                 LOG.info("installed a snapshot: source={}, applied index={}", source, snapshot.getAppliedIndex());
             }
             lastErrors.clear();
             return true;
         } catch (IOException | RuntimeException e) {
+            if (e instanceof StoreException failure && failure.isDamage()) {
+                directory.deleteFiles();
+            }
             String error = OperationException.describeCause(e);
             if (!isEnded.getAsBoolean() && !error.equals(lastErrors.put(source, error))) {
                 LOG.warn("cannot install a snapshot from source={}: {}", source, error);
             }
             return false;
+        } finally {
+            isAttemptRunning = false;
+        }
+    }
+
+    private final class NodeLimits implements SnapshotDownload.Limits {
+        @Override
+        public void requireSpace(long byteCount) throws IOException {
+            // A file that fails again and again is no progress, but a wait for space is no fault of the source.
+            if (byteCount < remainingBytes || byteCount > availableBytes) {
+                lastProgressNanos = System.nanoTime();
+            }
+            remainingBytes = byteCount;
+            SnapshotDownload.requireSpace(byteCount, availableBytes);
+        }
+
+        @Override
+        public void paceChunk(int byteCount) {
+            context.waitForBandwidth(byteCount);
         }
     }
 

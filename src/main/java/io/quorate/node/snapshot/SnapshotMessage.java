@@ -3,6 +3,7 @@ package io.quorate.node.snapshot;
 import io.quorate.replication.FieldReader;
 import io.quorate.replication.FieldWriter;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -34,7 +35,15 @@ sealed interface SnapshotMessage {
 
     record Unavailable(String reason) implements SnapshotMessage {}
 
-    record SnapshotFile(String name, long byteCount) {}
+    record SnapshotFile(String name, long byteCount) {
+        static SnapshotFile describeFile(Path path) {
+            return new SnapshotFile(path.toFile().getName(), path.toFile().length());
+        }
+
+        boolean isTableFile() {
+            return name.matches("\\d+\\.sst");
+        }
+    }
 
     default byte[] encode() {
         return FieldWriter.encode(writer -> writeFields(writer.writeByte(FORMAT_VERSION)));

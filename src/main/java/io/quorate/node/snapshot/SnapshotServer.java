@@ -1,7 +1,6 @@
 package io.quorate.node.snapshot;
 
 import io.quorate.cluster.OperationException;
-import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.snapshot.SnapshotMessage.Chunk;
 import io.quorate.node.snapshot.SnapshotMessage.Manifest;
 import io.quorate.node.snapshot.SnapshotMessage.Open;
@@ -11,54 +10,86 @@ import io.quorate.node.snapshot.SnapshotMessage.SnapshotFile;
 import io.quorate.node.snapshot.SnapshotMessage.Unavailable;
 import io.quorate.platform.Directories;
 import io.quorate.replication.NodeId;
+import io.quorate.replication.budget.PartialTransfer;
 import io.quorate.store.Store;
+import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreException;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Serves checkpoints of the store to peers, one for each peer. Its state is confined to its own thread. */
+/**
+ * Serves checkpoints of the store to peers, one for each peer. A checkpoint outlives a restart of either side, and its
+ * hard links keep compacted files on disk. The server's state is confined to its own thread.
+ */
 public final class SnapshotServer implements AutoCloseable {
-    /** How long a checkpoint waits for a restarted peer to resume. Its hard links keep compacted files on disk. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+    private static final Pattern DIRECTORY_NAME = Pattern.compile("\\p{XDigit}{16}\\.(\\p{XDigit}{16})\\.(.+)");
 
-    private record OpenSnapshot(Manifest manifest, Path directory, Future<?> expiry) {}
+    private record OpenSnapshot(long id, Path directory, Future<?> expiry) {}
 
+    private final TransferContext context;
     private final Store store;
-    private final LongSupplier groupId;
     private final Path directory;
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("snapshot-server").daemon().factory());
     private final Map<NodeId, OpenSnapshot> snapshots = new HashMap<>();
 
     /** Keeps checkpoints under {@code directory}, which must be on the store's file system. */
-    public SnapshotServer(Store store, LongSupplier groupId, Path directory, PeerNetwork network) {
-        this.store = store;
-        this.groupId = groupId;
+    public SnapshotServer(TransferContext context, Path directory) throws IOException {
+        this.context = context;
         this.directory = directory;
+        store = context.store();
         executor.setRemoveOnCancelPolicy(true);
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-        Directories.deleteRecursively(directory);
-        network.serveRequests(SnapshotMessage.SERVICE, executor, this::answerEncodedRequest);
+        for (Path child : Directories.listChildren(Files.createDirectories(directory))) {
+            Matcher name = DIRECTORY_NAME.matcher(child.toFile().getName());
+            if (name.matches() && !snapshots.containsKey(new NodeId(name.group(2)))) {
+                retainSnapshot(new NodeId(name.group(2)), HexFormat.fromHexDigitsToLong(name.group(1)), child);
+            } else {
+                Directories.deleteRecursively(child);
+            }
+        }
+        context.network().serveRequests(SnapshotMessage.SERVICE, executor, this::answerEncodedRequest);
     }
 
     /** Answers a request that arrived outside the peer network. Thread-safe. */
     public CompletableFuture<byte[]> submitRequest(NodeId client, byte[] request) {
         return CompletableFuture.supplyAsync(() -> answerEncodedRequest(client, request), executor);
+    }
+
+    /** Deletes each checkpoint that alone holds more than {@code maxPinnedBytes} of files. Thread-safe. */
+    public void releasePinnedFiles(long maxPinnedBytes) {
+        executor.execute(() -> Map.copyOf(snapshots).forEach((peer, snapshot) -> {
+            if (measurePinnedBytes(snapshot) > maxPinnedBytes) {
+                releaseSnapshot(peer);
+            }
+        }));
+    }
+
+    private static long measurePinnedBytes(OpenSnapshot snapshot) {
+        try {
+            long byteCount = 0;
+            for (Path file : Directories.listChildren(snapshot.directory())) {
+                byteCount += Files.getAttribute(file, "unix:nlink").equals(1) ? Files.size(file) : 0;
+            }
+            return byteCount;
+        } catch (IOException _) {
+            return Long.MAX_VALUE;
+        }
     }
 
     private byte[] answerEncodedRequest(NodeId peer, byte[] request) {
@@ -76,47 +107,61 @@ public final class SnapshotServer implements AutoCloseable {
                 }
                 default -> new Unavailable("the message is not a request");
             };
-        } catch (IOException | StoreException e) {
+        } catch (IOException | UncheckedIOException | StoreException e) {
             releaseSnapshot(peer);
             return new Unavailable(OperationException.describeCause(e));
         }
     }
 
     private SnapshotMessage openSnapshot(NodeId peer, Open request) throws IOException {
-        if (request.groupId() != groupId.getAsLong()) {
+        if (request.groupId() != context.groupId().getAsLong()) {
             return new Unavailable("the node holds the data of another group identity");
         }
         OpenSnapshot existing = findSnapshot(peer, request.resumedId());
-        if (existing != null && existing.manifest().appliedIndex() >= request.minimumIndex()) {
-            return existing.manifest();
+        if (existing != null && existing.directory().equals(resolveDirectory(peer, existing.id()))) {
+            Manifest manifest = readManifest(existing.id(), existing.directory());
+            if (manifest.appliedIndex() >= request.minimumIndex()) {
+                return manifest;
+            }
         }
         releaseSnapshot(peer);
         if (store.getAppliedIndex() < request.minimumIndex()) {
             return new Unavailable(
                     "applied index=%d, required index=%d".formatted(store.getAppliedIndex(), request.minimumIndex()));
         }
+        return createSnapshot(peer);
+    }
+
+    private Manifest createSnapshot(NodeId peer) throws IOException {
         long snapshotId = ThreadLocalRandom.current().nextLong();
-        Path checkpointDirectory =
-                Files.createDirectories(directory).resolve(HexFormat.of().toHexDigits(snapshotId));
+        Path incomplete = getIncompleteDirectory();
         try {
-            Manifest manifest = createCheckpoint(snapshotId, checkpointDirectory);
-            retainSnapshot(peer, manifest, checkpointDirectory);
+            store.createCheckpoint(incomplete);
+            Manifest manifest = readManifest(snapshotId, incomplete);
+            Directories.syncDirectory(incomplete);
+            retainSnapshot(peer, snapshotId, Files.move(incomplete, resolveDirectory(peer, snapshotId)));
             return manifest;
-        } catch (IOException | StoreException e) {
-            // The peer retries, and each checkpoint that stayed would keep compacted files on disk.
-            Directories.deleteRecursively(checkpointDirectory);
-            throw e;
+        } finally {
+            Directories.deleteRecursively(incomplete);
         }
     }
 
-    private Manifest createCheckpoint(long snapshotId, Path checkpointDirectory) throws IOException {
-        long appliedIndex = store.createCheckpoint(checkpointDirectory).readAppliedIndex();
+    /** A checkpoint has this name while it is created or deleted, so that a restart never serves a part of one. */
+    private Path getIncompleteDirectory() {
+        return directory.resolve("incomplete");
+    }
 
-        List<SnapshotFile> files = Directories.listChildren(checkpointDirectory).stream()
-                .map(Path::toFile)
-                .map(file -> new SnapshotFile(file.getName(), file.length()))
-                .toList();
-        return new Manifest(snapshotId, appliedIndex, files);
+    private Path resolveDirectory(NodeId peer, long snapshotId) {
+        return directory.resolve("%016x.%016x.%s".formatted(context.groupId().getAsLong(), snapshotId, peer.name()));
+    }
+
+    private static Manifest readManifest(long snapshotId, Path checkpoint) throws IOException {
+        return new Manifest(
+                snapshotId,
+                new StoreCheckpoint(checkpoint).readAppliedIndex(),
+                Directories.listChildren(checkpoint).stream()
+                        .map(SnapshotFile::describeFile)
+                        .toList());
     }
 
     private SnapshotMessage readChunk(NodeId peer, Read request) throws IOException {
@@ -127,6 +172,7 @@ public final class SnapshotServer implements AutoCloseable {
         try (InputStream input = Files.newInputStream(snapshot.directory().resolve(request.fileName()))) {
             input.skipNBytes(request.offset());
             byte[] bytes = new byte[Math.min(SnapshotMessage.CHUNK_BYTES, input.available())];
+            context.waitForBandwidth(bytes.length);
             new DataInputStream(input).readFully(bytes);
             return new Chunk(bytes);
         }
@@ -135,25 +181,29 @@ public final class SnapshotServer implements AutoCloseable {
     /** Returns the peer's snapshot if it has this id, and restarts its idle timeout. */
     private @Nullable OpenSnapshot findSnapshot(NodeId peer, long snapshotId) {
         OpenSnapshot snapshot = snapshots.get(peer);
-        if (snapshot == null || snapshot.manifest().snapshotId() != snapshotId) {
+        if (snapshot == null || snapshot.id() != snapshotId) {
             return null;
         }
         snapshot.expiry().cancel(false);
-        retainSnapshot(peer, snapshot.manifest(), snapshot.directory());
+        retainSnapshot(peer, snapshotId, snapshot.directory());
         return snapshot;
     }
 
-    private void retainSnapshot(NodeId peer, Manifest manifest, Path checkpointDirectory) {
+    private void retainSnapshot(NodeId peer, long snapshotId, Path checkpointDirectory) {
         Future<?> expiry =
-                executor.schedule(() -> releaseSnapshot(peer), IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        snapshots.put(peer, new OpenSnapshot(manifest, checkpointDirectory, expiry));
+                executor.schedule(() -> releaseSnapshot(peer), PartialTransfer.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        snapshots.put(peer, new OpenSnapshot(snapshotId, checkpointDirectory, expiry));
     }
 
     private void releaseSnapshot(NodeId peer) {
         OpenSnapshot snapshot = snapshots.remove(peer);
         if (snapshot != null) {
             snapshot.expiry().cancel(false);
-            Directories.deleteRecursively(snapshot.directory());
+            try {
+                Directories.deleteRecursively(Files.move(snapshot.directory(), getIncompleteDirectory()));
+            } catch (IOException _) {
+                Directories.deleteRecursively(snapshot.directory());
+            }
         }
     }
 

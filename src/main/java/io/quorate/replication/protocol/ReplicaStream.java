@@ -4,6 +4,7 @@ import io.quorate.replication.LogEntry;
 import io.quorate.replication.LogPosition;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
+import io.quorate.replication.Readiness;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.replication.TrustState;
 import io.quorate.replication.message.Message.Append;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaStream {
     /** How long a new commit index waits for an append that carries it. */
     private static final int COMMIT_NOTICE_DELAY_MILLIS = 2;
+
+    /** Limits a replay to about 85 MiB/s, so that it leaves most of the replication thread to new writes. */
+    private static final int REPLAY_INTERVAL_MILLIS = 3;
 
     private final NodeContext node;
     private final LogOutline outline;
@@ -38,6 +42,7 @@ final class ReplicaStream {
     private long sentRound;
     private long sentCommitIndex;
     private long lastSendMillis;
+    private long nextBatchMillis;
 
     ReplicaStream(NodeContext node, NodeId id, Rounds rounds) {
         this.node = node;
@@ -66,6 +71,10 @@ final class ReplicaStream {
                 nextIndex = outline.findLastPossibleMatch(hint) + 1;
                 rewindRound = rounds.requestRound();
                 window.clear();
+                if (reply.report().readiness() == Readiness.UNABLE) {
+                    // A replica with a full disk discards entries, and every round would send them again.
+                    nextBatchMillis = node.nowMillis + node.settings.primaryTimeoutMillis();
+                }
             }
         }
         nextIndex = Math.max(nextIndex, run.getDurableIndex() + 1);
@@ -93,10 +102,19 @@ final class ReplicaStream {
     /** Sends what the window allows. An unreachable replica gets only heartbeats. */
     void flush(boolean heartbeatDue) {
         boolean reachable = isReachable();
-        while (reachable && !needsSnapshot() && nextIndex <= outline.getLastIndex() && hasWindowSpace()) {
+        while (reachable
+                && !needsSnapshot()
+                && nextIndex <= outline.getLastIndex()
+                && hasWindowSpace()
+                && node.nowMillis >= nextBatchMillis) {
             List<LogEntry> entries = node.log.readEntries(nextIndex, node.settings.maxBatchBytes());
             if (entries.isEmpty()) {
                 break;
+            }
+            // While the commit index stands still, this replica may be the one that a commit needs.
+            long commitIndex = node.log.getCommitIndex();
+            if (commitIndex > sentCommitIndex && commitIndex - nextIndex > node.settings.maxPromotionBacklog()) {
+                nextBatchMillis = node.nowMillis + REPLAY_INTERVAL_MILLIS;
             }
             sendAppend(entries);
             window.add(entries);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
+import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.SqlLimits;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.MemoryAccount;
@@ -376,6 +377,10 @@ public final class Transaction {
         }
 
         byte[] payload = entry.build(sessionResult);
+        // A coordinator must be able to record the cancellation of a rollout on a full disk.
+        boolean isInternal =
+                tables.getFirst().getTable().getDefinition().database().equals(InternalDatabase.NAME);
+        manager.commitService.reserveDiskSpace(payload.length, entry.hasAfterImage() && !isInternal);
         tables.forEach(TableWrites::beginCommit);
         return payload;
     }

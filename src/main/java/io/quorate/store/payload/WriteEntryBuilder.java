@@ -44,6 +44,7 @@ public final class WriteEntryBuilder {
 
     private final List<TableHeader> tables = new ArrayList<>(1);
     private final ByteWriter rows = new ByteWriter(320);
+    private boolean hasAfterImage;
 
     /**
      * Selects the table of the following row changes.
@@ -59,6 +60,12 @@ public final class WriteEntryBuilder {
     public void addRowChange(byte @Nullable [] before, byte @Nullable [] after) {
         rows.writeVarInt(tables.size() - 1);
         new RowChange(before, after).write(rows);
+        hasAfterImage |= after != null;
+    }
+
+    /** Returns whether the entry inserts or updates a row. */
+    public boolean hasAfterImage() {
+        return hasAfterImage;
     }
 
     public int getSizeBytes() {

@@ -89,9 +89,10 @@ class PeerNetworkTest {
 
         CompletableFuture<byte[]> received = new CompletableFuture<>();
         new PeerTransport(fixture.startNetwork(SERVER), new EventQueue())
+                .getApplicationMessenger()
                 .setMessageHandler((_, message) -> received.complete(message));
         assertThat(events.connectedPeers.take()).isEqualTo(SERVER);
-        transport.sendMessage(SERVER, new byte[] {7});
+        transport.getApplicationMessenger().sendMessage(SERVER, new byte[] {7});
         assertThat(received.join()).containsExactly(7);
     }
 
@@ -100,13 +101,15 @@ class PeerNetworkTest {
         EventQueue serverEvents = new EventQueue();
         EventQueue clientEvents = new EventQueue();
         BlockingQueue<byte[]> received = new LinkedBlockingQueue<>();
-        new PeerTransport(server, serverEvents).setMessageHandler((_, message) -> received.add(message));
+        new PeerTransport(server, serverEvents)
+                .getApplicationMessenger()
+                .setMessageHandler((_, message) -> received.add(message));
         PeerTransport transport = connectClient(clientEvents);
         byte[] largeMessage = new byte[8 << 20];
         new Random(1).nextBytes(largeMessage);
 
-        transport.sendMessage(SERVER, largeMessage);
-        transport.sendMessage(SERVER, new byte[] {7});
+        transport.getApplicationMessenger().sendMessage(SERVER, largeMessage);
+        transport.getApplicationMessenger().sendMessage(SERVER, new byte[] {7});
         assertThat(Arrays.mismatch(received.take(), largeMessage)).isEqualTo(-1);
         assertThat(received.take()).containsExactly(7);
         assertThat(serverEvents.progressCount).hasPositiveValue();

@@ -10,6 +10,7 @@ import io.quorate.node.peer.RequestChannel;
 import io.quorate.platform.Directories;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.NodeId;
+import io.quorate.replication.budget.TransferPacer;
 import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreOptions;
@@ -48,7 +49,7 @@ class SnapshotTransferTest {
     private PeerNetwork targetNetwork;
 
     @BeforeEach
-    void startSource() {
+    void startSource() throws IOException {
         fixture = new PeerFixture(directory);
         source = Store.open(directory.resolve("source"), StoreOptions.SMALL);
         new Random(1).nextBytes(value);
@@ -58,9 +59,18 @@ class SnapshotTransferTest {
             source.getApplier().writeBatch();
             source.flush();
         }
-        server = new SnapshotServer(
-                source, () -> sourceGroupId, directory.resolve("outgoing"), fixture.startNetwork(SOURCE));
+        startServer();
         targetNetwork = fixture.startNetwork(new NodeId("g1-n2"));
+    }
+
+    private void startServer() throws IOException {
+        server = new SnapshotServer(
+                new TransferContext(
+                        source,
+                        () -> sourceGroupId,
+                        fixture.startNetwork(SOURCE),
+                        new TransferPacer(System.nanoTime())),
+                directory.resolve("outgoing"));
     }
 
     @AfterEach
@@ -112,6 +122,55 @@ class SnapshotTransferTest {
         assertThat(new StoreCheckpoint(copy).readAppliedIndex()).isEqualTo(SOURCE_INDEX);
     }
 
+    @ParameterizedTest(name = "checkpoint released: {0}")
+    @ValueSource(booleans = {false, true})
+    void keepsCompleteFilesWhenBothSidesRestart(boolean isReleased) throws IOException {
+        Path completeFile = interruptDownloadAfterFirstFile();
+        Files.setLastModifiedTime(completeFile, FileTime.fromMillis(0));
+        source.getApplier().skipEntry(SOURCE_INDEX + 1);
+        source.getApplier().writeBatch();
+        if (isReleased) {
+            releaseCheckpoint();
+        }
+        fixture.stopNetwork(SOURCE);
+        server.close();
+        startServer();
+
+        Path copy = downloadSnapshot(1, () -> false);
+
+        assertThat(Files.getLastModifiedTime(copy.resolve(completeFile.getFileName())))
+                .isEqualTo(FileTime.fromMillis(0));
+        assertThat(source.prepareSnapshot(copy).getAppliedIndex()).isEqualTo(SOURCE_INDEX + (isReleased ? 1 : 0));
+    }
+
+    @Test
+    void replacesFileWhoseNameAndSizeANewerSnapshotReuses() throws IOException {
+        Path file = interruptDownloadAfterFirstFile();
+        byte[] expectedContent = Files.readAllBytes(file);
+        Files.write(file, new byte[expectedContent.length]);
+        releaseCheckpoint();
+
+        assertThat(downloadSnapshot(1, () -> false).resolve(file.getFileName())).hasBinaryContent(expectedContent);
+    }
+
+    @Test
+    void waitsForDiskSpace() throws IOException {
+        try (Store target = Store.open(directory.resolve("target"), StoreOptions.SMALL);
+                SnapshotInstaller installer = createInstaller(target)) {
+            installer.setAvailableBytes(value.length);
+            installer.requestSnapshot(1, () -> List.of(SOURCE));
+            waitUntil("the size is known", () -> installer.getRemainingBytes() > (long) SOURCE_INDEX * value.length);
+            assertThat(installer.isSnapshotPending()).isTrue();
+            assertThat(Directories.listRecursively(directory.resolve("incoming")))
+                    .allMatch(Files::isDirectory);
+
+            installer.setAvailableBytes(Long.MAX_VALUE);
+
+            waitUntil("the transfer has ended", () -> !installer.isSnapshotPending());
+            assertThat(target.getAppliedIndex()).isEqualTo(SOURCE_INDEX);
+        }
+    }
+
     @Test
     void discardsCopyWithDamagedFile() throws IOException {
         flipBit(interruptDownloadAfterFirstFile());
@@ -154,6 +213,13 @@ class SnapshotTransferTest {
         assertThatThrownBy(() -> SnapshotMessage.decode(request)).isInstanceOf(MalformedDataException.class);
     }
 
+    private void releaseCheckpoint() {
+        server.releasePinnedFiles(0);
+        waitUntil(
+                "the checkpoint is deleted",
+                () -> directory.resolve("outgoing").toFile().list().length == 0);
+    }
+
     private static void flipBit(Path file) throws IOException {
         byte[] content = Files.readAllBytes(file);
         content[content.length / 2] ^= 1;
@@ -162,10 +228,8 @@ class SnapshotTransferTest {
 
     private SnapshotInstaller createInstaller(Store target) {
         return new SnapshotInstaller(
-                target,
-                () -> GROUP_ID,
+                new TransferContext(target, () -> GROUP_ID, targetNetwork, new TransferPacer(System.nanoTime())),
                 directory.resolve("incoming"),
-                targetNetwork,
                 snapshot ->
                         CompletableFuture.completedFuture(target.getApplier().installSnapshot(snapshot)));
     }

@@ -4,6 +4,8 @@ import io.quorate.replication.DiskCondition;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.replication.TrustState;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The host of one node: its disk, its clock, and the process that currently runs on it. */
@@ -22,6 +24,8 @@ final class Machine {
     LogImage durableLog = new LogImage();
     Tables durableTables = Tables.EMPTY;
     SimulatedBuild build = SimulatedBuild.NONE;
+    final Map<NodeId, SimulatedTransfer.Checkpoint> checkpoints = new HashMap<>();
+    SimulatedTransfer.Download download;
     long syncMicros = 300;
     long syncCount;
     long clockOffsetMillis;
@@ -90,6 +94,8 @@ final class Machine {
     /** Stops the node and replaces its disk. {@code condition} is what its next start finds. */
     void restoreDisk(DiskImage image, DiskCondition condition) {
         crash();
+        checkpoints.clear();
+        download = null;
         durableLog = image.log().copy();
         durableTables = image.tables();
         build = image.build();

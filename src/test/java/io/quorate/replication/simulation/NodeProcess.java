@@ -27,6 +27,7 @@ final class NodeProcess implements ReplicationListener {
     final Machine machine;
     final SimulatedStorage storage;
     final SimulatedStore store;
+    final SimulatedDisk disk;
     final SimulatedApplier applier;
     final SimulatedMigrationDriver migrationDriver;
     final ClientRequests clients;
@@ -49,6 +50,7 @@ final class NodeProcess implements ReplicationListener {
         scheduler = group.scheduler;
         storage = new SimulatedStorage(scheduler, machine, this);
         store = new SimulatedStore(group, machine);
+        disk = new SimulatedDisk(group, this);
         migrationDriver = new SimulatedMigrationDriver(group, this);
         applier = new SimulatedApplier(group, this);
         clients = new ClientRequests(group.checker, this);

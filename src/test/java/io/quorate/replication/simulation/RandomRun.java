@@ -31,6 +31,7 @@ final class RandomRun {
         group.buildFailureProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.2));
         group.encodesMessages = scheduler.drawChance(0.1);
         group.retainedEntryCount = scheduler.drawElement(List.of(0, 10, 100_000));
+        group.minRetainedEntryCount = seed % 3 == 0 ? group.retainedEntryCount : 3;
         group.network.latencyMicros = scheduler.drawElement(List.of(100, 1000, 10_000));
         group.machines.forEach(machine -> machine.syncMicros = 100 * scheduler.drawLogUniform(300));
     }

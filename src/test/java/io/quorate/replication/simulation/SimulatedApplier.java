@@ -1,5 +1,7 @@
 package io.quorate.replication.simulation;
 
+import java.util.Optional;
+
 /** Applies committed entries in batches, flushes the tables, trims the log, and installs snapshots. */
 final class SimulatedApplier {
     private static final int MAX_BATCH_ENTRY_COUNT = 20;
@@ -10,6 +12,7 @@ final class SimulatedApplier {
     private final NodeProcess process;
     private final Machine machine;
     private final SimulatedStore store;
+    private final SimulatedTransfer transfer;
     private boolean applyScheduled;
     private long requestedSnapshotIndex;
     private long requiredSnapshotIndex;
@@ -20,6 +23,7 @@ final class SimulatedApplier {
         scheduler = group.scheduler;
         machine = process.machine;
         store = process.store;
+        transfer = new SimulatedTransfer(group, machine);
     }
 
     private long getAppliedIndex() {
@@ -54,7 +58,7 @@ final class SimulatedApplier {
         }
         if (scheduler.drawChance(FLUSH_PROBABILITY) && machine.getDiskFault() == Machine.DiskFault.NONE) {
             store.flush();
-            process.protocol.trimLog(getAppliedIndex() - group.retainedEntryCount);
+            process.protocol.trimLog(process.disk.makeDecision().trimIndex());
         }
     }
 
@@ -72,24 +76,28 @@ final class SimulatedApplier {
     /** Apply continues meanwhile, and may reach {@code minimumIndex} first. */
     private void requestSnapshot(long minimumIndex) {
         requestedSnapshotIndex = Math.max(requestedSnapshotIndex, minimumIndex);
-        process.scheduleMicros(1000 * scheduler.drawLogUniform(2000), () -> installSnapshot(minimumIndex));
+        long fileMicros = 1000 * scheduler.drawLogUniform(2000) / SimulatedTransfer.FILE_COUNT;
+        process.scheduleMicros(fileMicros, () -> continueTransfer(minimumIndex, fileMicros));
     }
 
-    private void installSnapshot(long minimumIndex) {
+    boolean isSnapshotPending() {
+        return getAppliedIndex() < requestedSnapshotIndex;
+    }
+
+    private void continueTransfer(long minimumIndex, long fileMicros) {
         if (minimumIndex != requestedSnapshotIndex || getAppliedIndex() >= minimumIndex) {
             return;
         }
-        Machine source = scheduler.drawElement(group.machines);
-        if (source.isRunning()
-                && group.network.isConnected(machine, source)
-                && source.process.applier.getAppliedIndex() >= minimumIndex) {
-            store.installSnapshot(source.process.store.getTables());
+        Optional<SimulatedTransfer.Checkpoint> received = transfer.copyFile(minimumIndex);
+        if (received.isPresent()) {
+            store.installSnapshot(received.get());
             scheduler.trace(machine, "installs a snapshot at index", getAppliedIndex());
             group.checker.countEvent("snapshots");
             group.snapshotListener.accept(machine);
             reportApplied();
         } else {
-            process.scheduleMicros(50_000, () -> installSnapshot(minimumIndex));
+            process.scheduleMicros(
+                    machine.download == null ? 50_000 : fileMicros, () -> continueTransfer(minimumIndex, fileMicros));
         }
     }
 }

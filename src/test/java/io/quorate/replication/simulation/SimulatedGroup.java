@@ -36,6 +36,7 @@ final class SimulatedGroup {
     final MigrationChecker migrationChecker = new MigrationChecker(checker);
     final List<Machine> machines = new ArrayList<>();
     long retainedEntryCount = 100_000;
+    long minRetainedEntryCount = 100_000;
     double buildFailureProbability;
     boolean encodesMessages = true;
     Consumer<Machine> roleChangeListener = _ -> {};

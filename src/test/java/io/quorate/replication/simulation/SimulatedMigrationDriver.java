@@ -86,7 +86,9 @@ final class SimulatedMigrationDriver {
         boolean deciding = process.roleState.role() == Role.PRIMARY && heldCutOver == null;
         if (migration != null && migration.stage() instanceof Stage.Running) {
             advanceBuild(migration);
-            sendReport(layout);
+            if (!process.applier.isSnapshotPending() || !machine.build.isComplete(layout.getBuildId())) {
+                sendReport(layout);
+            }
         }
         if (migration != null && deciding) {
             decideNextStep(migration, layout);

@@ -47,10 +47,14 @@ final class SimulatedStore implements MigrationEnvironment {
         }
     }
 
-    /** A snapshot has no shadow table, so a running build restarts. */
-    void installSnapshot(Tables snapshot) {
-        machine.build = SimulatedBuild.NONE;
-        loadTables(snapshot);
+    /** The source's build replaces this node's, and is verified again. */
+    void installSnapshot(SimulatedTransfer.Checkpoint snapshot) {
+        SimulatedBuild build = snapshot.build();
+        machine.build = build.failed()
+                ? SimulatedBuild.NONE
+                : new SimulatedBuild(
+                        build.buildId(), build.remainingMillis() + group.scheduler.drawLogUniform(1000), false);
+        loadTables(snapshot.tables());
         flush();
     }
 

@@ -1,0 +1,41 @@
+# One policy for the disk
+
+## Problem
+
+Clients could insert until every disk was full. The log then waited for space on the thread that also trims it, no node could
+be primary, and every node exited; `DROP TABLE` needed larger disks. Separately, the log kept a fixed 1 GiB, about 140 s at peak
+load, so a reboot cost a full snapshot. The log, builds and snapshots each had a threshold of their own, in no defined order.
+
+## Design
+
+`replication.budget.DiskPolicy` makes all of these decisions from one measurement, twice a second, and has no I/O.
+docs/disk-space.md lists its thresholds.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a node learn what others need? | Fields in appends and their replies; a report from each member to all others | Reports. They leave the commit path and its format alone, and a new primary already has them. |
+| Whose disks limit growth? | The primary's; every node's; the best majority's | The primary's and the best majority's. The first alone lets a majority of replicas fill; the second lets one replica stop the group. |
+| What is growth? | A net increase of row bytes; any row written | Any row written. Updates of equal size also take space until they are compacted. |
+| How do deleted rows become free space? | `compactRange`; `compactFiles`; a time to live of 1 s | The time to live. `compactRange` starts a flush outside the store's confirmed path, and `compactFiles` would need our own choice of files to bound each step. |
+| How does a full replica stop? | Block the log's thread; discard appends | Discard. The log's thread must stay free to trim. To the protocol this is the loss of large messages, which the simulator covers. |
+| What does a start read? | All unapplied log, at 3 s/GiB; the last 10 segments | The last 10. A later read that finds damage leaves a marker and stops the node, and that start reads everything. |
+
+## What failed
+
+`FullDiskIT` gives each node an emulated file system, at first of 96 MiB with a reserve of a fifth.
+
+- **A reserve smaller than a compaction.** Ascending keys passed. With scattered keys, one compaction took the free space from
+  28 MiB to 0 within half a second, and each such peak deposed the primary: three promotions in 4 s. A compaction's input is
+  now limited to 1/48 of the file system, the reserve may be a third, and a role changes only after 5 s. Level 0 and the level
+  below it still compact together, 32 MiB in the small profile, so the test now uses 160 MiB.
+- **Suspending a replica by measurement alone.** Between two measurements it went from above its threshold to 1 MiB free. Its
+  flush then failed, and without the flush it could not trim the log. Replicas now count received bytes against the last
+  measurement, as the primary does with admitted bytes, stop at half of the reserve instead of a quarter, and delete spare
+  segments below a quarter.
+- **Always giving the space of builds to an incoming snapshot** (found by reading). A left-out node whose snapshot could never
+  fit would have deleted the build that was its other way to catch up.
+
+## Not solved
+
+If another program leaves no space at all after the log has been trimmed, the flush that must precede a drop cannot run, and
+an operator has to free a few megabytes.

@@ -1,0 +1,64 @@
+package io.quorate.node.disk;
+
+import io.quorate.cluster.ByteSize;
+import io.quorate.cluster.OperationException;
+import io.quorate.log.LogSettings;
+import io.quorate.replication.budget.DiskUsage;
+import io.quorate.replication.budget.FileSystemSpace;
+import io.quorate.replication.budget.RetainedLog;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Measures the file systems of a node's tables and log, and derives the log's budget. Thread-safe. */
+public final class DiskMeter {
+    /** By default, the log that absent members need may take this part of its file system. */
+    private static final int DEFAULT_RETENTION_DIVISOR = 4;
+
+    private final File tablesDirectory;
+    private final File logDirectory;
+    private final boolean isLogSeparate;
+    private final LogSettings settings;
+    private final @Nullable ByteSize configuredRetention;
+    private volatile long injectedRetentionBytes;
+
+    /** {@code retention} is null unless the cluster file sets it. */
+    public DiskMeter(Path tablesDirectory, Path logDirectory, LogSettings settings, @Nullable ByteSize retention)
+            throws IOException {
+        this.tablesDirectory = tablesDirectory.toFile();
+        this.logDirectory = logDirectory.toFile();
+        this.settings = settings;
+        configuredRetention = retention;
+        isLogSeparate =
+                !Files.getAttribute(tablesDirectory, "unix:dev").equals(Files.getAttribute(logDirectory, "unix:dev"));
+    }
+
+    /** For fault injection: overrides the log's budget, or ends the override if {@code byteCount} is 0. */
+    public void injectRetentionLimit(long byteCount) {
+        if (byteCount < 0) {
+            throw OperationException.ofInvalidInput("bytes=" + byteCount + ", expected 0 or more");
+        }
+        injectedRetentionBytes = byteCount;
+    }
+
+    /** @param hasReports whether every member reports what it needs, without which a large budget would stay full */
+    DiskUsage measureUsage(RetainedLog log, long incomingBytes, boolean hasReports) {
+        long defaultBytes = Math.max(
+                settings.retentionBytes(),
+                hasReports && settings.scalesWithDisk() ? logDirectory.getTotalSpace() / DEFAULT_RETENTION_DIVISOR : 0);
+        long configuredBytes = configuredRetention == null ? defaultBytes : configuredRetention.byteCount();
+        return new DiskUsage(
+                measureSpace(tablesDirectory),
+                isLogSeparate ? measureSpace(logDirectory) : null,
+                incomingBytes,
+                log,
+                settings.replayBytes(),
+                injectedRetentionBytes > 0 ? injectedRetentionBytes : configuredBytes);
+    }
+
+    private FileSystemSpace measureSpace(File directory) {
+        return FileSystemSpace.of(directory.getUsableSpace(), directory.getTotalSpace(), settings.retentionBytes());
+    }
+}

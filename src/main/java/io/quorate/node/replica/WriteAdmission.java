@@ -1,0 +1,66 @@
+package io.quorate.node.replica;
+
+import io.quorate.log.EntryLists;
+import io.quorate.replication.LogEntry;
+import io.quorate.replication.budget.DiskDecision;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Refuses a transaction, before the log, if the disks of the group have no space for it, and
+ * discards the entries that a replica has no space for. Thread-safe.
+ */
+public final class WriteAdmission {
+    /** An entry is stored in the log and again in the tables. */
+    private static final int COPY_COUNT = 2;
+
+    /** Deletions up to this size fit in a prewritten log segment, and are never refused. */
+    private static final int SMALL_DELETION_BYTES = 256 << 10;
+
+    private final AtomicLong admittedBytes = new AtomicLong();
+
+    // Values of admittedBytes, so that a burst between two measurements cannot exceed the measured space.
+    private volatile long growthLimit = Long.MAX_VALUE;
+    private volatile long deletionLimit = Long.MAX_VALUE;
+
+    private final AtomicLong replicationBytes = new AtomicLong(Long.MAX_VALUE);
+
+    public long getAdmittedBytes() {
+        return admittedBytes.get();
+    }
+
+    /** {@code measuredAtBytes} is the value that {@link #getAdmittedBytes} had when the disk was measured. */
+    public void setLimits(DiskDecision decision, long measuredAtBytes) {
+        growthLimit = measuredAtBytes + decision.growthBytes();
+        deletionLimit = measuredAtBytes + decision.deletionBytes();
+        replicationBytes.set(
+                decision.participation() == DiskDecision.Participation.SUSPENDED ? 0 : decision.replicationBytes());
+    }
+
+    /** Returns false if a replica must discard {@code entries}, which the primary then sends again. */
+    boolean tryReserveSpace(List<LogEntry> entries) {
+        if (replicationBytes.get() <= 0) {
+            return entries.isEmpty();
+        }
+        replicationBytes.addAndGet(-COPY_COUNT * EntryLists.measureBytes(entries));
+        return true;
+    }
+
+    void reserveSpace(int entryBytes, boolean addsData) {
+        long requiredBytes = addsData ? (long) COPY_COUNT * entryBytes : entryBytes;
+        long availableBytes = (addsData ? growthLimit : deletionLimit) - admittedBytes.get();
+        if (requiredBytes > availableBytes && (addsData || entryBytes > SMALL_DELETION_BYTES)) {
+            throw new SqlException(
+                    ErrorCode.DISK_FULL,
+                    "Disk full: the transaction was rolled back; required_bytes=%d, available_bytes=%d; %s"
+                            .formatted(
+                                    requiredBytes,
+                                    Math.max(0, availableBytes),
+                                    addsData
+                                            ? "free space with DELETE, TRUNCATE or DROP, or enlarge the disks that 'quorate status' names"
+                                            : "delete fewer rows in each transaction"));
+        }
+        admittedBytes.addAndGet(requiredBytes);
+    }
+}

@@ -1,0 +1,142 @@
+package io.quorate.replication.budget;
+
+import io.quorate.replication.Member;
+import io.quorate.replication.Membership;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.ReplicationStatus;
+import io.quorate.replication.budget.DiskDecision.Participation;
+import io.quorate.replication.budget.FileSystemSpace.Threshold;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Turns a node's measurements and its peers' reports into decisions (journal/disk-budget.md). Not thread-safe. */
+public final class DiskPolicy {
+    /** A member that has been silent for longer no longer counts toward the majority that has space. */
+    private static final long REPORT_TIMEOUT_MILLIS = 5000;
+
+    /** Released files and the input of a compaction take this long to become free space. */
+    private static final long RELEASE_DELAY_MILLIS = 5000;
+
+    private record ReceivedReport(StorageReport report, long admittedBytes, long receiveMillis) {}
+
+    private final NodeId id;
+    private final Map<NodeId, ReceivedReport> reports = new HashMap<>();
+    private long admittedBytes;
+    private long fullSinceMillis = Long.MAX_VALUE;
+    private long buildDeletionMillis = Long.MAX_VALUE;
+    private Participation participation = Participation.NORMAL;
+
+    public DiskPolicy(NodeId id) {
+        this.id = id;
+    }
+
+    /** Sets the total size of the writes that this node has admitted. A report does not reflect the later ones. */
+    public void setAdmittedBytes(long totalBytes) {
+        admittedBytes = totalBytes;
+    }
+
+    public void onReport(NodeId sender, StorageReport report, long nowMillis) {
+        reports.put(sender, new ReceivedReport(report, admittedBytes, nowMillis));
+    }
+
+    public boolean hasReportOf(NodeId peer) {
+        return reports.containsKey(peer);
+    }
+
+    public DiskDecision makeDecision(ReplicationStatus status, DiskUsage usage, long nowMillis) {
+        FileSystemSpace space = usage.findFullest(Threshold.GROWTH);
+        long headroomBytes = space.getBytesAbove(Threshold.GROWTH);
+        StorageReport report =
+                new StorageReport(Math.min(status.durableIndex(), findCommittedIndex(status)), headroomBytes);
+        onReport(id, report, nowMillis);
+        long majorityBytes =
+                findMajorityHeadroom(status.membership(), nowMillis).orElse(headroomBytes);
+        long deletionBytes = usage.findFullest(Threshold.DELETIONS).getBytesAbove(Threshold.DELETIONS);
+        long replicationBytes = usage.findFullest(Threshold.REPLICATION).getBytesAbove(Threshold.REPLICATION);
+        boolean isDispensable = majorityBytes > Math.max(0, headroomBytes);
+        fullSinceMillis = headroomBytes < 0 ? Math.min(fullSinceMillis, nowMillis) : Long.MAX_VALUE;
+        boolean staysFull = fullSinceMillis <= nowMillis - RELEASE_DELAY_MILLIS;
+        participation = staysFull && isDispensable
+                ? chooseParticipation(space, replicationBytes, majorityBytes)
+                : Participation.NORMAL;
+        // A node that could also catch up by finishing its build gives up nothing for a snapshot, which may never fit.
+        boolean requiresSnapshot = status.appliedIndex() < status.baseIndex();
+        long claimedBytes = requiresSnapshot ? usage.incomingBytes() : 0;
+        long growthBytes = Math.min(headroomBytes, majorityBytes);
+        return new DiskDecision(
+                report,
+                findTrimIndex(status, usage),
+                usage.getTableBytesAbove(Threshold.RETENTION) < 0,
+                participation == Participation.NORMAL && growthBytes < space.reserveBytes() / 4,
+                usage.getTableBytesAbove(requiresSnapshot ? Threshold.REPLICATION : Threshold.BUILD_PROGRESS),
+                usage.getTableBytesAbove(Threshold.BUILD_PROGRESS) - claimedBytes,
+                pollBuildDeletion(usage, claimedBytes, nowMillis),
+                growthBytes,
+                deletionBytes,
+                isDispensable ? replicationBytes : Long.MAX_VALUE,
+                participation);
+    }
+
+    /** After a restart, the commit index begins at the base of the log. */
+    private static long findCommittedIndex(ReplicationStatus status) {
+        return Math.max(status.commitIndex(), status.appliedIndex());
+    }
+
+    /** Keeps what a member lacks if all of it is within the budget. A member that has not reported may lack anything. */
+    private long findTrimIndex(ReplicationStatus status, DiskUsage usage) {
+        RetainedLog log = usage.log();
+        long budgetBytes = Math.clamp(
+                log.getSizeBytes() + usage.getLogSpace().getBytesAbove(Threshold.RETENTION), 0, usage.maxLogBytes());
+        long budgetIndex = Math.max(status.baseIndex(), log.findTrimIndex(budgetBytes));
+        long trimIndex = Math.max(budgetIndex, log.findTrimIndex(usage.minLogBytes()));
+        for (Member member : status.membership().withoutMember(id).members()) {
+            ReceivedReport received = reports.get(member.id());
+            long storedIndex =
+                    received == null ? budgetIndex : received.report().storedIndex();
+            if (storedIndex >= budgetIndex) {
+                trimIndex = Math.min(trimIndex, storedIndex);
+            }
+        }
+        return trimIndex;
+    }
+
+    /** Returns the headroom that each voter of the best majority has, unless too few have reported recently. */
+    private Optional<Long> findMajorityHeadroom(Membership membership, long nowMillis) {
+        List<Member> voters =
+                membership.members().stream().filter(Member::voter).toList();
+        return voters.stream()
+                .flatMap(member -> Stream.ofNullable(reports.get(member.id())))
+                .filter(received -> nowMillis - received.receiveMillis() <= REPORT_TIMEOUT_MILLIS)
+                .map(received -> received.report().headroomBytes() - (admittedBytes - received.admittedBytes()))
+                .sorted(Comparator.reverseOrder())
+                .skip(voters.size() / 2)
+                .findFirst();
+    }
+
+    private Participation chooseParticipation(FileSystemSpace space, long replicationBytes, long majorityBytes) {
+
+        // The margins prevent oscillation, and switchovers between nodes whose disks are about equally full.
+        long marginBytes = space.reserveBytes() / 4;
+        if (replicationBytes < (participation == Participation.SUSPENDED ? marginBytes : 0)) {
+            return Participation.SUSPENDED;
+        }
+        return majorityBytes > space.reserveBytes() ? Participation.REPLICA_ONLY : Participation.NORMAL;
+    }
+
+    private boolean pollBuildDeletion(DiskUsage usage, long claimedBytes, long nowMillis) {
+        if (!usage.tableSpace().isBelow(Threshold.BUILD_FILES)
+                && claimedBytes <= usage.getTableBytesAbove(Threshold.BUILD_FILES)) {
+            buildDeletionMillis = Long.MAX_VALUE;
+            return false;
+        }
+        boolean isDue = nowMillis >= buildDeletionMillis;
+        if (isDue || buildDeletionMillis == Long.MAX_VALUE) {
+            buildDeletionMillis = nowMillis + RELEASE_DELAY_MILLIS;
+        }
+        return isDue;
+    }
+}

@@ -1,0 +1,42 @@
+package io.quorate.replication.budget;
+
+/**
+ * The free space of one file system.
+ *
+ * @param reserveBytes the space that is kept for flushes, compactions and the log entries of deletions
+ */
+public record FileSystemSpace(long freeBytes, long reserveBytes) {
+    private static final long MAX_RESERVE_BYTES = 16L << 30;
+
+    /** The uses of space in the order in which they end, each with the free space, in reserves, at which it does. */
+    public enum Threshold {
+        RETENTION(2),
+        BUILD_PROGRESS(1.5),
+        BUILD_FILES(1.25),
+        GROWTH(1),
+        REPLICATION(0.5),
+        DELETIONS(0.25);
+
+        private final double reserveFactor;
+
+        Threshold(double reserveFactor) {
+            this.reserveFactor = reserveFactor;
+        }
+    }
+
+    /** docs/disk-space.md has examples of the reserve. */
+    public static FileSystemSpace of(long freeBytes, long totalBytes, long minReserveBytes) {
+        long compactionBytes = Math.clamp(totalBytes / 16, minReserveBytes, 4 * minReserveBytes);
+        long reserveBytes = Math.clamp(totalBytes / 200, compactionBytes, MAX_RESERVE_BYTES);
+        return new FileSystemSpace(freeBytes, Math.min(totalBytes / 3, reserveBytes));
+    }
+
+    /** Returns a negative number below {@code threshold}. */
+    public long getBytesAbove(Threshold threshold) {
+        return freeBytes - (long) (threshold.reserveFactor * reserveBytes);
+    }
+
+    public boolean isBelow(Threshold threshold) {
+        return getBytesAbove(threshold) < 0;
+    }
+}

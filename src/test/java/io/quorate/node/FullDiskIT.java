@@ -1,0 +1,219 @@
+package io.quorate.node;
+
+import static io.quorate.testing.ClusterFixture.waitUntil;
+import static io.quorate.testing.SqlAssertions.assertSqlError;
+import static io.quorate.testing.SqlAssertions.queryLong;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.cluster.NodeConfig;
+import io.quorate.testing.ClusterFixture;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Inserts until small file systems are full, and checks that the group stays usable and gets its space back. */
+class FullDiskIT {
+    private static final String GROUP = "g1";
+    private static final long CAPACITY_BYTES = 160L << 20;
+    private static final int ROW_BYTES = 200_000;
+    private static final int DISK_FULL = 1021;
+
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1);
+
+    private static final Map<String, DiskFaultInjector> INJECTORS = new HashMap<>();
+
+    private final Random random = new Random(1);
+    private int nextId;
+
+    @BeforeAll
+    static void preloadInjectors(@TempDir Path directory) throws Exception {
+        for (NodeConfig node : CLUSTER.getConfig().listNodes()) {
+            INJECTORS.put(
+                    node.id(),
+                    new DiskFaultInjector(
+                            CLUSTER.getProcess(node.id()),
+                            node.dataDirectory(),
+                            Files.createDirectory(directory.resolve(node.id()))));
+        }
+        CLUSTER.waitUntilHealthy(GROUP);
+    }
+
+    @BeforeEach
+    void createTable() throws Exception {
+        CLUSTER.executeSql(
+                GROUP,
+                "DROP DATABASE IF EXISTS shop",
+                "CREATE DATABASE shop",
+                "CREATE TABLE shop.items (id INT PRIMARY KEY, content LONGBLOB)");
+        for (NodeConfig node : CLUSTER.getConfig().listNodes()) {
+            waitUntil(
+                    "the earlier data is deleted",
+                    () -> AbsenceIT.listFiles(node.dataDirectory().toFile())
+                                    .mapToLong(File::length)
+                                    .sum()
+                            < CAPACITY_BYTES * 3 / 4);
+        }
+        setCapacities(CAPACITY_BYTES);
+        insertRowsOnceSpaceAllows(10);
+    }
+
+    @AfterEach
+    void verifyThatNoNodeExited() {
+        assertThat(INJECTORS.keySet()).allMatch(id -> CLUSTER.getProcess(id).isRunning());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE", "DROP"})
+    void refusesGrowthUntilSpaceIsFreed(String statementKind) throws Exception {
+        assertSqlError(DISK_FULL, () -> insertRows(2 * CAPACITY_BYTES / ROW_BYTES))
+                .hasMessageContaining("Disk full");
+        fillDisks();
+        int rowCount = nextId;
+        assertThat((long) rowCount * ROW_BYTES).isGreaterThan(CAPACITY_BYTES / 2);
+        INJECTORS.keySet().forEach(id -> waitUntil(id + " has every row", () -> countRows(id) == rowCount));
+
+        switch (statementKind) {
+            case "DELETE" -> {
+                for (int remainder = 0; remainder < 20; remainder++) {
+                    String statement = "DELETE FROM shop.items WHERE id % 30 = " + remainder;
+                    waitUntil("the deletion fits", () -> tryWrite(() -> CLUSTER.executeSql(GROUP, statement)));
+                }
+            }
+
+            default ->
+                CLUSTER.executeSql(
+                        GROUP,
+                        "DROP TABLE shop.items",
+                        "CREATE TABLE shop.items (id INT PRIMARY KEY, content LONGBLOB)");
+        }
+
+        insertRowsOnceSpaceAllows(rowCount / 2);
+    }
+
+    @Test
+    void cancelsMigrationOnFullDisks() throws Exception {
+        CLUSTER.runJsonCommand(
+                "migration",
+                "start",
+                "ALTER TABLE items FORCE",
+                "--database=shop",
+                "--id=copy",
+                "--postpone-cut-over",
+                "--wait");
+        fillDisks();
+        int rowCount = nextId;
+
+        CLUSTER.runJsonCommand("migration", "cancel", "copy");
+        CLUSTER.executeSql(GROUP, "TRUNCATE shop.items");
+
+        insertRowsOnceSpaceAllows(rowCount / 2);
+    }
+
+    @Test
+    void continuesWithoutOneFullNodeWhichRejoinsOnALargerDisk() throws Exception {
+        String fullNode = CLUSTER.waitForPrimary(GROUP);
+        setCapacities(16 * CAPACITY_BYTES);
+        INJECTORS.get(fullNode).setCapacity(CAPACITY_BYTES);
+
+        waitUntil("the full node has left the group", () -> {
+            try {
+                insertRows(5);
+            } catch (SQLException e) {
+                // The switchover refuses a write or closes its connection.
+                assertThat(e.getErrorCode()).isIn(0, DISK_FULL, 1180, 1290);
+            }
+            return listProblems().contains("receives no writes");
+        });
+
+        String primary = CLUSTER.waitForPrimary(GROUP);
+        assertThat(primary).isNotEqualTo(fullNode);
+        insertRows(100);
+        assertThatThrownBy(() -> countRows(fullNode)).hasMessageContaining("its disk is full");
+        setCapacities(16 * CAPACITY_BYTES);
+        CLUSTER.waitUntilHealthy(GROUP);
+        waitUntil("the node has every row", () -> countRows(fullNode) == nextId);
+    }
+
+    private void fillDisks() {
+        waitUntil(
+                "writes are refused and status names the cause",
+                () -> !tryWrite(() -> insertRows(CAPACITY_BYTES / ROW_BYTES))
+                        && listProblems().contains("INSERT and UPDATE are refused")
+                        && isRefusalPersistent());
+    }
+
+    private boolean isRefusalPersistent() throws Exception {
+        Thread.sleep(Duration.ofSeconds(2));
+        return !tryWrite(() -> insertRows(1));
+    }
+
+    private void insertRowsOnceSpaceAllows(int rowCount) {
+        int endId = nextId + rowCount;
+        waitUntil("space for " + rowCount + " rows is free", () -> tryWrite(() -> insertRows(endId - nextId)));
+    }
+
+    private interface Write {
+        void run() throws SQLException;
+    }
+
+    private static boolean tryWrite(Write write) throws SQLException {
+        try {
+            write.run();
+            return true;
+        } catch (SQLException e) {
+            if (e.getErrorCode() != DISK_FULL) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private void insertRows(long rowCount) throws SQLException {
+        byte[] content = new byte[ROW_BYTES];
+        try (Connection connection = CLUSTER.connectToPrimary(GROUP);
+                PreparedStatement insert = connection.prepareStatement("REPLACE INTO shop.items VALUES (?, ?)")) {
+            for (long remaining = rowCount; remaining > 0; remaining--) {
+                random.nextBytes(content);
+                // Scattered keys make every compaction rewrite files.
+                insert.setInt(1, nextId * 7919 % 100_003);
+                insert.setBytes(2, content);
+                insert.executeUpdate();
+                nextId++;
+            }
+        }
+    }
+
+    private static long countRows(String node) throws SQLException {
+        try (Connection connection = CLUSTER.connectToNode(node)) {
+            return queryLong(connection, "SELECT COUNT(*) FROM shop.items");
+        }
+    }
+
+    private static String listProblems() {
+        return CLUSTER.runCommand("status", "--problems").stdout();
+    }
+
+    private static void setCapacities(long byteCount) throws IOException {
+        for (DiskFaultInjector injector : INJECTORS.values()) {
+            injector.setCapacity(byteCount);
+        }
+    }
+}

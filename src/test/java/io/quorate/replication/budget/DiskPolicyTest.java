@@ -1,0 +1,168 @@
+package io.quorate.replication.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.replication.LogPosition;
+import io.quorate.replication.Member;
+import io.quorate.replication.Membership;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.ReplicationStatus;
+import io.quorate.replication.Role;
+import io.quorate.replication.RoleState;
+import io.quorate.replication.TrustState;
+import io.quorate.replication.budget.DiskDecision.Participation;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Node n1 of five. Each entry takes one byte, and the reserve is 1,000 bytes. */
+class DiskPolicyTest {
+    private static final long RESERVE_BYTES = 1000;
+    private static final long AMPLE_BYTES = 1_000_000;
+    private static final long LAST_INDEX = 5000;
+    private static final long MIN_LOG_BYTES = 100;
+
+    private final DiskPolicy policy = new DiskPolicy(new NodeId("n1"));
+    private long baseIndex;
+    private long maxLogBytes = 10_000;
+    private long nowMillis;
+    private long incomingBytes;
+    private long appliedIndex = LAST_INDEX;
+    private FileSystemSpace separateLogSpace;
+
+    @Test
+    void keepsWhatTheOldestMemberWithinTheBudgetLacks() {
+        assertThat(makeDecision(AMPLE_BYTES).trimIndex())
+                .as("before any report")
+                .isZero();
+        reportStoredIndexes(1000, 3000, LAST_INDEX, LAST_INDEX);
+        assertThat(makeDecision(AMPLE_BYTES).trimIndex()).isEqualTo(1000);
+        maxLogBytes = 3000;
+        assertThat(makeDecision(AMPLE_BYTES).trimIndex()).isEqualTo(3000);
+        reportStoredIndexes(1000, LAST_INDEX, LAST_INDEX, LAST_INDEX);
+        assertThat(makeDecision(AMPLE_BYTES).trimIndex()).isEqualTo(LAST_INDEX - MIN_LOG_BYTES);
+    }
+
+    @Test
+    void releasesTheLogBeforePausingBuildsAndDeletesABuildLast() {
+        reportStoredIndexes(0, LAST_INDEX, LAST_INDEX, LAST_INDEX);
+        DiskDecision first = makeDecision(1100);
+        assertThat(first.trimIndex()).isEqualTo(LAST_INDEX - MIN_LOG_BYTES);
+        assertThat(first.buildBytes()).isPositive();
+        assertThat(first.deletesBuild()).isFalse();
+
+        baseIndex = first.trimIndex();
+        assertThat(makeDecision(1900)).matches(decision -> decision.reclaimsSpace() && decision.buildBytes() > 0);
+        nowMillis += 60_000;
+        assertThat(makeDecision(1400)).matches(decision -> decision.buildBytes() < 0 && !decision.deletesBuild());
+        assertThat(makeDecision(1100).deletesBuild()).isFalse();
+        nowMillis += 5000;
+        assertThat(makeDecision(1100)).matches(decision -> decision.deletesBuild() && decision.growthBytes() == 100);
+        assertThat(makeDecision(1100).deletesBuild()).isFalse();
+    }
+
+    @Test
+    void givesTheSpaceOfBuildsOnlyToARequiredSnapshot() {
+        baseIndex = LAST_INDEX;
+        incomingBytes = 9000;
+        assertThat(makeDecision(10_000))
+                .matches(decision -> decision.buildBytes() > 0 && decision.snapshotBytes() < incomingBytes);
+
+        appliedIndex = 0;
+        assertThat(makeDecision(10_000))
+                .matches(decision -> decision.buildBytes() < 0 && decision.snapshotBytes() > incomingBytes);
+        nowMillis += 5000;
+        assertThat(makeDecision(10_000).deletesBuild()).isTrue();
+    }
+
+    @Test
+    void accountsForASeparateLogFileSystem() {
+        reportStoredIndexes(0, LAST_INDEX, LAST_INDEX, LAST_INDEX);
+        separateLogSpace = new FileSystemSpace(AMPLE_BYTES, RESERVE_BYTES);
+        assertThat(makeDecision(1100)).matches(decision -> decision.trimIndex() == 0 && decision.buildBytes() == -400);
+
+        separateLogSpace = new FileSystemSpace(900, RESERVE_BYTES);
+        DiskDecision decision = makeDecision(AMPLE_BYTES);
+        assertThat(decision.trimIndex()).isEqualTo(LAST_INDEX - MIN_LOG_BYTES);
+        assertThat(decision.buildBytes()).isEqualTo(AMPLE_BYTES - 1500);
+        assertThat(decision.growthBytes()).isEqualTo(-100);
+    }
+
+    @Test
+    void limitsGrowthToWhatAMajorityCanStore() {
+        reportHeadrooms(-500, -500, 300, 700);
+        assertThat(makeDecision(AMPLE_BYTES).growthBytes()).isEqualTo(300);
+        policy.setAdmittedBytes(200);
+        assertThat(makeDecision(AMPLE_BYTES).growthBytes()).isEqualTo(100);
+
+        nowMillis += 10_000;
+        reportHeadrooms(-500, -400, 300);
+        assertThat(makeDecision(AMPLE_BYTES).growthBytes())
+                .as("without the silent n5")
+                .isEqualTo(-400);
+    }
+
+    @Test
+    void withdrawsOnlyWhileAMajorityOfOthersHasSpace() {
+        reportHeadrooms(AMPLE_BYTES, AMPLE_BYTES, AMPLE_BYTES, -1);
+        assertThat(makeDecision(200).participation()).isEqualTo(Participation.NORMAL);
+        nowMillis += 5000;
+        assertThat(makeDecision(900).participation()).isEqualTo(Participation.REPLICA_ONLY);
+        assertThat(makeDecision(900).replicationBytes()).isEqualTo(400);
+        assertThat(makeDecision(200).participation()).isEqualTo(Participation.SUSPENDED);
+        assertThat(makeDecision(600).participation()).isEqualTo(Participation.SUSPENDED);
+
+        reportHeadrooms(AMPLE_BYTES, AMPLE_BYTES, -1, -1);
+        assertThat(makeDecision(200).participation()).isEqualTo(Participation.NORMAL);
+        assertThat(makeDecision(200).replicationBytes()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    private void reportStoredIndexes(long... indexes) {
+        deliverReports(LongStream.of(indexes)
+                .mapToObj(index -> new StorageReport(index, AMPLE_BYTES))
+                .toList());
+    }
+
+    private void reportHeadrooms(long... headrooms) {
+        deliverReports(LongStream.of(headrooms)
+                .mapToObj(bytes -> new StorageReport(LAST_INDEX, bytes))
+                .toList());
+    }
+
+    private void deliverReports(List<StorageReport> reports) {
+        for (int index = 0; index < reports.size(); index++) {
+            policy.onReport(
+                    new NodeId("n" + (index + 2)),
+                    StorageReport.decode(reports.get(index).encode()),
+                    nowMillis);
+        }
+    }
+
+    private DiskDecision makeDecision(long freeBytes) {
+        Membership membership = new Membership(IntStream.rangeClosed(1, 5)
+                .mapToObj(number -> new Member(new NodeId("n" + number), "", true, 1, 1))
+                .toList());
+        ReplicationStatus status = new ReplicationStatus(
+                1,
+                new RoleState(Role.REPLICA, 1, null),
+                TrustState.VERIFIED,
+                1,
+                baseIndex,
+                new LogPosition(1, LAST_INDEX),
+                LAST_INDEX,
+                LAST_INDEX,
+                appliedIndex,
+                membership,
+                List.of(),
+                null);
+        DiskUsage usage = new DiskUsage(
+                new FileSystemSpace(freeBytes, RESERVE_BYTES),
+                separateLogSpace,
+                incomingBytes,
+                new UnitEntryLog(baseIndex, LAST_INDEX),
+                MIN_LOG_BYTES,
+                maxLogBytes);
+        return policy.makeDecision(status, usage, nowMillis);
+    }
+}
