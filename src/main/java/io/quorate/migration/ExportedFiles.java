@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Converts between the directory tree of the builds' files and their names in a snapshot, which has no directories. */
-final class ExportedFiles {
+public final class ExportedFiles {
     private static final String PREFIX = "build-";
     private static final char SEPARATOR = '_';
 
@@ -17,6 +17,12 @@ final class ExportedFiles {
     private static final Pattern NAME = Pattern.compile(PREFIX + "(\\d+)_([a-z]+-\\d+)_(\\w.*)");
 
     private ExportedFiles() {}
+
+    public static boolean containsBuilds(Path snapshot) throws IOException {
+        return Directories.listChildren(snapshot).stream()
+                .anyMatch(
+                        file -> NAME.matcher(String.valueOf(file.getFileName())).matches());
+    }
 
     /** Moves the files below {@code root}, if it exists, into {@code snapshot}, and deletes {@code root}. */
     static void moveToSnapshot(Path root, Path snapshot) throws IOException {

@@ -12,6 +12,7 @@ import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.HttpServer;
 import io.quorate.cluster.security.TlsContexts;
 import io.quorate.migration.DiskSpace;
+import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.node.account.AccountEndpoints;
 import io.quorate.node.account.AccountRegistry;
@@ -66,6 +67,7 @@ public final class Node implements AutoCloseable {
     private final TrafficMonitor traffic = new TrafficMonitor(registry);
     private final Pacer pacer = new Pacer();
     private final TransferPacer transferPacer = new TransferPacer(System.nanoTime());
+    private final CompletableFuture<LocalBuilds> builds = new CompletableFuture<>();
     private final NodeOptions options;
     private final DiskSpace diskSpace = new DiskSpace();
     private final DiskMeter diskMeter;
@@ -109,9 +111,12 @@ public final class Node implements AutoCloseable {
         applyLoop = new ApplyLoop(store, pacer, this::haltOnFailure);
         TransferContext transfers =
                 new TransferContext(store, storage.getLogFiles()::getGroupId, network, transferPacer);
-        snapshotServer = resources.register(new SnapshotServer(transfers, directory.getOutgoingSnapshotDirectory()));
-        snapshots = resources.register(
-                new SnapshotInstaller(transfers, directory.getIncomingSnapshotDirectory(), applyLoop::installSnapshot));
+        snapshotServer = resources.register(
+                new SnapshotServer(transfers, directory.getOutgoingSnapshotDirectory(), this::exportSnapshot));
+        snapshots = resources.register(new SnapshotInstaller(
+                transfers,
+                directory.getIncomingSnapshotDirectory(),
+                snapshot -> applyLoop.installSnapshot(snapshot, builds.join())));
         driver = new ReplicationDriver(
                 config,
                 new ReplicationDriver.Dependencies(
@@ -146,15 +151,13 @@ public final class Node implements AutoCloseable {
         // The engine submits DDL to the migration service, which holds the engine's writes once both have started.
         CompletableFuture<SqlEngine> createdEngine = new CompletableFuture<>();
         MigrationService migrations = createMigrationService(createdEngine::join);
+        builds.complete(migrations.getBuilds());
         migrations.registerEndpoints(routes);
         SqlEngine engine = createSqlEngine(migrations.getDdlService());
         createdEngine.complete(engine);
 
         DiskManager disk = new DiskManager(
-                diskMeter,
-                store,
-                driver,
-                new DiskManager.Consumers(diskSpace, snapshotServer, snapshots, migrations::discardUnfinishedBuilds));
+                diskMeter, store, driver, new DiskManager.Consumers(diskSpace, snapshotServer, snapshots));
         startReplication(engine);
         resources.register(disk).start();
         migrations.start();
@@ -238,6 +241,10 @@ public final class Node implements AutoCloseable {
                         faults));
         RecoveryEndpoints.registerRoutes(routes, driver.getReplica(), snapshotServer);
         resources.register(HttpServer.start(options.config().httpAddress(), tls, routes));
+    }
+
+    private void exportSnapshot(Path target) {
+        builds.join().exportBuilds(target, () -> store.createCheckpoint(target));
     }
 
     private void recordSyncLatency(long nanos) {

@@ -2,7 +2,7 @@ package io.quorate.store;
 
 import java.nio.file.Path;
 
-/** A copy of another node's checkpoint from which {@link Store#prepareSnapshot} has removed all node-local state. */
+/** A copy of another node's checkpoint that {@link Store#prepareSnapshot} has verified. */
 public final class PreparedSnapshot {
     private final Path directory;
     private final long appliedIndex;
@@ -12,7 +12,7 @@ public final class PreparedSnapshot {
         this.appliedIndex = appliedIndex;
     }
 
-    Path getDirectory() {
+    public Path getDirectory() {
         return directory;
     }
 

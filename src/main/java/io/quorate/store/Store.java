@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
@@ -154,21 +155,27 @@ public final class Store implements AutoCloseable {
 
     /** Checks and prepares {@code source}, a durable copy of a checkpoint on the store's file system. Blocks. */
     public PreparedSnapshot prepareSnapshot(Path source) {
-        return prepareSnapshot(source, options, cache);
+        return prepareSnapshot(source, options, cache, Generation::removeLocalState);
+    }
+
+    /** Like {@link #prepareSnapshot(Path)}, but keeps the keyspaces and the local metadata of the source's builds. */
+    public PreparedSnapshot prepareSnapshotWithBuilds(Path source) {
+        return prepareSnapshot(source, options, cache, _ -> {});
     }
 
     /** Like {@link #prepareSnapshot(Path)}, in a process that has no open store. */
     public static PreparedSnapshot prepareSnapshot(Path source, StoreOptions options) {
         try (Cache cache = RocksOptions.createCache(options)) {
-            return prepareSnapshot(source, options, cache);
+            return prepareSnapshot(source, options, cache, Generation::removeLocalState);
         }
     }
 
-    private static PreparedSnapshot prepareSnapshot(Path source, StoreOptions options, Cache cache) {
+    private static PreparedSnapshot prepareSnapshot(
+            Path source, StoreOptions options, Cache cache, Consumer<Generation> cleanup) {
         long appliedIndex = new StoreCheckpoint(source).readAppliedIndex();
         Generation snapshot = Generation.open(source, options, cache);
         try {
-            snapshot.removeLocalState();
+            cleanup.accept(snapshot);
             snapshot.database().verifyChecksums();
         } finally {
             snapshot.close();

@@ -38,9 +38,8 @@ public final class DiskManager implements AutoCloseable {
     private static final Duration DECISION_INTERVAL = Duration.ofMillis(500);
     private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(2);
 
-    /** The users of disk space besides the log and client writes. {@code buildDeleter} deletes an unfinished build. */
-    public record Consumers(
-            DiskSpace diskSpace, SnapshotServer snapshots, SnapshotInstaller installer, Runnable buildDeleter) {}
+    /** The users of disk space besides the log and client writes.  */
+    public record Consumers(DiskSpace diskSpace, SnapshotServer snapshots, SnapshotInstaller installer) {}
 
     private record Measurement(DiskUsage usage, DiskDecision decision) {}
 
@@ -80,7 +79,7 @@ public final class DiskManager implements AutoCloseable {
         ReplicationStatus status = driver.getReplica().fetchStatus().join();
         long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
         // The reports are older than the new total of admitted bytes, so they are recorded first.
-        for (NodeId sender : receivedReports.keySet()) {
+        for (NodeId sender : List.copyOf(receivedReports.keySet())) {
             policy.onReport(sender, requireNonNull(receivedReports.remove(sender)), nowMillis);
         }
         long admittedBytes = driver.getWriteAdmission().getAdmittedBytes();
@@ -112,7 +111,7 @@ public final class DiskManager implements AutoCloseable {
             consumers.snapshots().releasePinnedFiles(usage.tableSpace().reserveBytes() / 8);
         }
         if (decision.deletesBuild()) {
-            consumers.buildDeleter().run();
+            consumers.diskSpace().requestDeletion();
         }
     }
 

@@ -100,17 +100,16 @@ public final class MigrationService implements AutoCloseable {
                 describer);
     }
 
+    public LocalBuilds getBuilds() {
+        return builds;
+    }
+
     public DdlService getDdlService() {
         return ddlService;
     }
 
     public List<NodeStatus.Alert> listAlerts() {
         return alerts.listAlerts();
-    }
-
-    /** The last resort of a node whose disk is almost full. */
-    public void discardUnfinishedBuilds() {
-        builds.adaptToDiskSpace(-1);
     }
 
     public boolean hasUnfinishedMigration() {
@@ -142,7 +141,7 @@ public final class MigrationService implements AutoCloseable {
         }
         waiters.failEndedEpochs(group.commitService()::getWritableEpoch);
         phaseLog.logEndedPhases(builds.listReports());
-        builds.adaptToDiskSpace(availableDiskBytes);
+        local.diskSpace().adaptBuilds(builds);
         builds.findBlockedCutOver().ifPresent(this::requestSnapshotIfFaster);
         return migrations.listUnfinished().isEmpty() && !dryRunner.isScanning()
                 ? ReportExchange.IDLE_INTERVAL

@@ -1,5 +1,6 @@
 package io.quorate.node.replica;
 
+import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
@@ -75,10 +76,10 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         return queueTask(() -> applier.runTask(task));
     }
 
-    /** Replaces the tables. The result is false if apply has reached the snapshot's index in the meantime. */
-    public CompletableFuture<Boolean> installSnapshot(PreparedSnapshot snapshot) {
+    /** Replaces the tables and {@code builds}. The result is false if apply has reached the snapshot's index in the meantime. */
+    public CompletableFuture<Boolean> installSnapshot(PreparedSnapshot snapshot, LocalBuilds builds) {
         return queueTask(() -> {
-            boolean installed = applier.installSnapshot(snapshot);
+            boolean installed = builds.adoptBuilds(snapshot.getDirectory(), () -> applier.installSnapshot(snapshot));
             progressListener.run();
             return installed;
         });

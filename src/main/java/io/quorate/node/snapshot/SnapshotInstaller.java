@@ -1,6 +1,7 @@
 package io.quorate.node.snapshot;
 
 import io.quorate.cluster.OperationException;
+import io.quorate.migration.ExportedFiles;
 import io.quorate.node.peer.RequestChannel;
 import io.quorate.replication.NodeId;
 import io.quorate.store.PreparedSnapshot;
@@ -147,7 +148,10 @@ public final class SnapshotInstaller implements AutoCloseable {
         try (RequestChannel channel = context.network().openRequestChannel(source, SnapshotMessage.SERVICE)) {
             Path download = new SnapshotDownload(channel::sendRequest, directory.root(), source, isEnded)
                     .downloadSnapshot(context.groupId().getAsLong(), minimumIndex, new NodeLimits());
-            PreparedSnapshot snapshot = store.prepareSnapshot(directory.createWorkingCopy(download));
+            Path copy = directory.createWorkingCopy(download);
+            PreparedSnapshot snapshot = ExportedFiles.containsBuilds(copy)
+                    ? store.prepareSnapshotWithBuilds(copy)
+                    : store.prepareSnapshot(copy);
             if (installer.apply(snapshot).join()) {
                 LOG.info("installed a snapshot: source={}, applied index={}", source, snapshot.getAppliedIndex());
             }

@@ -11,6 +11,7 @@ import io.quorate.node.snapshot.SnapshotMessage.Unavailable;
 import io.quorate.platform.Directories;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.budget.PartialTransfer;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreException;
@@ -28,6 +29,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -44,14 +46,20 @@ public final class SnapshotServer implements AutoCloseable {
     private final TransferContext context;
     private final Store store;
     private final Path directory;
+    private final Consumer<Path> buildExporter;
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("snapshot-server").daemon().factory());
     private final Map<NodeId, OpenSnapshot> snapshots = new HashMap<>();
 
-    /** Keeps checkpoints under {@code directory}, which must be on the store's file system. */
-    public SnapshotServer(TransferContext context, Path directory) throws IOException {
+    /**
+     * Keeps checkpoints under {@code directory}, which must be on the store's file system.
+     *
+     * @param buildExporter creates a checkpoint that also holds the files of this node's builds
+     */
+    public SnapshotServer(TransferContext context, Path directory, Consumer<Path> buildExporter) throws IOException {
         this.context = context;
         this.directory = directory;
+        this.buildExporter = buildExporter;
         store = context.store();
         executor.setRemoveOnCancelPolicy(true);
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -63,12 +71,16 @@ public final class SnapshotServer implements AutoCloseable {
                 Directories.deleteRecursively(child);
             }
         }
-        context.network().serveRequests(SnapshotMessage.SERVICE, executor, this::answerEncodedRequest);
+        context.network()
+                .serveRequests(
+                        SnapshotMessage.SERVICE,
+                        executor,
+                        (peer, request) -> answerEncodedRequest(peer, request, true));
     }
 
     /** Answers a request that arrived outside the peer network. Thread-safe. */
     public CompletableFuture<byte[]> submitRequest(NodeId client, byte[] request) {
-        return CompletableFuture.supplyAsync(() -> answerEncodedRequest(client, request), executor);
+        return CompletableFuture.supplyAsync(() -> answerEncodedRequest(client, request, false), executor);
     }
 
     /** Deletes each checkpoint that alone holds more than {@code maxPinnedBytes} of files. Thread-safe. */
@@ -92,14 +104,14 @@ public final class SnapshotServer implements AutoCloseable {
         }
     }
 
-    private byte[] answerEncodedRequest(NodeId peer, byte[] request) {
-        return answerRequest(peer, SnapshotMessage.decode(request)).encode();
+    private byte[] answerEncodedRequest(NodeId peer, byte[] request, boolean isMember) {
+        return answerRequest(peer, SnapshotMessage.decode(request), isMember).encode();
     }
 
-    private SnapshotMessage answerRequest(NodeId peer, SnapshotMessage request) {
+    private SnapshotMessage answerRequest(NodeId peer, SnapshotMessage request, boolean isMember) {
         try {
             return switch (request) {
-                case Open open -> openSnapshot(peer, open);
+                case Open open -> openSnapshot(peer, open, isMember);
                 case Read read -> readChunk(peer, read);
                 case Release() -> {
                     releaseSnapshot(peer);
@@ -113,7 +125,7 @@ public final class SnapshotServer implements AutoCloseable {
         }
     }
 
-    private SnapshotMessage openSnapshot(NodeId peer, Open request) throws IOException {
+    private SnapshotMessage openSnapshot(NodeId peer, Open request, boolean isMember) throws IOException {
         if (request.groupId() != context.groupId().getAsLong()) {
             return new Unavailable("the node holds the data of another group identity");
         }
@@ -129,14 +141,19 @@ public final class SnapshotServer implements AutoCloseable {
             return new Unavailable(
                     "applied index=%d, required index=%d".formatted(store.getAppliedIndex(), request.minimumIndex()));
         }
-        return createSnapshot(peer);
+        // A node of release 0.1.0 would never delete the files of a build.
+        return createSnapshot(
+                peer,
+                isMember && store.getGroupVersion().isAtLeast(GroupVersion.V2)
+                        ? buildExporter
+                        : store::createCheckpoint);
     }
 
-    private Manifest createSnapshot(NodeId peer) throws IOException {
+    private Manifest createSnapshot(NodeId peer, Consumer<Path> checkpointCreator) throws IOException {
         long snapshotId = ThreadLocalRandom.current().nextLong();
         Path incomplete = getIncompleteDirectory();
         try {
-            store.createCheckpoint(incomplete);
+            checkpointCreator.accept(incomplete);
             Manifest manifest = readManifest(snapshotId, incomplete);
             Directories.syncDirectory(incomplete);
             retainSnapshot(peer, snapshotId, Files.move(incomplete, resolveDirectory(peer, snapshotId)));

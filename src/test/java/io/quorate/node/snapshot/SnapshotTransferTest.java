@@ -70,7 +70,8 @@ class SnapshotTransferTest {
                         () -> sourceGroupId,
                         fixture.startNetwork(SOURCE),
                         new TransferPacer(System.nanoTime())),
-                directory.resolve("outgoing"));
+                directory.resolve("outgoing"),
+                source::createCheckpoint);
     }
 
     @AfterEach
