@@ -129,7 +129,7 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
             Expression argument = getArgument(index);
             Node node = syntax.arguments().get(index);
             if (isMultiByte(argument)
-                    && !argument.constant()
+                    && (!argument.constant() || argument.evaluator() instanceof Evaluator.Converted)
                     && argument.coercibility() == Coercibility.COERCIBLE
                     && (hasNonAsciiLiteral(node)
                             || node.containsNode(child -> child instanceof Node.Call call
