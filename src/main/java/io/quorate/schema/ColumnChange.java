@@ -46,7 +46,7 @@ public record ColumnChange(Column source, Column target) {
             case ENUM ->
                 keepsEveryCharacter
                         || to.kind() == TypeKind.CHAR
-                        || to.enumValues().containsAll(from.enumValues());
+                        || (to.kind() == from.kind() && to.enumValues().containsAll(from.enumValues()));
             case FLOAT, TIMESTAMP -> false;
         };
     }
@@ -96,7 +96,8 @@ public record ColumnChange(Column source, Column target) {
                                 && fitsEveryLength()
                                 && (from.kind() == TypeKind.CHAR || to.kind() != TypeKind.CHAR));
             case BINARY -> to.kind().isBinary() && (to.kind() != TypeKind.BINARY || to.equals(from));
-            case ENUM -> Collections.indexOfSubList(to.enumValues(), from.enumValues()) == 0;
+            case ENUM ->
+                to.kind() == from.kind() && Collections.indexOfSubList(to.enumValues(), from.enumValues()) == 0;
         };
     }
 

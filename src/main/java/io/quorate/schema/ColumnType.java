@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The type of a column or an expression.
@@ -12,7 +13,7 @@ import java.util.List;
  * @param length characters of CHAR and VARCHAR, bytes of BINARY and VARBINARY, precision of DECIMAL, bits of BIT, 1 for
  *     TINYINT(1), the digits of a computed BIGINT if they are known, otherwise 0
  * @param scale fractional digits of DECIMAL, TIME, DATETIME and TIMESTAMP, otherwise 0
- * @param collation {@link Collation#BINARY} except for text, ENUM and JSON
+ * @param collation {@link Collation#BINARY} except for text, ENUM, SET and JSON
  */
 public record ColumnType(
         TypeKind kind, int length, int scale, boolean unsigned, Collation collation, List<String> enumValues) {
@@ -78,7 +79,7 @@ public record ColumnType(
 
     /** Returns whether a definition of this type names a character set and a collation. */
     public boolean hasCollation() {
-        return kind.isText() || kind == TypeKind.ENUM;
+        return kind.isText() || kind.isEnumOrSet();
     }
 
     /** Returns the largest size of a string or JSON value, in bytes of the type's character set. */
@@ -86,6 +87,14 @@ public record ColumnType(
         return kind.isLargeObject()
                 ? (1L << (Byte.SIZE * kind.getByteWidth())) - 1
                 : (long) length * collation.getCharacterSet().getMaxBytesPerCharacter();
+    }
+
+    /** Returns the number of characters of the longest value of an ENUM or SET type. */
+    public int getMaxLabelLength() {
+        IntStream lengths = enumValues.stream().mapToInt(label -> label.codePointCount(0, label.length()));
+        return kind == TypeKind.SET
+                ? lengths.sum() + enumValues.size() - 1
+                : lengths.max().orElseThrow();
     }
 
     /** Returns the smallest unscaled value of an integer or DECIMAL type, limited to the range of {@code long}. */
@@ -145,7 +154,7 @@ public record ColumnType(
             case DECIMAL -> "(" + length + "," + scale + ")";
             case BIT, CHAR, VARCHAR, BINARY, VARBINARY -> "(" + length + ")";
             case TIME, DATETIME, TIMESTAMP -> scale == 0 ? "" : "(" + scale + ")";
-            case ENUM -> enumValues.stream().map(SqlQuoting::quoteString).collect(joining(",", "(", ")"));
+            case ENUM, SET -> enumValues.stream().map(SqlQuoting::quoteString).collect(joining(",", "(", ")"));
             default -> "";
         };
         return kind.getSqlName() + parameters + (unsigned && !kind.isBitOrYear() ? " unsigned" : "");

@@ -8,6 +8,9 @@ import io.quorate.schema.codec.ValueCodec;
 public final class DefinitionCodec {
     private static final int FORMAT_VERSION = 1;
 
+    /** Adds SET columns. It is written only for a table that needs it, so release 0.1.0 can read every other. */
+    private static final int EXTENDED_TABLE_FORMAT_VERSION = 2;
+
     private static final int NO_DEFAULT = 0;
     private static final int CONSTANT_DEFAULT = 1;
     private static final int CURRENT_TIMESTAMP_DEFAULT = 2;
@@ -29,8 +32,13 @@ public final class DefinitionCodec {
         return new DatabaseDefinition(input.readString(), readCollation(input));
     }
 
+    /** Returns whether {@code table} has a feature that format version 1 lacks. */
+    public static boolean needsExtendedFormat(TableDefinition table) {
+        return table.columns().stream().anyMatch(column -> column.type().kind() == TypeKind.SET);
+    }
+
     public static void writeTable(TableDefinition table, ByteWriter output) {
-        output.writeByte(FORMAT_VERSION);
+        output.writeByte(needsExtendedFormat(table) ? EXTENDED_TABLE_FORMAT_VERSION : FORMAT_VERSION);
         output.writeVarLong(table.id());
         output.writeString(table.database());
         output.writeString(table.name());
@@ -42,7 +50,7 @@ public final class DefinitionCodec {
     }
 
     public static TableDefinition readTable(ByteReader input) {
-        input.checkFormatVersion("table definition", FORMAT_VERSION);
+        input.checkFormatVersion("table definition", EXTENDED_TABLE_FORMAT_VERSION);
         return new TableDefinition(
                 input.readVarLong(),
                 input.readString(),

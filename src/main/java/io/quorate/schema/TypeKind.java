@@ -31,6 +31,7 @@ public enum TypeKind {
     DATETIME(Family.DATETIME, 5),
     TIMESTAMP(Family.TIMESTAMP, 4),
     ENUM(Family.ENUM, 0),
+    SET(Family.ENUM, 0),
     JSON(Family.JSON, 4);
 
     /** Kinds that share a Java representation. SQL NULL is Java {@code null}. */
@@ -113,6 +114,10 @@ public enum TypeKind {
 
     public boolean isString() {
         return isText() || isBinary();
+    }
+
+    public boolean isEnumOrSet() {
+        return family == Family.ENUM;
     }
 
     public boolean isTemporal() {

@@ -1,8 +1,10 @@
 package io.quorate.store;
 
 import io.quorate.schema.ByteWriter;
+import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
 import io.quorate.store.payload.PayloadKind;
 
 /**
@@ -49,6 +51,13 @@ public enum GroupVersion {
                     ErrorCode.NOT_SUPPORTED,
                     "%s needs group version=%d, current version=%d; upgrade every node of the group"
                             .formatted(feature, required.number, number));
+        }
+    }
+
+    /** Throws error 1235 unless every node of a group at this version can read the definition {@code table}. */
+    public void checkTable(TableDefinition table) {
+        if (DefinitionCodec.needsExtendedFormat(table)) {
+            requireAtLeast(V2, "A SET column");
         }
     }
 

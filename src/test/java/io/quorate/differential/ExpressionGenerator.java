@@ -110,11 +110,11 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
         Predicate<TypeKind> filter = switch (category) {
             case NUMBER ->
                 random.nextInt(12) == 0
-                        ? kind -> kind.isText() || kind.isTemporal() || kind == TypeKind.ENUM
+                        ? kind -> kind.isText() || kind.isTemporal() || kind.isEnumOrSet()
                         : TypeKind::isNumeric;
             case STRING ->
                 random.nextInt(12) == 0
-                        ? kind -> kind.isBinary() || kind.isExactNumeric() || kind == TypeKind.ENUM
+                        ? kind -> kind.isBinary() || kind.isExactNumeric() || kind.isEnumOrSet()
                         : TypeKind::isText;
             default -> kind -> kind.isTemporal() && (kind == TypeKind.TIME) == (category == TIME);
         };

@@ -125,7 +125,7 @@ sealed interface Outcome {
                             metadata.isNullable(column));
         }
         return name.replaceAll("TINY|SMALL|MEDIUM|BIG|LONG|VAR| UNSIGNED", "")
-                .replaceAll("TEXT|ENUM", "CHAR")
+                .replaceAll("TEXT|ENUM|SET", "CHAR")
                 .replace("BLOB", "BINARY");
     }
 }

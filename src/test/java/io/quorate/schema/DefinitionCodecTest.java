@@ -35,7 +35,7 @@ class DefinitionCodecTest {
 
     @Test
     void refusesNewerFormatVersion() {
-        assertThatThrownBy(() -> DefinitionCodec.readTable(new ByteReader(new byte[] {2})))
-                .hasMessageContaining("format version=2, newest supported version=1");
+        assertThatThrownBy(() -> DefinitionCodec.readTable(new ByteReader(new byte[] {3})))
+                .hasMessageContaining("format version=3, newest supported version=2");
     }
 }

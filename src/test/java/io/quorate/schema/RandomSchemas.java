@@ -75,7 +75,13 @@ public final class RandomSchemas {
             case BINARY -> ColumnType.of(kind, stringLength, 0);
             case TIME, DATETIME, TIMESTAMP -> ColumnType.of(kind, 0, chooseElement(List.of(0, 0, 1, 3, 6)));
             case ENUM ->
-                ColumnType.ofEnum(ENUM_LABELS.subList(random.nextInt(2), random.nextInt(2, 6)), chooseTextCollation());
+                new ColumnType(
+                        kind,
+                        0,
+                        0,
+                        false,
+                        chooseTextCollation(),
+                        ENUM_LABELS.subList(random.nextInt(2), random.nextInt(2, 6)));
             case FLOAT, DOUBLE, DATE, JSON -> ColumnType.of(kind);
         };
     }
@@ -139,7 +145,10 @@ public final class RandomSchemas {
                         .plus(generateDuration(48));
             case TIME ->
                 generateDuration(random.nextBoolean() ? 838 : 24).multipliedBy(random.nextInt(4) == 0 ? -1 : 1);
-            case ENUM -> 1L + random.nextInt(type.enumValues().size());
+            case ENUM ->
+                type.kind() == TypeKind.SET
+                        ? random.nextLong(1L << type.enumValues().size())
+                        : 1L + random.nextInt(type.enumValues().size());
             case JSON ->
                 Text.of(chooseElement(List.of("1", "\"é\\n\"", "null", "[1.50,true,{}]", "{\"bb\":1e2,\"c\":[]}")));
         };

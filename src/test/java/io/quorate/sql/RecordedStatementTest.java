@@ -44,6 +44,7 @@ class RecordedStatementTest {
         }
         List<String> differences = new ArrayList<>();
         try (TestEngine engine = new TestEngine(directory)) {
+            engine.raiseGroupVersion();
             TestSession session = engine.openSession();
             for (Exchange expected : readScript(script)) {
                 TestSession.Reply reply =
@@ -117,7 +118,7 @@ class RecordedStatementTest {
         List<String> families = typeNames.stream()
                 .map(name -> name.replace(" UNSIGNED", "")
                         .replaceFirst(".*INT.*|BIT|YEAR", "INT")
-                        .replaceFirst(".*(CHAR|TEXT|ENUM)", "TEXT")
+                        .replaceFirst(".*(CHAR|TEXT|ENUM|SET)", "TEXT")
                         .replaceFirst(".*(BINARY|BLOB|NULL)", "BINARY"))
                 .toList();
         return ("(" + String.join("; ", rows) + ") " + families)

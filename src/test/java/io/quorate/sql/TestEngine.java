@@ -4,6 +4,7 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.StoreOptions;
 import io.quorate.store.catalog.CatalogChange;
@@ -47,6 +48,12 @@ public final class TestEngine implements DdlService, AutoCloseable {
 
     public SqlEngine getEngine() {
         return engine;
+    }
+
+    public void raiseGroupVersion() {
+        CommitService.adaptCallback(
+                        callback -> log.submit(log.getWritableEpoch(), GroupVersion.LATEST.encodeEntry(), callback))
+                .join();
     }
 
     public TestLog getLog() {

@@ -117,6 +117,13 @@ public final class TestSession {
                     .collect(Collectors.joining("|")));
         }
 
+        /** As in MySQL, IF and CASE show the selected value with its own scale. */
+        private static boolean hasValidScale(BigDecimal value, ResultColumn column) {
+            return column.name().matches("(CASE |IF *\\().*")
+                    ? value.scale() <= column.type().scale()
+                    : value.scale() == column.type().scale();
+        }
+
         private String formatValue(Object value, ResultColumn column) {
             boolean matchesColumn = value == null
                     ? column.nullable()
@@ -125,9 +132,7 @@ public final class TestSession {
                             value instanceof Long
                                     || (value instanceof BigInteger
                                             && column.type().unsigned());
-                        case DECIMAL ->
-                            value instanceof BigDecimal decimal
-                                    && decimal.scale() == column.type().scale();
+                        case DECIMAL -> value instanceof BigDecimal decimal && hasValidScale(decimal, column);
                         case FLOAT -> value instanceof Float;
                         case DOUBLE -> value instanceof Double;
                         case TEXT, JSON -> value instanceof Text;

@@ -35,6 +35,7 @@ public record ColumnDefinition(
     private static final int ZEROFILL = 1 << 6;
     private static final int BINARY = 1 << 7;
     private static final int ENUM = 1 << 8;
+    private static final int SET = 1 << 11;
     private static final int FIXED_FIELD_BYTES = 12;
     private static final int VARIABLE_SCALE = 31;
     private static final long MAX_LENGTH = 0xFFFF_FFFFL;
@@ -79,7 +80,8 @@ public record ColumnDefinition(
                 | (type.kind() == TypeKind.YEAR ? ZEROFILL : 0)
                 | (type.unsigned() ? UNSIGNED : 0)
                 | (isBinary ? BINARY : 0)
-                | (type.kind() == TypeKind.ENUM ? ENUM : 0);
+                | (type.kind() == TypeKind.ENUM ? ENUM : 0)
+                | (type.kind() == TypeKind.SET ? SET : 0);
     }
 
     private long computeDisplayLength(CharacterSet valueCharset) {
@@ -95,8 +97,7 @@ public record ColumnDefinition(
             case DATE -> "YYYY-MM-DD".length();
             case TIME -> "-hhh:mm:ss".length() + fractionLength;
             case DATETIME, TIMESTAMP -> "YYYY-MM-DD hh:mm:ss".length() + fractionLength;
-            case ENUM ->
-                type.enumValues().stream().mapToInt(String::length).max().orElse(0) * characterBytes;
+            case ENUM -> type.getMaxLabelLength() * characterBytes;
         };
     }
 }

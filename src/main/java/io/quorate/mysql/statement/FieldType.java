@@ -42,7 +42,7 @@ final class FieldType {
             case DECIMAL -> NEWDECIMAL;
             case FLOAT -> FLOAT;
             case DOUBLE -> DOUBLE;
-            case CHAR, BINARY, ENUM -> STRING;
+            case CHAR, BINARY, ENUM, SET -> STRING;
             case VARCHAR, VARBINARY -> VAR_STRING;
             case TINYTEXT, TEXT, MEDIUMTEXT, LONGTEXT, TINYBLOB, BLOB, MEDIUMBLOB, LONGBLOB -> BLOB;
             case DATE -> DATE;

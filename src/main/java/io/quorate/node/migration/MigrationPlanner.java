@@ -85,6 +85,7 @@ final class MigrationPlanner {
                 .planChange(RowNumberColumn.removeFrom(source), time, spec.zone());
         InternalDatabase.checkUserDatabase(plan.target().database());
         checkNameIsAvailable(catalog, plan.target());
+        store.getGroupVersion().checkTable(plan.target());
         if (new TableChange(source, plan.target()).addsFirstAutoIncrementColumn()) {
             TableDefinition numbered = RowNumberColumn.addTo(source);
             return new MigrationPlan(

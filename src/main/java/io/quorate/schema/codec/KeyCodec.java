@@ -4,7 +4,6 @@ import io.quorate.schema.ByteWriter;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
-import io.quorate.schema.TypeKind;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +67,9 @@ public final class KeyCodec {
 
     /** Returns whether a key holds the exact value of a column of {@code type}. */
     public static boolean isDecodable(ColumnType type) {
-        return type.kind().isExactNumeric() || type.kind().isTemporal() || type.kind() == TypeKind.ENUM;
+        return type.kind().isExactNumeric()
+                || type.kind().isTemporal()
+                || type.kind().isEnumOrSet();
     }
 
     /** Returns a row with the {@code selected} columns, all of which must be decodable parts of {@code key}. */

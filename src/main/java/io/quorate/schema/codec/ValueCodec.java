@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between a value of a column type and its {@linkplain Fields field}. Everything but strings and JSON is an
- * integer: the unscaled value, the ordered bits of a double, epoch days, microseconds, or the ENUM index.
+ * integer: the unscaled value, the ordered bits of a double, epoch days, microseconds, the ENUM index, or the bits of a SET.
  */
 public final class ValueCodec {
     /** The integer that stands for the double -0.0, which a key must not distinguish from 0.0. */
@@ -99,7 +99,7 @@ public final class ValueCodec {
                         (int) Math.floorMod(value, MICROS_PER_SECOND) * NANOS_PER_MICRO,
                         ZoneOffset.UTC);
             case TIMESTAMP -> Instant.EPOCH.plus(value, ChronoUnit.MICROS);
-            case ENUM -> EnumValue.of(type, (int) value);
+            case ENUM -> EnumValue.of(type, value);
             case TEXT, BINARY, JSON ->
                 throw new IllegalArgumentException("integer field in a column of type " + type.toSql());
         };

@@ -68,7 +68,7 @@ public final class Coercion {
             case INTEGER, DECIMAL, FLOAT, DOUBLE -> NumberCoercion.coerceNumber(value, type, zone, errors);
             case TEXT -> StringCoercion.coerceText(value, type, zone, errors);
             case BINARY -> StringCoercion.coerceBinary(value, type, zone, errors);
-            case ENUM -> StringCoercion.coerceEnum(value, type, zone, errors);
+            case ENUM -> LabelCoercion.coerceLabel(value, type, zone, errors);
             case DATE, DATETIME, TIMESTAMP -> coerceDateTime(value, type, zone, errors);
             case TIME -> coerceTime(value, type, zone, errors);
             case JSON -> coerceJson(value, errors);
@@ -88,7 +88,7 @@ public final class Coercion {
             case DOUBLE -> 0d;
             case TEXT -> Text.EMPTY;
             case BINARY -> new Binary(new byte[type.kind() == TypeKind.BINARY ? type.length() : 0]);
-            case ENUM -> EnumValue.of(type, 1);
+            case ENUM -> EnumValue.of(type, type.kind() == TypeKind.SET ? 0 : 1);
             case TIME -> Duration.ZERO;
             case JSON -> Text.of("null");
             case DATE, DATETIME, TIMESTAMP -> throw SqlException.unsupported("the zero date 0000-00-00");

@@ -155,6 +155,9 @@ public final class ColumnConversion {
             return new Binary(
                     source.collation().getCharacterSet().encodeText(new Text(ValueFormat.toBytes(value, 0, zone))));
         }
+        if (value instanceof EnumValue member && target.kind().isEnumOrSet() && target.kind() != source.kind()) {
+            return member.label();
+        }
         if (value instanceof BigDecimal number && target.kind().isInteger()) {
             return number.setScale(0, RoundingMode.HALF_UP);
         }

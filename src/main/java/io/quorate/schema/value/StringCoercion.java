@@ -7,19 +7,14 @@ import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
-import io.quorate.schema.collation.CollationKeys;
 import java.time.ZoneId;
 import java.util.Arrays;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** Coercion to the text, binary and ENUM types. */
+/** Coercion to the text and binary types. */
 final class StringCoercion {
-    private static final Pattern ENUM_INDEX = Pattern.compile("\\s*+[-+]?\\d{1,5}");
-    private static final int MAX_ENUM_INDEX_LENGTH = 5;
-    private static final int MAX_REPORTED_BYTES = 6;
 
-    private static final int NO_ENUM_INDEX = -1;
+    private static final int MAX_REPORTED_BYTES = 6;
 
     private StringCoercion() {}
 
@@ -36,7 +31,7 @@ final class StringCoercion {
         return type.kind() == TypeKind.CHAR ? fitted.stripTrailingSpaces() : fitted;
     }
 
-    private static Text toText(Object value, ColumnType type, ZoneId zone) {
+    static Text toText(Object value, ColumnType type, ZoneId zone) {
         return switch (value) {
             case Text text -> text;
             case Binary binary -> type.collation().getCharacterSet().decodeText(binary.bytes());
@@ -107,49 +102,5 @@ final class StringCoercion {
                 isTooLong || type.kind() == TypeKind.BINARY
                         ? Arrays.copyOf(bytes, (int) type.getMaxByteLength())
                         : bytes);
-    }
-
-    static EnumValue coerceEnum(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
-        int index = switch (value) {
-            case Number number -> (int) number.doubleValue();
-            // MySQL reads such a literal in the column's character set, but a parameter in the connection's.
-            case Binary binary
-            when !new Text(binary.bytes()).isAscii() ->
-                throw SqlException.unsupported("a binary string with non-ASCII bytes as an ENUM value");
-            case EnumValue member when member.index() == 0 -> 0;
-            default -> findEnumIndex(toText(value, type, zone).stripTrailingSpaces(), type);
-        };
-        // The string '0' selects the empty value, but the number 0 does not.
-        if (index >= (value instanceof Number ? 1 : 0)
-                && index <= type.enumValues().size()) {
-            return EnumValue.of(type, index);
-        }
-        errors.reportTruncation();
-        return EnumValue.of(type, 0);
-    }
-
-    /** Returns the index of the label that equals {@code text}, else the number that it spells. */
-    private static int findEnumIndex(Text text, ColumnType type) {
-        String label = text.toString();
-        if (!label.codePoints().allMatch(type.collation().getCharacterSet()::containsCodePoint)) {
-            return NO_ENUM_INDEX;
-        }
-        int position = type.enumValues().indexOf(label);
-        if (position < 0 && !Text.of(label).equals(text)) {
-            throw SqlException.unsupported("malformed text as an ENUM value");
-        }
-        CollationKeys collation = CollationKeys.of(type.collation());
-        for (int i = 0; position < 0 && i < type.enumValues().size(); i++) {
-            if (collation.isEqualWithoutPadding(type.enumValues().get(i).getBytes(UTF_8), text.bytes())) {
-                position = i;
-            }
-        }
-        if (position >= 0) {
-            return position + 1;
-        }
-        return label.length() <= MAX_ENUM_INDEX_LENGTH
-                        && ENUM_INDEX.matcher(label).matches()
-                ? Integer.parseInt(label.strip())
-                : NO_ENUM_INDEX;
     }
 }

@@ -119,7 +119,7 @@ final class ConditionAnalyzer {
         Expression column = operands.getFirst();
         if (column.getKind() == TypeKind.JSON
                 || (operator == KeyCondition.Operator.LIKE && !column.getKind().isString())
-                || (column.getKind() == TypeKind.ENUM && !operator.isEquality())) {
+                || (column.getKind().isEnumOrSet() && !operator.isEquality())) {
             return List.of();
         }
         List<Expression> values = new ArrayList<>();

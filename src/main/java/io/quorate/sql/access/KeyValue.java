@@ -1,8 +1,12 @@
 package io.quorate.sql.access;
 
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.collation.CollationKeys;
+import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Temporals;
@@ -52,7 +56,8 @@ record KeyValue(Object value, int order) {
                 Duration rounded = Temporals.roundTime((Duration) operand, type.scale());
                 yield new KeyValue(rounded, SortKeys.compareKeys(rounded, operand));
             }
-            case ENUM -> findMember((Text) operand, type);
+            case ENUM ->
+                type.kind() == TypeKind.SET ? findSet((Text) operand, type, zone) : findMember((Text) operand, type);
             case TEXT, BINARY, JSON -> new KeyValue(operand, 0);
         };
     }
@@ -77,5 +82,13 @@ record KeyValue(Object value, int order) {
         }
         EnumValue member = EnumValue.of(type, index);
         return new KeyValue(member, keys.compare(member.label().bytes(), label.bytes()));
+    }
+
+    /** Like {@link #findMember}. Members in another order than that of the type equal no value. */
+    private static KeyValue findSet(Text list, ColumnType type, ZoneId zone) {
+        EnumValue set = (EnumValue)
+                requireNonNull(Coercion.coerceIgnoringErrors(list, Column.of(0, "key", type, false), zone, 0, _ -> {}));
+        return new KeyValue(
+                set, CollationKeys.of(type.collation()).compare(set.label().bytes(), list.bytes()));
     }
 }

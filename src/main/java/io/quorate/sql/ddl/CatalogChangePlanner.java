@@ -7,6 +7,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.SqlMode;
 import io.quorate.sql.StatementContext;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
 import java.util.ArrayList;
@@ -30,9 +31,11 @@ final class CatalogChangePlanner {
             ErrorCode.DUPLICATE_ENUM_VALUE);
 
     private final Catalog catalog;
+    private final GroupVersion groupVersion;
     private final StatementContext context;
 
-    CatalogChangePlanner(Catalog catalog, StatementContext context) {
+    CatalogChangePlanner(Catalog catalog, GroupVersion groupVersion, StatementContext context) {
+        this.groupVersion = groupVersion;
         this.catalog = catalog;
         this.context = context;
     }
@@ -91,8 +94,10 @@ final class CatalogChangePlanner {
             throw SqlException.unsupported("ENGINE=" + engine + " while sql_mode has NO_ENGINE_SUBSTITUTION");
         }
         try {
-            return create.buildDefinition(
+            TableDefinition table = create.buildDefinition(
                     catalog.getDatabase(create.table().database()).collation(), context.getTimeZone());
+            groupVersion.checkTable(table);
+            return table;
         } catch (SqlException e) {
             throw !context.isStrictMode() && STRICT_MODE_ERRORS.contains(e.getCode())
                     ? SqlException.unsupported("a definition that is invalid in strict mode: " + e.getMessage())

@@ -39,15 +39,16 @@ public final class DdlExecutor {
     public void checkSupported(String statementText, StatementContext context) {
         DdlStatement statement = DdlParser.parseStatement(
                 TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode()), context.getDatabase());
-        CatalogChangePlanner planner = new CatalogChangePlanner(store.getCatalog(), context);
+        CatalogChangePlanner planner = new CatalogChangePlanner(store.getCatalog(), store.getGroupVersion(), context);
         try {
             if (statement instanceof CreateTable create) {
                 planner.buildDefinition(create);
             } else if (statement instanceof AlterTable alter) {
-                alter.planChange(
+                AlterPlan plan = alter.planChange(
                         RowNumberColumn.removeFrom(planner.getTable(alter.table())),
                         context.getStartTime(),
                         context.getTimeZone());
+                store.getGroupVersion().checkTable(plan.target());
             }
         } catch (SqlException e) {
             // As in MySQL, any other error follows the commit; execute() then throws it.
@@ -62,7 +63,7 @@ public final class DdlExecutor {
         DdlStatement statement = DdlParser.parseStatement(sql, context.getDatabase());
         long epoch = context.requireWritableEpoch();
         Catalog catalog = store.getCatalog();
-        CatalogChangePlanner planner = new CatalogChangePlanner(catalog, context);
+        CatalogChangePlanner planner = new CatalogChangePlanner(catalog, store.getGroupVersion(), context);
         if (statement instanceof AlterTable alter) {
             if (alter.clauses().clauses().isEmpty()) {
                 planner.getTable(alter.table());

@@ -100,7 +100,7 @@ final class IndexListEditor {
         // MySQL accepts the storage size of any other type as its whole length.
         if (keyColumn.prefixLength() > maxPrefixLength
                 && (kind.isString()
-                        || kind == TypeKind.ENUM
+                        || kind.isEnumOrSet()
                         || keyColumn.prefixLength() != TableValidator.getValueSize(column.type()))) {
             throw new SqlException(
                     ErrorCode.INVALID_PREFIX_KEY,

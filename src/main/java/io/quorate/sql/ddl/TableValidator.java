@@ -187,7 +187,10 @@ final class TableValidator {
         return switch (type.kind().getFamily()) {
             case TEXT, BINARY, JSON -> type.getMaxByteLength();
             case DECIMAL -> getPackedSize(type.length() - type.scale()) + getPackedSize(type.scale());
-            case ENUM -> getCounterSize(type.enumValues().size());
+            case ENUM ->
+                type.kind() == TypeKind.SET
+                        ? getSetSize(type.enumValues().size())
+                        : getCounterSize(type.enumValues().size());
             default -> type.kind().getByteWidth() + Math.ceilDiv(type.scale(), 2L);
         };
     }
@@ -198,5 +201,9 @@ final class TableValidator {
 
     private static int getCounterSize(long maxValue) {
         return maxValue < 256 ? 1 : 2;
+    }
+
+    private static int getSetSize(int memberCount) {
+        return memberCount > Integer.SIZE ? Long.BYTES : Math.ceilDiv(memberCount, Byte.SIZE);
     }
 }

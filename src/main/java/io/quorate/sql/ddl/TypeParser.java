@@ -35,7 +35,7 @@ final class TypeParser {
             Map.entry("VARCHARACTER", TypeKind.VARCHAR),
             Map.entry("NVARCHAR", TypeKind.VARCHAR));
     private static final Set<String> UNSUPPORTED_TYPES = ReservedWords.splitWords("""
-            SET LONG VECTOR GEOMETRY POINT LINESTRING POLYGON MULTIPOINT MULTILINESTRING MULTIPOLYGON
+            LONG VECTOR GEOMETRY POINT LINESTRING POLYGON MULTIPOINT MULTILINESTRING MULTIPOLYGON
             GEOMETRYCOLLECTION GEOMCOLLECTION""");
 
     private final TokenCursor cursor;
@@ -54,7 +54,7 @@ final class TypeParser {
         TypeSpecification type = readKindAndArguments();
         if (collation.characterSet() != null) {
             collation = new CollationClause(collation.characterSet(), null, cursor.acceptKeywords("BINARY"));
-        } else if (type.kind().isText() || type.kind() == TypeKind.ENUM) {
+        } else if (type.kind().isText() || type.kind().isEnumOrSet()) {
             CollationNames.TypeSuffix suffix = CollationNames.readTypeSuffix(cursor);
             collation = new CollationClause(suffix.characterSet(), null, suffix.binary());
         } else if (type.kind().isBinary() || type.kind() == TypeKind.JSON) {
@@ -74,7 +74,7 @@ final class TypeParser {
                     TypeKind.BIGINT, TypeSpecification.OMITTED, TypeSpecification.OMITTED, true, List.of());
         }
         TypeKind kind = readKind();
-        if (kind != TypeKind.ENUM) {
+        if (!kind.isEnumOrSet()) {
             return readTypeArguments(kind);
         }
         List<String> labels = cursor.readParenthesizedList(

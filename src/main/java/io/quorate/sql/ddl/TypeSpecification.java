@@ -153,11 +153,14 @@ public record TypeSpecification(TypeKind kind, long length, long scale, boolean 
 
     private ColumnType resolveEnum(String columnName, Collation collation) {
         if (collation == Collation.BINARY) {
-            throw SqlException.unsupported("ENUM with CHARACTER SET binary");
+            throw SqlException.unsupported(kind + " with CHARACTER SET binary");
         }
         if (enumValues.size() > MAX_ENUM_VALUE_COUNT) {
             throw new SqlException(
                     ErrorCode.TOO_MANY_ENUM_VALUES, "Too many enumeration values for column " + columnName);
+        }
+        if (kind == TypeKind.SET) {
+            checkSetMembers(columnName);
         }
         Set<Binary> keys = new HashSet<>();
         for (String label : enumValues) {
@@ -166,14 +169,28 @@ public record TypeSpecification(TypeKind kind, long length, long scale, boolean 
                         ErrorCode.ENUM_VALUE_TOO_LONG, "Too long enumeration value for column " + columnName);
             }
             if (!label.codePoints().allMatch(collation.getCharacterSet()::containsCodePoint)) {
-                throw SqlException.unsupported("ENUM values outside the column's character set");
+                throw SqlException.unsupported(kind + " values outside the column's character set");
             }
             if (!keys.add(new Binary(CollationKeys.of(collation).getKey(label.getBytes(UTF_8))))) {
                 throw new SqlException(
                         ErrorCode.DUPLICATE_ENUM_VALUE,
-                        "Column '%s' has duplicated value '%s' in ENUM".formatted(columnName, label));
+                        "Column '%s' has duplicated value '%s' in %s".formatted(columnName, label, kind));
             }
         }
-        return ColumnType.ofEnum(enumValues, collation);
+        return new ColumnType(kind, 0, 0, false, collation, enumValues);
+    }
+
+    private void checkSetMembers(String columnName) {
+        if (enumValues.size() > Long.SIZE) {
+            throw new SqlException(
+                    ErrorCode.TOO_MANY_SET_MEMBERS, "Too many strings for column " + columnName + " and SET");
+        }
+        if (enumValues.size() == Long.SIZE || enumValues.contains("")) {
+            throw SqlException.unsupported("a SET with 64 members or with an empty member");
+        }
+        enumValues.stream().filter(label -> label.contains(",")).findFirst().ifPresent(label -> {
+            throw new SqlException(
+                    ErrorCode.ILLEGAL_VALUE_FOR_TYPE, "Illegal set '" + label + "' value found during parsing");
+        });
     }
 }

@@ -106,6 +106,7 @@ public final class Casts {
     }
 
     private static Expression bindStringCast(Expression operand, int length, Collation collation) {
+        Conversions.refuseTemporalLiteral(operand, "CAST");
         Expression string = Conversions.toUncheckedString(operand, collation);
         ColumnType type = length < 0 ? string.type() : Types.createStringType(length, collation);
         boolean fromBytes = operand.getKind().isBinary();

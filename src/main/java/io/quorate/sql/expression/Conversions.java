@@ -143,6 +143,9 @@ public final class Conversions {
                 return value;
             }));
         }
+        if (operand.getKind().isEnumOrSet()) {
+            return operand.mapValue(ColumnType.BIGINT, (value, _) -> ((EnumValue) value).index());
+        }
         boolean hasFractionalSeconds =
                 operand.getKind().isTemporal() && operand.type().scale() > 0;
         if (hasFractionalSeconds && !operand.isColumn()) {
@@ -367,6 +370,14 @@ public final class Conversions {
         if (operand.getKind().isBitOrYear()) {
             throw SqlException.unsupported(
                     "a " + operand.getKind() + " value as " + role + "; add 0 to make it a number");
+        }
+    }
+
+    /** MySQL uses the text of such a literal as a buffer for other values, and returns it damaged for later rows. */
+    public static void refuseTemporalLiteral(Expression operand, String operation) {
+        if (operand.getKind().isTemporal() && operand.evaluator() instanceof Evaluator.Literal) {
+            throw SqlException.unsupported(
+                    "a " + operand.getKind() + " literal as a string in " + operation + "; write a string literal");
         }
     }
 

@@ -31,7 +31,7 @@ public final class SortKeys {
                         })
                         .cacheIfConstant();
             }
-            case ENUM -> operand.mapValue(ColumnType.BIGINT, (value, _) -> (long) ((EnumValue) value).index());
+            case ENUM -> operand.mapValue(ColumnType.BIGINT, (value, _) -> ((EnumValue) value).index());
             // Adding zero turns negative zero into zero.
             case FLOAT, DOUBLE ->
                 operand.mapValue(ColumnType.DOUBLE, (value, _) -> ((Number) value).doubleValue() + 0.0);

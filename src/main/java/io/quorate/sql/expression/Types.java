@@ -62,7 +62,7 @@ public final class Types {
         }
         return type.kind().isString()
                 ? type.length()
-                : type.enumValues().stream().mapToInt(String::length).max().orElse(MAX_SCALAR_TEXT_LENGTH);
+                : type.kind().isEnumOrSet() ? type.getMaxLabelLength() : MAX_SCALAR_TEXT_LENGTH;
     }
 
     /** Returns the fractional second digits of a value of {@code type} after its conversion to a time. */

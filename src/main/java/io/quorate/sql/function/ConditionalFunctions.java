@@ -10,7 +10,6 @@ import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.SortKeys;
 import io.quorate.sql.expression.Types;
-import io.quorate.sql.syntax.Node;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -122,14 +121,8 @@ final class ConditionalFunctions {
     private static Expression bindCoalesce(FunctionCall call) {
         ColumnType type = Types.findCommonType(call.arguments(), call.getConnectionCollation(), call.getName());
         List<Expression> alternatives = convertAll(call.arguments(), type);
-        // MySQL reuses the text of such a literal as a buffer for the other argument, and returns it damaged.
-        if (type.kind().isString()
-                && call.syntax().arguments().getFirst() instanceof Node.Call
-                && call.arguments().stream()
-                        .anyMatch(argument ->
-                                argument.getKind().isTemporal() && argument.evaluator() instanceof Evaluator.Literal)) {
-            throw SqlException.unsupported(
-                    call.getName() + " of a computed value and a temporal literal as a string without CAST");
+        if (type.kind().isString()) {
+            call.arguments().forEach(argument -> Conversions.refuseTemporalLiteral(argument, call.getName()));
         }
         Evaluator firstValue = (row, context) -> {
             for (Expression alternative : alternatives) {
@@ -210,7 +203,7 @@ final class ConditionalFunctions {
         }
         TypeKind otherKind = other.getKind();
         boolean convertsText = operand.type().hasCollation()
-                && (otherKind.isBinary() || (operand.constant() && otherKind.isNumeric()));
+                && (otherKind.isBinary() || (operand.constant() && (otherKind.isNumeric() || otherKind.isTemporal())));
         boolean convertsConstant = operand.constant()
                 && !other.constant()
                 && (operand.getKind().getFamily() != otherKind.getFamily()

@@ -8,6 +8,7 @@ import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.collation.CollationKeys;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.Coercibility;
@@ -37,7 +38,7 @@ final class StringSearchFunctions {
                         call,
                         (arguments, order) ->
                                 Integer.signum(order.compare(arguments.getString(0), arguments.getString(1)))));
-        registry.define("FIND_IN_SET", 2, call -> bindSearch(call, StringSearchFunctions::findInSet));
+        registry.define("FIND_IN_SET", 2, StringSearchFunctions::bindFindInSet);
         registry.define("FIELD", 2, FunctionRegistry.UNLIMITED, StringSearchFunctions::bindField);
     }
 
@@ -109,10 +110,22 @@ final class StringSearchFunctions {
         return 0;
     }
 
-    private static int findInSet(Arguments arguments, Comparator<String> order) {
+    /** For a SET column, MySQL returns the position of the member in the type instead of in the value. */
+    private static Expression bindFindInSet(FunctionCall call) {
+        Expression list = call.getArgument(1);
+        String allMembers = list.getKind() == TypeKind.SET && list.isColumn()
+                ? String.join(",", list.type().enumValues())
+                : null;
+        return bindSearch(call, (arguments, order) -> {
+            int position = findInSet(arguments, arguments.getString(1), order);
+            return position == 0 || allMembers == null ? position : findInSet(arguments, allMembers, order);
+        });
+    }
+
+    private static int findInSet(Arguments arguments, String list, Comparator<String> order) {
         // The comma makes trailing spaces significant, as they are in MySQL.
         String target = arguments.getString(0) + ",";
-        String members = arguments.getBytes(1).length == 0 ? "" : arguments.getString(1) + ",";
+        String members = list.isEmpty() ? "" : list + ",";
         int start = 0;
         for (int position = 1; start < members.length(); position++) {
             int end = members.indexOf(',', start) + 1;

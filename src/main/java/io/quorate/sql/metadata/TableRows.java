@@ -121,11 +121,8 @@ record TableRows(TableDefinition table) {
         if (kind.isString()) {
             row.set("CHARACTER_MAXIMUM_LENGTH", kind.isLargeObject() ? type.getMaxByteLength() : type.length())
                     .set("CHARACTER_OCTET_LENGTH", type.getMaxByteLength());
-        } else if (kind == TypeKind.ENUM) {
-            long length = type.enumValues().stream()
-                    .mapToLong(label -> label.codePoints().count())
-                    .max()
-                    .orElseThrow();
+        } else if (kind.isEnumOrSet()) {
+            long length = type.getMaxLabelLength();
             row.set("CHARACTER_MAXIMUM_LENGTH", length)
                     .set("CHARACTER_OCTET_LENGTH", length * characterSet.getMaxBytesPerCharacter());
         } else if (kind.isNumeric() && kind != TypeKind.YEAR) {

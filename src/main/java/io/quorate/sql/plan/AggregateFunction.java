@@ -177,8 +177,8 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
 
     private static AggregateFunction bindExtremum(Expression argument, int direction) {
 
-        // MIN and MAX compare ENUM values by label, unlike ORDER BY.
-        Expression operand = argument.getKind() == TypeKind.ENUM
+        // MIN and MAX compare ENUM and SET values by label, unlike ORDER BY.
+        Expression operand = argument.getKind().isEnumOrSet()
                 ? Conversions.toStringOf(argument, argument.type().collation())
                 : argument;
         Expression key = SortKeys.createKey(Expression.ofColumn(operand.type(), true, 0));

@@ -2,7 +2,6 @@ package io.quorate.sql.plan;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import io.quorate.schema.TypeKind;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.SortKeys;
@@ -142,7 +141,9 @@ final class Aggregation {
                 && calls.stream()
                         .allMatch(call -> List.of("MIN", "MAX").contains(call.name())
                                 && call.arguments().getFirst() instanceof Node.ColumnName column
-                                && scope.bindColumn(scope.findPosition(column)).getKind() != TypeKind.ENUM);
+                                && !scope.bindColumn(scope.findPosition(column))
+                                        .getKind()
+                                        .isEnumOrSet());
         return onlyExtrema
                 ? calls.stream()
                         .map(call -> new Statement.OrderItem(

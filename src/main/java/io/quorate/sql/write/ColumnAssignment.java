@@ -4,6 +4,7 @@ import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.Utf8;
@@ -99,6 +100,7 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
             return Conversions.toNumber(source);
         }
         return (target.kind().isString() && source.getKind().isTemporal())
+                        || (source.getKind() == TypeKind.SET && target.kind() == TypeKind.ENUM)
                         || (source.getKind().isBitOrYear() && !target.kind().isNumeric())
                 ? Conversions.toStringOf(source, target.collation())
                 : source;

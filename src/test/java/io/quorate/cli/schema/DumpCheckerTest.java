@@ -30,7 +30,7 @@ class DumpCheckerTest {
                 --
                 -- Table structure
                 CREATE TABLE t (
-                  flags SET('a','b'),
+                  flags POINT,
                   day date,
                   FULLTEXT KEY (flags),
                   CONSTRAINT parent FOREIGN KEY (day) REFERENCES days (day)
@@ -47,7 +47,7 @@ class DumpCheckerTest {
         assertThat(report.problems())
                 .extracting(problem -> problem.line() + " " + problem.message().replaceFirst(".*support ", ""))
                 .containsExactly(
-                        "3 'data type SET'",
+                        "3 'data type POINT'",
                         "3 'FULLTEXT indexes'",
                         "3 'foreign keys'",
                         "3 'tables without a primary key; declare or add one in the same statement'",

@@ -99,7 +99,7 @@ class KeyCodecTest {
             case Number number -> Numbers.toDecimal(number).compareTo(Numbers.toDecimal((Number) right));
             case Text text -> CollationKeys.of(type.collation()).compare(text.bytes(), ((Text) right).bytes());
             case Binary binary -> Arrays.compareUnsigned(binary.bytes(), ((Binary) right).bytes());
-            case EnumValue enumValue -> enumValue.index() - ((EnumValue) right).index();
+            case EnumValue enumValue -> Long.compare(enumValue.index(), ((EnumValue) right).index());
             case Duration time -> time.compareTo((Duration) right);
             default ->
                 ValueFormat.format(left, 6, ZoneOffset.UTC).compareTo(ValueFormat.format(right, 6, ZoneOffset.UTC));

@@ -81,7 +81,7 @@ class AlterTableTest {
                 "ADD c INT UNSIGNED, ADD CHECK ((c >= 0) AND (c < 9))",
                 "ADD c INT REFERENCES other (id)",
                 "ADD c FLOAT(5,2)",
-                "ADD c SET('a')",
+                "ADD c POINT",
                 "ADD c CHAR(1) COLLATE utf8mb4_0900_as_cs",
                 "ADD FOREIGN KEY (customer_id) REFERENCES other (id)",
                 "MODIFY reference MEDIUMBLOB, DROP KEY by_reference, CONVERT TO CHARACTER SET latin1",
