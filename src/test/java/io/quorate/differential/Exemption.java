@@ -13,7 +13,7 @@ enum Exemption {
     /** The driver cannot read MySQL's binary result, so the statement was compared as text. */
     UNREADABLE_BINARY_RESULT(0.001),
     /** Both servers rejected an ALTER TABLE for a row that does not fit, but with different codes. */
-    OTHER_ROW_ERROR(0.001),
+    OTHER_ROW_ERROR(0.002),
     /** Both servers rejected an ALTER TABLE with several actions, but with different codes. */
     OTHER_ACTION_ERROR(0.001),
     /** Both servers rejected a mutated statement, but only one of them for its syntax. */

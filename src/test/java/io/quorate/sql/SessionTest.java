@@ -12,6 +12,7 @@ import io.quorate.store.payload.SessionResult;
 import io.quorate.store.payload.WriteEntryBuilder;
 import io.quorate.testing.ClusterFixture;
 import java.math.BigDecimal;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -199,6 +200,12 @@ class SessionTest extends EngineTestBase {
                 .isEqualTo("error 1436");
         assertThat(first.execute("SELECT 1" + " + 1".repeat(100_000))).isEqualTo("error 1436");
         assertThat(first.execute("SELECT " + "NOT ".repeat(100_000) + "1")).isEqualTo("error 1436");
+        for (String link : List.of(" IS NULL", " COLLATE utf8mb4_bin", " BETWEEN 1 AND 1", " + @a := 1", " XOR - 1")) {
+            assertThat(first.execute("SELECT 1" + link.repeat(1_000))).as(link).isEqualTo("error 1436");
+        }
+        assertThat(first.execute("SELECT " + "(".repeat(60) + "1" + (" + 1".repeat(150) + ")").repeat(60)))
+                .isEqualTo("error 1436");
+        assertThat(first.execute("SELECT 1 FROM t" + " JOIN t".repeat(1_000))).isEqualTo("error 1436");
         assertThat(first.execute("SELECT COUNT(*) FROM t WHERE id = 1" + " OR id = 7".repeat(5_000)))
                 .isEqualTo("1");
         assertThat(first.execute("SELECT REPEAT('x', 1e9)")).isEqualTo("NULL");

@@ -80,6 +80,14 @@ public record Comparison(Domain domain, Collation collation, String operation) {
         if (!temporals.isEmpty() && !numbers.isEmpty() && temporals.size() + numbers.size() < operands.size()) {
             throw SqlException.unsupported("comparing dates or times, numbers and strings in one predicate");
         }
+        if (!temporals.isEmpty()
+                && operands.stream()
+                        .anyMatch(operand -> !operand.constant()
+                                && operand.getKind().isString()
+                                && operand.evaluator() instanceof Evaluator.Converted)) {
+            throw SqlException.unsupported(
+                    "comparing a date or time with a value that was implicitly converted to a string");
+        }
         boolean hasDate = temporals.stream().anyMatch(operand -> operand.getKind() == TypeKind.DATE);
         if (hasDate
                 && operands.stream().anyMatch(operand -> !operand.constant() && Types.isStringLike(operand.type()))) {
@@ -196,7 +204,7 @@ public record Comparison(Domain domain, Collation collation, String operation) {
         Duration time = Temporals.toTime(value, context.getTimeZone());
         if (time == null
                 || time.abs().compareTo(Temporals.MAX_TIME) > 0
-                || (value instanceof Number && time.toNanosPart() != 0)) {
+                || (value instanceof Number number && number.doubleValue() % 1 != 0)) {
             throw SqlException.unsupported(
                     "comparing a time with " + ValueFormat.describeValue(value, 0) + " without CAST");
         }

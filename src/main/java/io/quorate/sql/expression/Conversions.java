@@ -61,8 +61,15 @@ public final class Conversions {
                     (value, _) -> Numbers.narrowInteger(new BigInteger(1, ((Binary) value).bytes())));
         }
         if (type.kind().isTemporal()) {
+            int digitCount = switch (type.kind()) {
+                case DATE -> "YYYYMMDD".length();
+                case TIME -> "hhhmmss".length();
+                default -> "YYYYMMDDhhmmss".length();
+            };
             return operand.mapValue(
-                    type.scale() == 0 ? ColumnType.BIGINT : Types.createDecimalType(14, type.scale()),
+                    type.scale() == 0
+                            ? ColumnType.ofComputedInteger(digitCount, false)
+                            : Types.createDecimalType(digitCount, type.scale()),
                     (value, context) -> {
                         BigDecimal number = Temporals.toNumber(value, type.scale(), context.getTimeZone());
                         return type.scale() == 0 ? (Object) number.longValue() : padFraction(number);
@@ -83,7 +90,7 @@ public final class Conversions {
     }
 
     /** Gives a temporal number the scale that it has in MySQL, which decides how many digits a quotient gets. */
-    private static BigDecimal padFraction(BigDecimal number) {
+    public static BigDecimal padFraction(BigDecimal number) {
         return number.setScale(number.stripTrailingZeros().scale() > 0 ? Types.DIGIT_GROUP_SIZE : 0);
     }
 

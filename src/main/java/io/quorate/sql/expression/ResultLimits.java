@@ -92,4 +92,17 @@ public final class ResultLimits {
         context.reportInvalidData(Conversions.createTruncationError("time", time.toHours() + " hours"));
         return time.isNegative() ? Temporals.MAX_TIME.negated() : Temporals.MAX_TIME;
     }
+
+    /** Returns {@code operand} with error 1235 in place of an overflow, for an operation that MySQL may not evaluate it in. */
+    public static Expression refuseOverflow(Expression operand, String operation) {
+        return operand.withEvaluator((row, context) -> {
+            try {
+                return operand.evaluate(row, context);
+            } catch (SqlException e) {
+                throw e.getCode() == ErrorCode.EXPRESSION_OUT_OF_RANGE
+                        ? SqlException.unsupported(operation + " of an expression that overflows: " + e.getMessage())
+                        : e;
+            }
+        });
+    }
 }

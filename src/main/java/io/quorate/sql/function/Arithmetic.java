@@ -25,6 +25,8 @@ public final class Arithmetic {
     /** MySQL's default {@code div_precision_increment}. */
     public static final int DIVISION_SCALE_INCREMENT = 4;
 
+    private static final int MAX_DIGIT_GROUP_COUNT = 9;
+
     @FunctionalInterface
     private interface Operation {
         @Nullable
@@ -58,7 +60,7 @@ public final class Arithmetic {
                                 operand.getKind().isText() || operand.evaluator() instanceof Evaluator.SelectedNumber
                                         ? Conversions.toDecimal(operand)
                                         : operand),
-                        Math::divideExact,
+                        Arithmetic::divideIntegers,
                         BigDecimal::divideToIntegralValue,
                         (left, right) -> left / right));
         registry.define("UNARY -", 1, Arithmetic::bindNegation);
@@ -75,13 +77,60 @@ public final class Arithmetic {
         return dividend.divide(divisor, groupCount * Types.DIGIT_GROUP_SIZE, RoundingMode.DOWN);
     }
 
+    /** MySQL reports an overflow for some such quotients that fit. */
+    private static long divideIntegers(long dividend, long divisor) {
+        if (dividend == Long.MIN_VALUE && divisor == 1) {
+            throw SqlException.unsupported(dividend + " DIV 1");
+        }
+        return Math.divideExact(dividend, divisor);
+    }
+
+    /** MySQL reports an overflow for some such products that fit. */
+    private static long multiplyIntegers(long left, long right) {
+        long product = Math.multiplyExact(left, right);
+        if (product == Long.MIN_VALUE) {
+            throw SqlException.unsupported(left + " * " + right);
+        }
+        return product;
+    }
+
+    /** MySQL discards digits of the factors if their digit groups exceed its buffer. */
+    private static BigDecimal multiplyDecimals(BigDecimal left, BigDecimal right) {
+        BigDecimal product = left.multiply(right);
+        if (product.scale() > 0 && countDigitGroups(left) + countDigitGroups(right) > MAX_DIGIT_GROUP_COUNT) {
+            throw SqlException.unsupported(
+                    "a product of decimals with " + left.precision() + " and " + right.precision() + " digits");
+        }
+        return product;
+    }
+
+    private static int countDigitGroups(BigDecimal value) {
+        return Math.ceilDiv(Math.max(0, value.precision() - value.scale()), Types.DIGIT_GROUP_SIZE)
+                + Math.ceilDiv(Math.max(0, value.scale()), Types.DIGIT_GROUP_SIZE);
+    }
+
+    /** Whether MySQL keeps the digits of a product beyond {@code MAX_SCALE} depends on the next operation. */
+    private static Expression convertOperand(Expression operand) {
+        return !(operand.evaluator() instanceof Evaluator.Product)
+                ? Conversions.toNumber(operand)
+                : operand.mapValue(operand.type(), (value, _) -> {
+                    if (((BigDecimal) value).stripTrailingZeros().scale() > Evaluator.Product.MAX_SCALE) {
+                        throw SqlException.unsupported("computing with a product of more than "
+                                + Evaluator.Product.MAX_SCALE + " fractional digits without ROUND");
+                    }
+                    return value;
+                });
+    }
+
     private static Expression bindOperator(
             FunctionCall call,
             LongBinaryOperator onIntegers,
             BinaryOperator<BigDecimal> onDecimals,
             DoubleBinaryOperator onDoubles) {
         String name = call.getName();
-        FunctionCall numbers = call.mapArguments(Conversions::toNumber);
+        boolean approximate =
+                call.arguments().stream().anyMatch(operand -> operand.getKind().isFloatingPoint());
+        FunctionCall numbers = call.mapArguments(approximate ? Conversions::toNumber : Arithmetic::convertOperand);
         ColumnType type = findResultType(
                 name, numbers.getArgument(0).type(), numbers.getArgument(1).type());
         FunctionCall operands = type.kind() == TypeKind.DOUBLE ? numbers.mapArguments(Conversions::toDouble) : numbers;
@@ -94,10 +143,13 @@ public final class Arithmetic {
                         onDecimals.apply(Numbers.toDecimal(first), Numbers.toDecimal(second)), type, name);
         Operation operation =
                 type.kind().isInteger() ? createIntegerOperation(onIntegers, type.unsigned(), general) : general;
+        // After a NULL dividend, only the decimal form of DIV skips its divisor and the errors in it.
+        boolean skipsDivisor = name.equals("DIV")
+                && !(left.getKind().isInteger() && right.getKind().isInteger());
         boolean divides = List.of("/", "DIV", "MOD").contains(name);
         return call.createResult(type, (row, context) -> {
                     Number first = (Number) left.evaluate(row, context);
-                    Number second = (Number) right.evaluate(row, context);
+                    Number second = first == null && skipsDivisor ? null : (Number) right.evaluate(row, context);
                     if (first == null || second == null) {
                         return null;
                     }
@@ -111,8 +163,8 @@ public final class Arithmetic {
     }
 
     private static Expression bindProduct(FunctionCall call) {
-        Expression product =
-                bindOperator(call, Math::multiplyExact, BigDecimal::multiply, (left, right) -> left * right);
+        Expression product = bindOperator(
+                call, Arithmetic::multiplyIntegers, Arithmetic::multiplyDecimals, (left, right) -> left * right);
         return product.type().scale() == ColumnType.MAX_DECIMAL_SCALE
                 ? product.mapEvaluator(Evaluator.Product::new)
                 : product;
@@ -138,7 +190,7 @@ public final class Arithmetic {
         int integerDigits = switch (operator) {
             case "*" -> leftDigits + rightDigits;
             case "/", "DIV" -> leftDigits + right.scale();
-            case "MOD" -> Math.max(leftDigits, rightDigits);
+            case "MOD" -> Math.max(left.getPrecision(), right.getPrecision()) - Math.max(left.scale(), right.scale());
             default -> Math.max(leftDigits, rightDigits) + 1;
         };
         if (operator.equals("DIV") || (left.kind().isInteger() && right.kind().isInteger() && !operator.equals("/"))) {
@@ -156,13 +208,13 @@ public final class Arithmetic {
         return Types.createDecimalType(integerDigits, scale).withUnsigned(left.unsigned() && right.unsigned());
     }
 
-    /** Converts the operand of a function of one number, which, unlike a binary operator, reads a date as a double. */
+    /** Converts the operand of a function of one number. MySQL reads a date there as a double with a fixed format. */
     static Expression convertSingleOperand(FunctionCall call) {
         Expression operand = call.getArgument(0);
-        if (operand.getKind().isTemporal() && operand.type().scale() > 0) {
-            throw SqlException.unsupported(call.getName() + " of a time with fractional seconds without CAST");
+        if (operand.getKind().isTemporal()) {
+            throw SqlException.unsupported(call.getName() + " of a date or time without CAST");
         }
-        return operand.getKind().isTemporal() ? Conversions.toDouble(operand) : Conversions.toNumber(operand);
+        return Conversions.toNumber(operand);
     }
 
     private static Expression bindNegation(FunctionCall call) {

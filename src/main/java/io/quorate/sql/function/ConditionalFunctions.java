@@ -39,6 +39,9 @@ final class ConditionalFunctions {
     private record EqualityTest(Expression valueKey, Expression candidateKey) {
         static EqualityTest of(Expression operand, Expression candidate, String operation) {
             Comparison comparison = Comparison.of(List.of(operand, candidate), operation);
+            // This refuses a literal that cannot be converted, which the key of the evaluated value would only do for a
+            // row.
+            comparison.convertOperand(operand);
             return new EqualityTest(
                     comparison.createKey(
                             operand.withEvaluator((row, _) -> row[0]).markVolatile()),
@@ -121,9 +124,7 @@ final class ConditionalFunctions {
     private static Expression bindCoalesce(FunctionCall call) {
         ColumnType type = Types.findCommonType(call.arguments(), call.getConnectionCollation(), call.getName());
         List<Expression> alternatives = convertAll(call.arguments(), type);
-        if (type.kind().isString()) {
-            call.arguments().forEach(argument -> Conversions.refuseTemporalLiteral(argument, call.getName()));
-        }
+
         Evaluator firstValue = (row, context) -> {
             for (Expression alternative : alternatives) {
                 Object value = alternative.evaluate(row, context);
@@ -158,12 +159,7 @@ final class ConditionalFunctions {
                         .max()
                         .orElseThrow(),
                 call.mergeCollations(alternatives));
-        // MySQL computes such text as bytes from the second row on.
-        if (type.kind().isBinary()
-                && alternatives.stream()
-                        .anyMatch(alternative -> alternative.getKind().isText() && !alternative.isColumn())) {
-            throw SqlException.unsupported("ELT of a binary string and computed text without CAST");
-        }
+        call.refuseComputedTextAsBytes();
         List<Expression> strings = convertAll(alternatives, type);
 
         Evaluator selection = (row, context) ->
@@ -179,17 +175,23 @@ final class ConditionalFunctions {
         call.arguments().forEach(argument -> Conversions.refuseBitOrYear(argument, "an argument of NULLIF"));
         EqualityTest test = EqualityTest.of(operand, call.getArgument(1), call.getName());
         checkNullIfOperands(operand, call.getArgument(1));
+        Predicates.checkDateLiteral(call, 1, test.candidateKey());
         Expression result = call.createResult(operand.type(), (row, context) -> {
                     Object value = operand.evaluate(row, context);
                     return test.matches(value, row, context) ? null : value;
                 })
-                .withNullable(true);
+                .withNullable(true)
+                .withCoercibility(Expression.deriveFrom(List.of(operand), operand.type(), operand.evaluator())
+                        .coercibility());
         if (operand.getKind().isFloatingPoint()) {
             return result.withEvaluator(new Evaluator.SelectedNumber(result.evaluator(), conversion -> {
                 Expression converted = conversion.apply(operand);
                 return (row, context) ->
                         result.evaluate(row, context) == null ? null : converted.evaluate(row, context);
             }));
+        }
+        if (operand.getKind().isEnumOrSet()) {
+            return Conversions.toStringOf(result, operand.type().collation()).mapEvaluator(Evaluator.Converted::new);
         }
         return operand.getKind().isTemporal()
                 ? Conversions.toStringOf(result, call.getConnectionCollation()).mapEvaluator(Evaluator.Converted::new)
@@ -249,6 +251,10 @@ final class ConditionalFunctions {
     }
 
     private static List<Expression> convertAll(List<Expression> alternatives, ColumnType type) {
+        if (type.kind().isString()) {
+            alternatives.forEach(
+                    alternative -> Conversions.refuseTemporalLiteral(alternative, "a conditional function"));
+        }
         return alternatives.stream()
                 .map(alternative -> Conversions.toCommonType(alternative, type))
                 .toList();

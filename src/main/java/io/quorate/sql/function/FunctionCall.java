@@ -121,22 +121,49 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
                         && node.getChildren().stream().allMatch(child -> hasOnlyLeaves(child, isLeaf)));
     }
 
-    /** MySQL converts a computed string to a smaller character set only if it knows the string to be ASCII. */
+    /** Refuses computed strings that MySQL cannot convert to the character set of another argument. */
     void checkCharacterSets() {
         boolean hasSingleByteText =
                 arguments.stream().anyMatch(argument -> argument.type().hasCollation() && !isMultiByte(argument));
-        for (int index = 0; hasSingleByteText && index < arguments.size(); index++) {
-            Expression argument = getArgument(index);
-            Node node = syntax.arguments().get(index);
-            if (isMultiByte(argument)
-                    && (!argument.constant() || argument.evaluator() instanceof Evaluator.Converted)
-                    && argument.coercibility() == Coercibility.COERCIBLE
-                    && (hasNonAsciiLiteral(node)
-                            || node.containsNode(child -> child instanceof Node.Call call
-                                    && List.of("DAYNAME", "MONTHNAME").contains(call.name())))) {
-                throw SqlException.unsupported(
-                        getName() + " of a computed string and one of a smaller character set without CONVERT");
-            }
+        if (hasSingleByteText && IntStream.range(0, arguments.size()).anyMatch(this::mayComputeNonAsciiText)) {
+            throw SqlException.unsupported(
+                    getName() + " of a computed string and one of a smaller character set without CONVERT");
+        }
+        if (hasBinaryArgument()
+                && syntax.arguments().stream()
+                        .flatMap(node -> node.getChildren().stream())
+                        .anyMatch(FunctionCall::hasNonAsciiLiteral)) {
+            refuseComputedTextAsBytes();
+        }
+    }
+
+    /** In MySQL, the number that LOCATE returns also has the character set of its arguments. */
+    private boolean mayComputeNonAsciiText(int index) {
+        Expression argument = getArgument(index);
+        Node node = syntax.arguments().get(index);
+        return ((isMultiByte(argument) && argument.coercibility() == Coercibility.COERCIBLE)
+                        || isCallOf(node, "LOCATE", "INSTR"))
+                && (!argument.constant() || argument.evaluator() instanceof Evaluator.Converted)
+                && (hasNonAsciiLiteral(node) || node.containsNode(child -> isCallOf(child, "DAYNAME", "MONTHNAME")));
+    }
+
+    private static boolean isCallOf(Node node, String... names) {
+        return node instanceof Node.Call call && List.of(names).contains(call.name());
+    }
+
+    private boolean hasBinaryArgument() {
+        return arguments.stream()
+                .anyMatch(
+                        argument -> argument.getKind().isBinary() && argument.coercibility() != Coercibility.IGNORABLE);
+    }
+
+    /** Beside a binary string, MySQL computes such text on bytes instead of characters. */
+    void refuseComputedTextAsBytes() {
+        if (hasBinaryArgument()
+                && IntStream.range(0, arguments.size())
+                        .anyMatch(index -> getArgument(index).getKind().isText()
+                                && !syntax.arguments().get(index).getChildren().isEmpty())) {
+            throw SqlException.unsupported(getName() + " of a binary string and computed text without CAST");
         }
     }
 
@@ -159,6 +186,11 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
         return new FunctionCall(syntax, arguments.stream().map(function).toList(), binding);
     }
 
+    FunctionCall refuseTemporalLiterals() {
+        arguments.forEach(argument -> Conversions.refuseTemporalLiteral(argument, getName()));
+        return this;
+    }
+
     FunctionCall resolveCollationConflicts() {
         return new FunctionCall(syntax, CollationRules.resolveConflicts(arguments), binding);
     }
@@ -170,7 +202,20 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
                 && operands.stream().anyMatch(operand -> operand.getKind().isBinary() && !operand.constant())) {
             throw SqlException.unsupported(getName() + " of text and a binary column without CAST");
         }
-        return CollationRules.mergeCollations(selectCollationSources(operands), getConnectionCollation(), getName());
+        Collation collation =
+                CollationRules.mergeCollations(selectCollationSources(operands), getConnectionCollation(), getName());
+        if (SUBJECT_INDEXES.containsKey(getName())
+                && collation != Collation.BINARY
+                && operands.stream()
+                        .anyMatch(operand -> operand.type().hasCollation()
+                                && operand.coercibility() == Coercibility.IMPLICIT
+                                && !collation
+                                        .getCharacterSet()
+                                        .containsAll(operand.type().collation().getCharacterSet()))) {
+            throw SqlException.unsupported(
+                    getName() + " of text and a column of a larger character set without CONVERT");
+        }
+        return collation;
     }
 
     private List<Expression> selectCollationSources(List<Expression> operands) {

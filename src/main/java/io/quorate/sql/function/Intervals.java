@@ -60,6 +60,23 @@ final class Intervals {
             };
         }
 
+        /** Counts whole units. A month is complete at the same day and time, also where one of the days is the last. */
+        long countBetween(LocalDateTime start, LocalDateTime end) {
+            if (compareTo(MONTH) > 0) {
+                return toTemporalUnit().between(start, end);
+            }
+            if (start.isAfter(end)) {
+                return -countBetween(/* start= */ end, /* end= */ start);
+            }
+            boolean incomplete = end.getDayOfMonth() == start.getDayOfMonth()
+                    ? end.toLocalTime().isBefore(start.toLocalTime())
+                    : end.getDayOfMonth() < start.getDayOfMonth();
+            return toTemporalUnit()
+                    .between(
+                            start.toLocalDate().withDayOfMonth(1),
+                            end.toLocalDate().withDayOfMonth(1).minusMonths(incomplete ? 1 : 0));
+        }
+
         boolean isTimeBased() {
             return compareTo(HOUR) >= 0;
         }
@@ -71,11 +88,10 @@ final class Intervals {
         registry.define("DATE_ADD", 3, call -> bindAddition(call, 1));
         registry.define("DATE_SUB", 3, call -> bindAddition(call, -1));
         registry.define("TIMESTAMPDIFF", 3, call -> {
-            TemporalUnit unit =
-                    Unit.valueOf(String.valueOf(call.findLiteral(0))).toTemporalUnit();
+            Unit unit = Unit.valueOf(String.valueOf(call.findLiteral(0)));
             return call.bindFunction(
                     ColumnType.BIGINT,
-                    arguments -> unit.between(arguments.getDateTime(1), arguments.getDateTime(2)),
+                    arguments -> unit.countBetween(arguments.getDateTime(1), arguments.getDateTime(2)),
                     BYTES,
                     DATETIME);
         });

@@ -2,6 +2,7 @@ package io.quorate.sql.function;
 
 import io.quorate.schema.SqlException;
 import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ResultLimits;
 import java.util.List;
 
 /** Detects the matches that MySQL reports because it compares only the bits of a signed and an unsigned integer. */
@@ -12,6 +13,7 @@ final class MixedSignedness {
     static Expression guardOperand(FunctionCall call, Expression operand, List<Expression> candidates) {
         List<Expression> ambiguous = candidates.stream()
                 .filter(candidate -> canShareBits(operand, candidate) || canShareBits(candidate, operand))
+                .map(candidate -> ResultLimits.refuseOverflow(candidate, call.getName()))
                 .toList();
         if (ambiguous.isEmpty()) {
             return operand;

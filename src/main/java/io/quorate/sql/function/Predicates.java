@@ -2,13 +2,15 @@ package io.quorate.sql.function;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
-import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.Comparison;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.KeySet;
+import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.SortKeys;
 import io.quorate.sql.expression.Types;
 import java.util.ArrayList;
@@ -72,8 +74,23 @@ final class Predicates {
         return operands.stream().map(comparison::createKey).toArray(Expression[]::new);
     }
 
-    static Expression bindComparison(FunctionCall call, boolean ifLess, boolean ifEqual, boolean ifGreater) {
+    private static Expression[] createKeys(FunctionCall call) {
         Expression[] keys = createKeys(call.arguments(), call.getName());
+        for (int index = 0; index < keys.length; index++) {
+            checkDateLiteral(call, index, keys[index]);
+        }
+        return keys;
+    }
+
+    /** As in MySQL, an invalid date literal is an error even if no row needs the comparison with its {@code key}. */
+    static void checkDateLiteral(FunctionCall call, int index, Expression key) {
+        if (key.getKind() == TypeKind.DATETIME && call.findLiteral(index) instanceof Text) {
+            call.binding().evaluateConstant(key);
+        }
+    }
+
+    static Expression bindComparison(FunctionCall call, boolean ifLess, boolean ifEqual, boolean ifGreater) {
+        Expression[] keys = createKeys(call);
         Evaluator leftKey = keys[0].evaluator();
         Evaluator rightKey = keys[1].evaluator();
         return call.createResult(ColumnType.BIGINT, (row, context) -> {
@@ -88,7 +105,7 @@ final class Predicates {
     }
 
     private static Expression bindNullSafeEquality(FunctionCall call) {
-        Expression[] keys = createKeys(call.arguments(), call.getName());
+        Expression[] keys = createKeys(call);
         return call.createResult(
                         ColumnType.BIGINT,
                         (row, context) -> Conversions.fromBoolean(
@@ -98,7 +115,8 @@ final class Predicates {
     }
 
     private static Expression bindBetween(FunctionCall call) {
-        Expression[] keys = createKeys(call.arguments(), call.getName());
+        call.refuseComputedTextAsBytes();
+        Expression[] keys = createKeys(call);
         return call.createResult(ColumnType.BIGINT, (row, context) -> {
             Object value = keys[0].evaluate(row, context);
             if (value == null) {
@@ -118,6 +136,7 @@ final class Predicates {
      * otherwise in order.
      */
     private static Expression bindIn(FunctionCall call) {
+        call.refuseComputedTextAsBytes();
         List<Expression> list = call.arguments().subList(1, call.arguments().size());
         boolean isConstantList = list.stream().allMatch(Expression::constant);
         if (!isConstantList
@@ -154,10 +173,21 @@ final class Predicates {
         Expression operand = call.getArgument(0);
         boolean comparesStrings = Types.isStringLike(operand.type())
                 && list.stream().anyMatch(candidate -> Types.isStringLike(candidate.type()));
-        Collation listCollation = comparesStrings ? call.mergeCollations(call.arguments()) : Collation.BINARY;
+        Collation listCollation = comparesStrings ? mergeListCollations(call) : Collation.BINARY;
         return candidate -> comparesStrings && Types.isStringLike(candidate.type())
                 ? new Comparison(Comparison.Domain.STRING, listCollation, call.getName())
                 : Comparison.of(List.of(operand, candidate), call.getName());
+    }
+
+    /** A number in the list can hide a conflict of collations from MySQL. */
+    private static Collation mergeListCollations(FunctionCall call) {
+        try {
+            return call.mergeCollations(call.arguments());
+        } catch (SqlException e) {
+            throw call.arguments().stream().map(Expression::type).allMatch(Types::isStringLike)
+                    ? e
+                    : SqlException.unsupported("IN with numbers and strings of different collations without COLLATE");
+        }
     }
 
     private static Expression bindMembership(Expression operand, List<Expression> candidates, Comparison comparison) {
@@ -193,17 +223,7 @@ final class Predicates {
         if (!operand.nullable() && !operand.constant()) {
             call.binding().addFoldedTest(call.syntax());
         }
-        return bindTest(
-                operand.withEvaluator((row, context) -> {
-                    try {
-                        return operand.evaluate(row, context);
-                    } catch (SqlException e) {
-                        throw e.getCode() == ErrorCode.EXPRESSION_OUT_OF_RANGE
-                                ? SqlException.unsupported("IS NULL of an expression that overflows: " + e.getMessage())
-                                : e;
-                    }
-                }),
-                Objects::isNull);
+        return bindTest(ResultLimits.refuseOverflow(operand, "IS NULL"), Objects::isNull);
     }
 
     private static Expression bindTest(Expression operand, Predicate<@Nullable Object> test) {

@@ -15,7 +15,6 @@ import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.Types;
-import io.quorate.sql.syntax.Node;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -32,13 +31,15 @@ final class StringFunctions {
                 "CONCAT",
                 1,
                 FunctionRegistry.UNLIMITED,
-                call -> call.resolveCollationConflicts()
+                call -> call.refuseTemporalLiterals()
+                        .resolveCollationConflicts()
                         .bindStringFunction(StringFunctions::concatenateArguments, STRING));
         registry.define(
                 "CONCAT_WS",
                 2,
                 FunctionRegistry.UNLIMITED,
-                call -> bindConcatenationWithSeparator(call.resolveCollationConflicts()));
+                call -> bindConcatenationWithSeparator(
+                        call.refuseTemporalLiterals().resolveCollationConflicts()));
         registry.define("UPPER,UCASE", 1, call -> bindCaseMapping(call, Character::toUpperCase));
         registry.define("LOWER,LCASE", 1, call -> bindCaseMapping(call, Character::toLowerCase));
         registry.define(
@@ -176,6 +177,8 @@ final class StringFunctions {
 
     private static Expression bindConcatenationWithSeparator(FunctionCall call) {
         Collation collation = call.mergeCollations(call.arguments());
+        call.refuseComputedTextAsBytes();
+
         List<Expression> strings = call.arguments().stream()
                 .map(argument -> Conversions.toStringOf(argument, collation))
                 .toList();
@@ -233,12 +236,15 @@ final class StringFunctions {
     }
 
     private static Expression bindPadding(FunctionCall call, boolean onLeft) {
-        // If the subject is part of the text of a number, MySQL reads the bytes of the padding as latin1.
-        boolean mayBeNumber = call.getArgument(0).coercibility() == Coercibility.COERCIBLE
-                && call.syntax().arguments().getFirst() instanceof Node.Call;
+        // MySQL can read the padding in the wrong character set: that of a number in the subject, or its former one.
+        Expression subject = call.getArgument(0);
+        boolean mayMisreadPadding = subject.coercibility().compareTo(Coercibility.COERCIBLE) >= 0
+                && (!call.syntax().arguments().getFirst().getChildren().isEmpty()
+                        || subject.type().collation().getCharacterSet()
+                                != call.getArgument(2).type().collation().getCharacterSet());
         return call.bindStringFunction(
                 arguments -> {
-                    if (mayBeNumber && arguments.values()[2] instanceof Text padding && !padding.isAscii()) {
+                    if (mayMisreadPadding && arguments.values()[2] instanceof Text padding && !padding.isAscii()) {
                         throw SqlException.unsupported(
                                 call.getName() + " of a computed string with non-ASCII padding without CAST");
                     }

@@ -117,7 +117,10 @@ final class StringSearchFunctions {
                 ? String.join(",", list.type().enumValues())
                 : null;
         return bindSearch(call, (arguments, order) -> {
-            int position = findInSet(arguments, arguments.getString(1), order);
+            // MySQL finds no target that is longer than the list, even if the collation ignores the excess.
+            int position = arguments.getBytes(0).length > arguments.getBytes(1).length
+                    ? 0
+                    : findInSet(arguments, arguments.getString(1), order);
             return position == 0 || allMembers == null ? position : findInSet(arguments, allMembers, order);
         });
     }

@@ -230,7 +230,11 @@ public final class TemporalFunctions {
                     BigDecimal seconds = BigDecimal.valueOf(
                             ChronoUnit.MICROS.between(Instant.EPOCH, instant), ColumnType.MAX_TEMPORAL_SCALE);
                     return ResultLimits.fitExactResult(
-                            isUnixTime(seconds) ? seconds : BigDecimal.ZERO, type, call.getName());
+                            instant.getEpochSecond() > 0 && isUnixTime(seconds)
+                                    ? Conversions.padFraction(seconds)
+                                    : BigDecimal.ZERO,
+                            type,
+                            call.getName());
                 })
                 .mapEvaluator(Evaluator.Truncated::new);
     }

@@ -115,7 +115,10 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
                 .filter(item -> item.name().equalsIgnoreCase(name.name()))
                 .map(Statement.SelectItem::expression)
                 .toList();
-        if (!matches.stream().allMatch(match -> scope.areEquivalent(match, matches.getFirst()))) {
+        // MySQL takes the first computed item of that name without looking further.
+        if (!matches.isEmpty()
+                && matches.getFirst() instanceof Node.ColumnName
+                && !matches.stream().allMatch(match -> scope.areEquivalent(match, matches.getFirst()))) {
             throw new SqlException(ErrorCode.AMBIGUOUS_COLUMN, "Column '" + name.name() + "' is ambiguous");
         }
         return matches.isEmpty() ? name : matches.getFirst();
