@@ -41,6 +41,18 @@ groups:
         annotations:
           summary: Group {{ $labels.group }} keeps changing its primary.
           command: quorate events {{ $labels.group }}
+      - alert: QuorateDataInconsistent
+        expr: max by (group) (quorate_check_open_findings) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Group {{ $labels.group }} has inconsistent data that it cannot repair by itself.
+          command: quorate status {{ $labels.group }} --problems
+      - alert: QuorateNodeQuarantined
+        expr: quorate_node_quarantined > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} has damaged tables and serves nothing until they are repaired.
+          command: quorate events {{ $labels.group }}
       - alert: QuorateNodeAlert
         expr: quorate_node_alerts > 0
         labels: {severity: warning}

@@ -20,6 +20,8 @@ import io.quorate.node.admin.AdminService;
 import io.quorate.node.admin.DrainMarker;
 import io.quorate.node.admin.RecoveryEndpoints;
 import io.quorate.node.admin.TrafficMonitor;
+import io.quorate.node.check.CheckContext;
+import io.quorate.node.check.CheckService;
 import io.quorate.node.disk.DiskManager;
 import io.quorate.node.disk.DiskMeter;
 import io.quorate.node.migration.MigrationService;
@@ -46,6 +48,7 @@ import io.quorate.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -156,13 +159,25 @@ public final class Node implements AutoCloseable {
         SqlEngine engine = createSqlEngine(migrations.getDdlService());
         createdEngine.complete(engine);
 
+        CheckService checks = new CheckService(
+                new CheckContext(
+                        options.config().group(),
+                        store,
+                        driver.getReplica(),
+                        driver.getCommitService(),
+                        network,
+                        events::record),
+                driver.getTableRepair(),
+                options.getDataDirectory().root());
+        checks.registerRoutes(routes, registry);
         DiskManager disk = new DiskManager(
                 diskMeter, store, driver, new DiskManager.Consumers(diskSpace, snapshotServer, snapshots));
         startReplication(engine);
         resources.register(disk).start();
+        resources.register(checks).startTasks(migrations::isBuildRunning);
         migrations.start();
         startSqlListener(engine, accounts, routes);
-        startAdminServer(routes, migrations, disk);
+        startAdminServer(routes, checks, migrations, disk);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             WarmUpTask warmUp = resources.register(new WarmUpTask(
                     options.getDataDirectory().getWarmUpDirectory(), migrations.hasUnfinishedMigration()));
@@ -221,7 +236,8 @@ public final class Node implements AutoCloseable {
         network.startListening(options.config().peerAddress());
     }
 
-    private void startAdminServer(HttpRoutes routes, MigrationService migrations, DiskManager disk) {
+    private void startAdminServer(
+            HttpRoutes routes, CheckService checks, MigrationService migrations, DiskManager disk) {
         FaultInjection faults = options.faultInjectionEnabled() ? driver.getFaultInjection() : null;
         AdminService.registerRoutes(
                 routes,
@@ -234,7 +250,8 @@ public final class Node implements AutoCloseable {
                         traffic,
                         drainMarker,
                         events::listEvents,
-                        () -> Stream.concat(disk.listAlerts().stream(), migrations.listAlerts().stream())
+                        () -> Stream.of(checks.listAlerts(), disk.listAlerts(), migrations.listAlerts())
+                                .flatMap(List::stream)
                                 .toList(),
                         diskSpace,
                         diskMeter,

@@ -10,6 +10,7 @@ import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.catalog.CatalogEditor;
 import io.quorate.store.payload.CatalogEntry;
+import io.quorate.store.payload.CheckEntry;
 import io.quorate.store.payload.PayloadKind;
 import io.quorate.store.payload.SessionResult;
 import java.util.EnumMap;
@@ -35,6 +36,7 @@ public final class Applier {
     private final Map<PayloadKind, EntryHandler> handlers = new EnumMap<>(PayloadKind.class);
     private @Nullable SpilledBatch spilledBatch;
     private LongConsumer tableGuard = _ -> {};
+    private volatile LongConsumer checkListener = _ -> {};
     // Includes the entries in the unwritten batch.
     private long appliedIndex;
     private volatile GroupVersion groupVersion;
@@ -54,6 +56,11 @@ public final class Applier {
     /** Sets a deterministic check that throws {@code SqlException} for the id of a table that DDL must not change. */
     public void setTableGuard(LongConsumer guard) {
         tableGuard = guard;
+    }
+
+    /** Sets the receiver of a {@link CheckEntry#viewId}. A read view that it opens is at the index of that entry. */
+    public void setCheckListener(LongConsumer listener) {
+        checkListener = listener;
     }
 
     /** Sets or, with null, removes the hook of a table. Installing a snapshot removes all hooks. */
@@ -91,6 +98,7 @@ public final class Applier {
             result = switch (kind) {
                 case WRITE -> applyWrite(index, body);
                 case CATALOG -> applyCatalogEntry(index, CatalogEntry.decode(body));
+                case CHECK -> applyCheckEntry(index, CheckEntry.decode(body));
                 case GROUP_VERSION -> raiseGroupVersion(GroupVersion.fromNumber(body.readByte()));
                 case MIGRATION, ACCOUNT ->
                     requireNonNull(handlers.get(kind), () -> "no handler for payload kind " + kind)
@@ -121,6 +129,18 @@ public final class Applier {
         if (!groupVersion.isAtLeast(version)) {
             Generation.writeGroupVersion(version, batch);
             groupVersion = version;
+        }
+        return ApplyResult.APPLIED;
+    }
+
+    private ApplyResult applyCheckEntry(long index, CheckEntry entry) {
+        if (entry.state().length > 0) {
+            batch.putMetadata(CheckEntry.STATE_KEY, entry.state());
+        }
+        if (entry.viewId() != CheckEntry.NO_VIEW) {
+            appliedIndex = index;
+            writeBatch();
+            checkListener.accept(entry.viewId());
         }
         return ApplyResult.APPLIED;
     }

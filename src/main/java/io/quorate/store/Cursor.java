@@ -25,12 +25,14 @@ public final class Cursor implements AutoCloseable {
             Keyspace keyspace,
             byte @Nullable [] start,
             byte @Nullable [] end,
-            boolean descending) {
+            boolean descending,
+            boolean fillsCache) {
         version.retain();
         this.version = version;
         this.keyspace = keyspace;
         this.descending = descending;
-        iterator = new KeyspaceIterator(keyspace, new ReadOptions().setSnapshot(version.snapshot), start, end);
+        iterator = new KeyspaceIterator(
+                keyspace, new ReadOptions().setSnapshot(version.snapshot).setFillCache(fillsCache), start, end);
         boolean emptyRange = start != null && end != null && Arrays.compareUnsigned(start, end) >= 0;
         state = emptyRange ? State.EXHAUSTED : State.BEFORE_FIRST;
     }

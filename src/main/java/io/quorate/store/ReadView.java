@@ -53,7 +53,17 @@ public final class ReadView implements AutoCloseable {
 
     public Cursor openCursor(Keyspace keyspace, byte @Nullable [] start, byte @Nullable [] end, boolean descending) {
         checkOpen();
-        return new Cursor(version, keyspace, start, end, descending);
+        return new Cursor(version, keyspace, start, end, descending, true);
+    }
+
+    /** Opens an ascending cursor that adds nothing to the block cache. */
+    public Cursor openUncachedCursor(long keyspaceId, byte[] start, byte @Nullable [] end) {
+        return new Cursor(version, getKeyspace(keyspaceId), start.length == 0 ? null : start, end, false, false);
+    }
+
+    /** Like {@link Store#markDamaged}, without effect if a snapshot has replaced the data of this view. */
+    public void markDamaged() {
+        version.database.markDamaged();
     }
 
     /** Returns the RocksDB snapshot, which is valid until this view is closed. */

@@ -72,6 +72,11 @@ public final class Store implements AutoCloseable {
         return generation.database().isDamaged();
     }
 
+    /** Treats the data as damaged until a snapshot is installed. */
+    public void markDamaged() {
+        version.database.markDamaged();
+    }
+
     /** Returns the table's AUTO_INCREMENT counter, an unsigned number that starts at 1 and never decreases. */
     public long getNextAutoIncrement(long tableId) {
         return generation.tables().getCounters().getNextValue(tableId);

@@ -3,6 +3,7 @@ package io.quorate.cli.setup;
 import io.quorate.cli.ClusterCommand;
 import io.quorate.cli.GroupResults;
 import io.quorate.cli.TextFormat;
+import io.quorate.cli.recovery.CheckGroupCommand;
 import io.quorate.cli.recovery.RecoverGroupCommand;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
@@ -22,8 +23,8 @@ import picocli.CommandLine.Parameters;
 /** {@code quorate group}. */
 @Command(
         name = "group",
-        description = "Create or recover a group.",
-        subcommands = {GroupCommand.Create.class, RecoverGroupCommand.class})
+        description = "Create, check or recover a group.",
+        subcommands = {GroupCommand.Create.class, CheckGroupCommand.class, RecoverGroupCommand.class})
 public final class GroupCommand {
     @Command(name = "create", description = "Create a group, once, from nodes that all run and are empty.")
     static final class Create extends ClusterCommand {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An entry of a group's history.
  *
- * @param subject the promoted node, or the migration id
+ * @param subject the node, the migration id or the table
  * @param durationMillis the duration of the promotion or migration, if known
  * @param epoch the epoch that a promotion started; null for other events
  */
@@ -22,15 +22,19 @@ public record GroupEvent(
     /**
      * Equal for all reports of one event. {@code position} is the epoch of a promotion, and otherwise the log index.
      */
-    public record Key(Type type, long position) {}
+    public record Key(Type type, long position, String subject) {}
 
     public Key getKey() {
-        return new Key(type, epoch == null ? logIndex : epoch);
+        return new Key(type, epoch == null ? logIndex : epoch, subject);
     }
 
     public enum Type {
         PROMOTION,
         CUT_OVER,
-        ROLLBACK
+        ROLLBACK,
+        /** A finding of the consistency check that needs an operator. */
+        INCONSISTENCY,
+        QUARANTINE,
+        REPAIR
     }
 }

@@ -116,6 +116,13 @@ public final class MigrationService implements AutoCloseable {
         return !storedMigrations.getMigrations().listUnfinished().isEmpty();
     }
 
+    /** Returns whether a migration is neither paused nor waiting for its cut-over. */
+    public boolean isBuildRunning() {
+        return storedMigrations.getMigrations().listUnfinished().stream()
+                        .anyMatch(migration -> !migration.controls().paused())
+                && builds.listReports().stream().anyMatch(report -> !report.isReady() && !report.isFailed());
+    }
+
     public void registerEndpoints(HttpRoutes routes) {
         endpoints.registerEndpoints(routes, dryRunner);
     }

@@ -5,6 +5,7 @@ import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +16,8 @@ final class ReplicaState {
     private volatile RoleState roleState;
     private volatile Membership membership = Membership.EMPTY;
     private volatile boolean readBarrierApplied;
-    private volatile boolean suspended;
     private volatile @Nullable String exclusionReason;
+    private volatile @Nullable String suspensionReason;
 
     ReplicaState(NodeId nodeId, long epoch) {
         this.nodeId = nodeId;
@@ -36,15 +37,13 @@ final class ReplicaState {
     }
 
     boolean isServingReads() {
-        return readBarrierApplied && !suspended && exclusionReason == null;
+        return readBarrierApplied && getExclusionReason() == null;
     }
 
     @Nullable
     String getExclusionReason() {
-        if (suspended) {
-            return "its disk is full, so it receives no writes; use another node";
-        }
-        return exclusionReason;
+        String reason = exclusionReason;
+        return reason == null ? suspensionReason : reason;
     }
 
     void addListener(Runnable listener) {
@@ -66,9 +65,11 @@ final class ReplicaState {
         listeners.forEach(Runnable::run);
     }
 
-    void publishSuspension(boolean isSuspended) {
-        suspended = isSuspended;
-        listeners.forEach(Runnable::run);
+    void publishSuspension(@Nullable String reason) {
+        if (!Objects.equals(reason, suspensionReason)) {
+            suspensionReason = reason;
+            listeners.forEach(Runnable::run);
+        }
     }
 
     void startServingReads() {

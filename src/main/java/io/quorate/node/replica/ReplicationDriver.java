@@ -133,6 +133,10 @@ public final class ReplicationDriver implements AutoCloseable {
         return handle;
     }
 
+    public TableRepair getTableRepair() {
+        return tableRepair;
+    }
+
     public CommitService getCommitService() {
         return commits;
     }
@@ -161,13 +165,12 @@ public final class ReplicationDriver implements AutoCloseable {
         }
         if (participation != decision.participation()) {
             participation = decision.participation();
-            executor.execute(() -> state.publishSuspension(participation == Participation.SUSPENDED));
+            executor.execute(() -> state.publishSuspension(findSuspensionReason()));
         }
     }
 
-    /** Repairs and flushes the tables and trims the log as needed. Call it periodically, on a thread that may block. */
+    /** Flushes the tables and trims the log as needed. Call it periodically, on a thread that may block. */
     public void maintainStorage() {
-        tableRepair.pollForDamage();
         retention.enforceLimits();
     }
 
@@ -176,6 +179,7 @@ public final class ReplicationDriver implements AutoCloseable {
         protocol.onApplied(appliedIndex);
         protocol.onApplyProgress(applyLoop.getPartCount());
         log.setAppliedIndex(appliedIndex);
+        state.publishSuspension(findSuspensionReason());
         protocol.setReadiness(findReadiness());
         protocol.setLongPauseExpected(isMemoryUsageHigh.getAsBoolean()
                 || (areWorkersSaturated.getAsBoolean() && executor.hasStalledRecently()));
@@ -207,8 +211,14 @@ public final class ReplicationDriver implements AutoCloseable {
         return firstReadGate.allowsReads(role, appliedIndex, applyLag, System.nanoTime());
     }
 
+    private @Nullable String findSuspensionReason() {
+        return participation == Participation.SUSPENDED
+                ? "its disk is full, so it receives no writes; use another node"
+                : tableRepair.getSuspensionReason();
+    }
+
     private Readiness findReadiness() {
-        if (log.isDiskFull() || participation == Participation.SUSPENDED) {
+        if (log.isDiskFull() || findSuspensionReason() != null) {
             return Readiness.UNABLE;
         }
         if (participation == Participation.REPLICA_ONLY || applyLoop.isBlocked() || tableRepair.isApplyPaused()) {

@@ -7,24 +7,25 @@ import io.quorate.replication.RoleState;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces tables in which a read has found damage with a peer's verified snapshot. The log and the trust state are
- * kept, and the tables stay until the copy is verified, so the same damage on every node loses nothing more.
- * Thread-safe, with one thread that polls.
+ * Takes a node with damaged tables out of service, and replaces them with a peer's verified snapshot. The log and the
+ * vote are kept, and the tables stay until the copy is verified. Thread-safe, with one thread that starts repairs.
  */
-final class TableRepair {
+public final class TableRepair {
     private static final Logger LOG = LoggerFactory.getLogger(TableRepair.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration SWITCHOVER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Store store;
     private final SnapshotInstaller snapshots;
     private final ReplicaHandle replica;
     private volatile Deadline nextAttempt = Deadline.after(Duration.ZERO);
     private volatile boolean running;
+    private volatile @Nullable String suspensionReason;
 
     TableRepair(Store store, SnapshotInstaller snapshots, ReplicaHandle replica) {
         this.store = store;
@@ -32,25 +33,47 @@ final class TableRepair {
         this.replica = replica;
     }
 
+    /** Refuses reads and promotions. A primary first switches over, and steps down if that fails. Blocks. */
+    public void suspendService(String reason) {
+        RoleState state = replica.getRoleState();
+        if (state.role() == Role.PRIMARY) {
+            Deadline.after(SWITCHOVER_TIMEOUT)
+                    .waitUntil(replica.requestSwitchover(state.epoch(), null)::isDone, Duration.ofMillis(1));
+        }
+        suspensionReason = reason;
+    }
+
+    public void resumeService() {
+        suspensionReason = null;
+    }
+
+    @Nullable
+    String getSuspensionReason() {
+        return suspensionReason;
+    }
+
+    public boolean isRunning() {
+        return running;
+    }
+
+    public boolean isAttemptDue() {
+        return !running
+                && store.isDamaged()
+                && nextAttempt.isExpired()
+                && replica.getRoleState().role() == Role.REPLICA;
+    }
+
     /** A snapshot never lowers the applied index, so apply waits for it. A promotion cancels the repair instead. */
     boolean isApplyPaused() {
         return running && replica.getRoleState().role() == Role.REPLICA;
     }
 
-    /** Starts an attempt in the background if one is due. A primary first switches over. */
-    void pollForDamage() {
-        if (running || !store.isDamaged() || !nextAttempt.isExpired()) {
-            return;
-        }
-        LOG.error("a read found a damaged table file; replacing the tables with a snapshot of a peer");
+    /** Starts an attempt in the background. */
+    public void startRepair() {
+        LOG.warn("replacing the damaged tables with a snapshot of a peer");
         running = true;
-        RoleState state = replica.getRoleState();
-        CompletableFuture<?> switchover = state.role() == Role.PRIMARY
-                ? replica.requestSwitchover(state.epoch(), null)
-                : CompletableFuture.completedFuture(true);
-        var _ = switchover
-                .thenCompose(
-                        _ -> snapshots.repairTables(replica.listSnapshotSources(List.of()), () -> !isApplyPaused()))
+        var _ = snapshots
+                .repairTables(replica.listSnapshotSources(List.of()), () -> !isApplyPaused())
                 .whenComplete((repaired, failure) -> {
                     if (failure != null || !repaired) {
                         LOG.error("cannot repair the tables; retrying in {} s", RETRY_INTERVAL.toSeconds(), failure);

@@ -111,6 +111,8 @@ public final class SnapshotServer implements AutoCloseable {
     private SnapshotMessage answerRequest(NodeId peer, SnapshotMessage request, boolean isMember) {
         try {
             return switch (request) {
+                case Open _, Read _
+                when store.isDamaged() -> throw new IOException("the tables of the node are damaged");
                 case Open open -> openSnapshot(peer, open, isMember);
                 case Read read -> readChunk(peer, read);
                 case Release() -> {

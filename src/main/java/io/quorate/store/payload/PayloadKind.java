@@ -11,7 +11,8 @@ public enum PayloadKind {
     CATALOG(2),
     MIGRATION(3),
     ACCOUNT(4),
-    GROUP_VERSION(5);
+    GROUP_VERSION(5),
+    CHECK(6);
 
     private static final int FORMAT_VERSION = 1;
     private static final List<PayloadKind> KINDS = List.of(values());

@@ -1,0 +1,27 @@
+# Finding nodes that differ
+
+**Problem.** In 0.1.0 a stalled flush could leave tables empty on a node that counted as verified. Nothing noticed: the node served reads,
+was backed up, and as primary wrote row images that corrupted the indexes of healthy nodes.
+
+Only the chosen options were built; the others were rejected by reasoning, without measurements.
+
+| Comparing at one log index | Verdict |
+|---|---|
+| One snapshot or checkpoint for a whole pass | Pins the files of 600 GB for hours, and a restart loses the pass. |
+| Checksums that apply maintains | Slows every write, and describes what was written, not what the disk holds. It would miss this fault. |
+| A digest computed by apply at a log entry | Stalls apply for the scan. |
+| A log entry that only opens a read view; the primary then requests digests | Chosen. Apply writes its batch early and increments a counter. A difference can be examined in the same view. |
+
+| Rows against indexes | Verdict |
+|---|---|
+| Compare digests of expected and stored entries | Needs the whole table at one index. Backups have that, and use it. |
+| Look up each entry | Chosen for the command. Random reads are too slow for the background, which samples. An index that is damaged on a minority still differs between nodes in every pass. |
+
+**Decisions.**
+
+- A majority is not always right: a damaged node's snapshot damages its receiver. A minority with extra primary keys is therefore only reported.
+- Digests that decide a verdict omit index entries that match no row. A damaged primary leaves such entries on the *healthy* nodes, and a node without them must not be "repaired".
+- Each node ends a range by its own budget, so the primary never scans first. If the ends differ, the range is repeated up to the lowest. An empty table on the
+  primary thus cannot make the others read their whole table in one view.
+- A node with a corrupt file used to stay eligible as a last resort ([table-repair.md](table-repair.md)). It now does so only while every reachable node is damaged.
+- The command holds its own position, so it needs no state on the primary, survives failovers and ends with its process.

@@ -1,0 +1,138 @@
+package io.quorate.node.check;
+
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.GroupEvent;
+import io.quorate.cluster.admin.check.CheckApi;
+import io.quorate.cluster.admin.check.CheckPass;
+import io.quorate.cluster.admin.check.Finding;
+import io.quorate.cluster.admin.check.ScanPosition;
+import io.quorate.sql.CommitService;
+import io.quorate.store.GroupVersion;
+import io.quorate.store.ReadView;
+import io.quorate.store.check.TableIndex;
+import io.quorate.store.payload.CheckEntry;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** On the primary: commits the check's log entries, and runs one step at a time. Thread-safe; its methods block. */
+final class CheckRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckRunner.class);
+    private static final long COMMIT_TIMEOUT_SECONDS = 10;
+
+    private final CheckContext context;
+    private final DigestServer server;
+    /** Fair, so that concurrent passes take turns. */
+    private final ReentrantLock lock = new ReentrantLock(true);
+
+    CheckRunner(CheckContext context, DigestServer server) {
+        this.context = context;
+        this.server = server;
+    }
+
+    CheckApi.Plan planPass() {
+        requireEpoch();
+        long logIndex = context.store().getAppliedIndex();
+        return new CheckApi.Plan(TableIndex.listIndexes(context.store().getCatalog()).keySet().stream()
+                .map(keyspaceId -> new ScanPosition(keyspaceId, "", logIndex, Set.of()))
+                .toList());
+    }
+
+    CheckApi.StepResult runStep(CheckApi.StepRequest request) {
+        lock.lock();
+        try {
+            long epoch = requireEpoch();
+            long viewId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+            commitEntry(epoch, new CheckEntry(viewId, new byte[0]));
+            ReadView view = server.findLocalView(viewId)
+                    .orElseThrow(() -> createInterruption("its read view has been replaced"));
+            CheckState state = CheckState.readState(context.store());
+            CheckStep step = new CheckStep(context, server, viewId, view.getAppliedIndex(), state.openFindings());
+            CheckApi.StepResult result = step.compareRanges(request, view.getCatalog(), listUnreachableNodes());
+            if (!step.getOpenFindings().equals(state.openFindings())) {
+                commitState(epoch, new CheckState(state.completedPassCount(), state.pass(), step.getOpenFindings()));
+                reportNewFindings(state.openFindings(), step.getOpenFindings());
+            }
+            step.finishStep();
+            return result;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void savePass(CheckPass pass) {
+        lock.lock();
+        try {
+            long epoch = requireEpoch();
+            CheckState state = CheckState.readState(context.store());
+            commitState(
+                    epoch,
+                    new CheckState(
+                            state.completedPassCount() + (pass.isFinished() ? 1 : 0), pass, state.openFindings()));
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void reportNewFindings(OpenFindings previous, OpenFindings current) {
+        for (Finding finding : current.findings()) {
+            if (previous.findings().stream().noneMatch(finding::isSameCondition)) {
+                LOG.error("consistency check: {}", finding.formatDescription());
+                context.recordEvent(
+                        GroupEvent.Type.INCONSISTENCY,
+                        finding.logIndex(),
+                        finding.table(),
+                        finding.formatDescription());
+            }
+        }
+    }
+
+    private Set<String> listUnreachableNodes() {
+        return awaitResult(context.replica().fetchStatus()).replicas().stream()
+                .filter(replica -> !replica.reachable() || replica.awaitingSnapshot())
+                .map(replica -> replica.id().name())
+                .collect(Collectors.toSet());
+    }
+
+    private long requireEpoch() {
+        long epoch = context.commits().getWritableEpoch();
+        if (epoch == CommitService.NO_EPOCH) {
+            throw createInterruption("it is not the primary");
+        }
+        if (!context.store().getGroupVersion().isAtLeast(GroupVersion.V2)) {
+            throw OperationException.ofRefusal(
+                    "a consistency check needs group version 2; upgrade every node of group " + context.group());
+        }
+        return epoch;
+    }
+
+    private void commitState(long epoch, CheckState state) {
+        commitEntry(epoch, new CheckEntry(CheckEntry.NO_VIEW, CheckCodec.encodeValue(state)));
+    }
+
+    private void commitEntry(long epoch, CheckEntry entry) {
+        var _ = awaitResult(
+                CommitService.adaptCallback(callback -> context.commits().submit(epoch, entry.encode(), callback))
+                        .thenApply(_ -> true));
+    }
+
+    private <T> T awaitResult(CompletableFuture<T> result) {
+        try {
+            return result.orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+        } catch (CompletionException e) {
+            throw createInterruption(OperationException.describeCause(e));
+        }
+    }
+
+    private OperationException createInterruption(String reason) {
+        return new OperationException(
+                OperationException.Kind.NOT_PRIMARY,
+                "node %s cannot run the consistency check: %s".formatted(context.getNodeName(), reason));
+    }
+}

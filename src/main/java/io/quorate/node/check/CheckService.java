@@ -1,0 +1,88 @@
+package io.quorate.node.check;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.quorate.cluster.PeriodicTask;
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.check.CheckApi;
+import io.quorate.cluster.admin.check.Finding;
+import io.quorate.cluster.http.GaugeSet;
+import io.quorate.cluster.http.HttpRoutes;
+import io.quorate.node.replica.TableRepair;
+import io.quorate.sql.CommitService;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Starts a node's part in the consistency check, and exposes its endpoints, alerts and metrics. */
+public final class CheckService implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final int MAX_ALERT_COUNT = 10;
+
+    private final CheckContext context;
+    private final DamageMonitor damageMonitor;
+    private final DigestServer digestServer;
+    private final CheckRunner runner;
+    private final List<PeriodicTask> tasks = new ArrayList<>();
+
+    /** Must precede the start of replication. */
+    public CheckService(CheckContext context, TableRepair repair, Path dataDirectory) {
+        this.context = context;
+        damageMonitor = new DamageMonitor(context, repair, new QuarantineFiles(dataDirectory));
+        digestServer = new DigestServer(context, damageMonitor);
+        runner = new CheckRunner(context, digestServer);
+    }
+
+    /** The background check pauses while {@code isBuildRunning}. */
+    public void startTasks(BooleanSupplier isBuildRunning) {
+        tasks.add(PeriodicTask.start("repair the tables", POLL_INTERVAL, damageMonitor::pollDamage));
+        tasks.add(PeriodicTask.start(
+                "check consistency", POLL_INTERVAL, new BackgroundCheck(context, runner, isBuildRunning)::runDueStep));
+    }
+
+    public void registerRoutes(HttpRoutes routes, PrometheusRegistry registry) {
+        routes.addEndpoint(CheckApi.PLAN, _ -> runner.planPass());
+        routes.addEndpoint(CheckApi.STEP, runner::runStep);
+        registry.register(new GaugeSet<CheckState>(
+                        () -> List.of(CheckState.readState(context.store())),
+                        _ -> Labels.of("group", context.group(), "node", context.getNodeName()))
+                .addFlag(
+                        "quorate_node_quarantined",
+                        "Whether the node serves nothing because its tables are damaged",
+                        _ -> damageMonitor.isQuarantined())
+                .addGauge(
+                        "quorate_check_open_findings",
+                        "Inconsistencies that need an operator",
+                        state -> state.openFindings().findings().size())
+                .addGauge(
+                        "quorate_check_completed_passes",
+                        "Completed passes of the background consistency check",
+                        CheckState::completedPassCount)
+                .addGauge(
+                        "quorate_check_unfinished_indexes",
+                        "Indexes that the current background pass has yet to finish",
+                        state -> state.pass().positions().size()));
+    }
+
+    /** Returns this node's damage and, on the primary, the findings that need an operator. */
+    public List<NodeStatus.Alert> listAlerts() {
+        Stream<String> findings = context.commits().getWritableEpoch() == CommitService.NO_EPOCH
+                ? Stream.empty()
+                : CheckState.readState(context.store()).openFindings().findings().stream()
+                        .map(Finding::formatDescription);
+        return Stream.concat(damageMonitor.describeDamage().stream(), findings)
+                .limit(MAX_ALERT_COUNT)
+                .map(description -> new NodeStatus.Alert(description, "quorate group check " + context.group()))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        tasks.forEach(PeriodicTask::close);
+        context.store().getApplier().setCheckListener(_ -> {});
+        digestServer.close();
+    }
+}

@@ -1,0 +1,166 @@
+package io.quorate.node.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.cluster.Deadline;
+import io.quorate.cluster.admin.check.CheckApi;
+import io.quorate.cluster.admin.check.Finding;
+import io.quorate.cluster.admin.check.ScanPosition;
+import io.quorate.replication.Member;
+import io.quorate.store.catalog.Catalog;
+import io.quorate.store.check.RangeDigest;
+import io.quorate.store.check.RangeQuery;
+import io.quorate.store.check.TableIndex;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** On the primary: compares ranges in the views that the nodes keep for one check entry. */
+final class CheckStep {
+    /** No range starts later than this after the first one ended, which bounds the age of the views. */
+    private static final Duration DURATION = Duration.ofMillis(100);
+
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final PeerService<DigestServer.Request, DigestServer.Response> service;
+    private final long viewId;
+    private final long logIndex;
+    private final Set<String> members;
+    private final Set<String> voters;
+    private final Set<String> respondingNodes;
+    private final List<String> corruptNodes = new ArrayList<>();
+    private final List<CheckApi.RangeResult> ranges = new ArrayList<>();
+    private OpenFindings openFindings;
+
+    CheckStep(CheckContext context, DigestServer server, long viewId, long logIndex, OpenFindings openFindings) {
+        service = server.getService();
+        this.viewId = viewId;
+        this.logIndex = logIndex;
+        this.openFindings = openFindings;
+        members = context.listMembers(_ -> true);
+        voters = context.listMembers(Member::voter);
+        respondingNodes = new TreeSet<>(members);
+    }
+
+    OpenFindings getOpenFindings() {
+        return openFindings;
+    }
+
+    /** {@code catalog} is that of the entry's index. No request waits for {@code unreachableNodes}. */
+    CheckApi.StepResult compareRanges(CheckApi.StepRequest request, Catalog catalog, Set<String> unreachableNodes) {
+        respondingNodes.removeAll(unreachableNodes);
+        Map<Long, TableIndex> indexes = TableIndex.listIndexes(catalog);
+        openFindings = openFindings.removeFindings(finding -> Collections.disjoint(finding.nodes(), members));
+        Queue<ScanPosition> positions = new ArrayDeque<>(request.positions());
+        positions.removeIf(position -> !indexes.containsKey(position.keyspaceId()));
+        Deadline deadline = null;
+        while (!positions.isEmpty() && (deadline == null || !deadline.isExpired())) {
+            ScanPosition position = positions.remove();
+            advancePosition(position, requireNonNull(indexes.get(position.keyspaceId())), request.exhaustive())
+                    .ifPresent(positions::add);
+            deadline = Objects.requireNonNullElse(deadline, Deadline.after(DURATION));
+        }
+        return new CheckApi.StepResult(logIndex, List.copyOf(positions), ranges);
+    }
+
+    /** Closes the nodes' views, and quarantines those that differ and hold no rows that others lack. */
+    void finishStep() {
+        Map<String, String> differences = new TreeMap<>();
+        ranges.stream()
+                .flatMap(range -> range.findings().stream())
+                .filter(finding -> finding.kind() == Finding.Kind.DIFFERS)
+                .forEach(finding ->
+                        finding.nodes().forEach(node -> differences.putIfAbsent(node, finding.formatDescription())));
+        differences.keySet().removeIf(openFindings::isProtected);
+        respondingNodes.addAll(differences.keySet());
+        service.callNodes(
+                respondingNodes, new DigestServer.Request(viewId, logIndex, null, differences), RESPONSE_TIMEOUT);
+    }
+
+    private Optional<ScanPosition> advancePosition(ScanPosition position, TableIndex index, boolean exhaustive) {
+        // A sample could miss an open finding, and says little about a small table.
+        boolean looksUpAll =
+                exhaustive || position.startKey().isEmpty() || openFindings.hasFinding(position.keyspaceId());
+        RangeQuery query =
+                new RangeQuery(index.table().id(), index.indexNumber(), position.startKey(), null, looksUpAll, false);
+        SortedMap<String, RangeDigest> digests = fetchDigests(query);
+        String nextKey = findLowestNextKey(digests);
+        if (digests.values().stream().distinct().count() > 1) {
+            // Scans of different data stop at different keys. Every node can read up to the lowest of them.
+            nextKey = findLowestNextKey(fetchDigests(query.withDetails(null)));
+            digests = fetchDigests(query.withDetails(nextKey));
+        }
+        recordRange(index, digests);
+        Set<String> missedNodes = new TreeSet<>(members);
+        missedNodes.removeAll(ranges.getLast().confirmedNodes().isEmpty() ? Set.of() : digests.keySet());
+        missedNodes.addAll(position.missedNodes());
+        ScanPosition next = new ScanPosition(
+                position.keyspaceId(), Objects.requireNonNullElse(nextKey, ""), position.firstLogIndex(), missedNodes);
+        if (nextKey != null) {
+            return Optional.of(next);
+        }
+        openFindings = openFindings.removeResolved(next);
+        return Optional.empty();
+    }
+
+    private void recordRange(TableIndex index, SortedMap<String, RangeDigest> digests) {
+        RangeVerdict verdict = RangeVerdict.compareDigests(digests, voters, index.isPrimaryKey());
+        Map<Finding.Kind, List<String>> nodesByKind = new TreeMap<>(verdict.inconsistentNodes());
+        if (!corruptNodes.isEmpty()) {
+            nodesByKind.put(Finding.Kind.CORRUPT, List.copyOf(corruptNodes));
+            corruptNodes.clear();
+        }
+        List<Finding> findings = nodesByKind.entrySet().stream()
+                .map(entry -> new Finding(
+                        entry.getKey(),
+                        entry.getValue(),
+                        index.getKeyspaceId(),
+                        index.getTableName(),
+                        index.getIndexName(),
+                        logIndex))
+                .toList();
+        for (Finding finding : findings) {
+            openFindings = openFindings.addFinding(finding);
+        }
+        long entryCount = digests.values().stream()
+                .mapToLong(digest -> digest.entries().entryCount())
+                .max()
+                .orElse(0);
+        ranges.add(new CheckApi.RangeResult(entryCount, digests.keySet(), verdict.confirmedNodes(), findings));
+    }
+
+    private SortedMap<String, RangeDigest> fetchDigests(RangeQuery query) {
+        SortedMap<String, RangeDigest> digests = new TreeMap<>();
+        service.callNodes(
+                        respondingNodes, new DigestServer.Request(viewId, logIndex, query, Map.of()), RESPONSE_TIMEOUT)
+                .forEach((node, response) -> {
+                    if (response.digest() != null) {
+                        digests.put(node, response.digest());
+                    } else if (response.corrupt()) {
+                        corruptNodes.add(node);
+                    }
+                });
+        respondingNodes.retainAll(digests.keySet());
+        return digests;
+    }
+
+    private static @Nullable String findLowestNextKey(Map<String, RangeDigest> digests) {
+        return digests.values().stream()
+                .map(RangeDigest::nextKey)
+                .filter(Objects::nonNull)
+                .min(Comparator.naturalOrder())
+                .orElse(null);
+    }
+}

@@ -1,0 +1,49 @@
+package io.quorate.node.check;
+
+import io.quorate.cluster.admin.check.Finding;
+import io.quorate.cluster.admin.check.ScanPosition;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The findings that wait for an operator. Immutable and free of I/O. */
+record OpenFindings(List<Finding> findings) {
+    private static final int MAX_FINDING_COUNT = 100;
+
+    /** At the limit, only a finding that protects another node is added. */
+    OpenFindings addFinding(Finding finding) {
+        List<Finding> others = removeFindings(finding::isSameCondition).findings;
+        boolean fits = others.size() < MAX_FINDING_COUNT
+                || (isProtecting(finding) && !finding.nodes().stream().allMatch(this::isProtected));
+        return finding.needsOperator() && fits
+                ? new OpenFindings(
+                        Stream.concat(others.stream(), Stream.of(finding)).toList())
+                : this;
+    }
+
+    /** Removes the findings that a whole scan, which ended at {@code position} and included their nodes, did not repeat. */
+    OpenFindings removeResolved(ScanPosition position) {
+        return removeFindings(finding -> finding.keyspaceId() == position.keyspaceId()
+                && finding.logIndex() <= position.firstLogIndex()
+                && Collections.disjoint(finding.nodes(), position.missedNodes()));
+    }
+
+    OpenFindings removeFindings(Predicate<Finding> condition) {
+        return new OpenFindings(findings.stream().filter(condition.negate()).toList());
+    }
+
+    boolean hasFinding(long keyspaceId) {
+        return findings.stream().anyMatch(finding -> finding.keyspaceId() == keyspaceId);
+    }
+
+    /** Returns whether {@code node} may hold the only copy of some rows, so that its tables must not be replaced. */
+    boolean isProtected(String node) {
+        return findings.stream()
+                .anyMatch(finding -> isProtecting(finding) && finding.nodes().contains(node));
+    }
+
+    private static boolean isProtecting(Finding finding) {
+        return finding.kind() != Finding.Kind.INDEX_MISMATCH;
+    }
+}

@@ -1,0 +1,77 @@
+package io.quorate.node.check;
+
+import io.quorate.cluster.admin.check.Finding;
+import io.quorate.store.check.RangeDigest;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Decides what the nodes' digests of one range at one log index mean. Free of I/O.
+ *
+ * @param confirmedNodes the nodes whose entries equal those of a majority of the voters
+ * @param inconsistentNodes the nodes that each kind of finding names
+ */
+record RangeVerdict(Set<String> confirmedNodes, Map<Finding.Kind, List<String>> inconsistentNodes) {
+    /**
+     * Compares {@code digests}, which must be exhaustive and detailed unless all are equal.
+     *
+     * @param voters every voter of the group, with or without a digest
+     */
+    static RangeVerdict compareDigests(
+            SortedMap<String, RangeDigest> digests, Set<String> voters, boolean isPrimaryKey) {
+        RangeDigest majority = digests.values().stream()
+                .filter(candidate ->
+                        hasMajority(digests, voters, digest -> digest.entries().equals(candidate.entries())))
+                .findFirst()
+                .orElse(null);
+        if (majority == null) {
+            boolean differ = digests.values().stream()
+                            .map(RangeDigest::entries)
+                            .distinct()
+                            .count()
+                    > 1;
+            return new RangeVerdict(
+                    Set.of(), differ ? Map.of(Finding.Kind.NO_MAJORITY, List.copyOf(digests.keySet())) : Map.of());
+        }
+        boolean isMajorityIntact = hasMajority(
+                digests, voters, digest -> digest.entries().equals(majority.entries()) && digest.mismatchCount() == 0);
+        Set<Long> majorityKeys = Set.copyOf(majority.keyHashes());
+        RangeVerdict verdict = new RangeVerdict(new TreeSet<>(), new EnumMap<>(Finding.Kind.class));
+        digests.forEach((node, digest) -> {
+            if (digest.entries().equals(majority.entries())) {
+                verdict.confirmedNodes.add(node);
+                if (digest.mismatchCount() > 0) {
+                    verdict.addNode(isMajorityIntact ? Finding.Kind.DIFFERS : Finding.Kind.INDEX_MISMATCH, node);
+                }
+            } else if (majorityKeys.containsAll(digest.keyHashes())) {
+                verdict.addNode(Finding.Kind.DIFFERS, node);
+            } else if (isPrimaryKey) {
+                // Extra index entries that match the node's rows are decided by the comparison of those rows.
+                verdict.addNode(Finding.Kind.EXTRA_ROWS, node);
+            }
+        });
+        return verdict;
+    }
+
+    private void addNode(Finding.Kind kind, String node) {
+        inconsistentNodes.computeIfAbsent(kind, _ -> new ArrayList<>()).add(node);
+    }
+
+    private static boolean hasMajority(
+            Map<String, RangeDigest> digests, Set<String> voters, Predicate<RangeDigest> condition) {
+        return 2
+                        * voters.stream()
+                                .map(digests::get)
+                                .filter(Objects::nonNull)
+                                .filter(condition)
+                                .count()
+                > voters.size();
+    }
+}

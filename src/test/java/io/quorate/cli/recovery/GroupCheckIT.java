@@ -1,0 +1,171 @@
+package io.quorate.cli.recovery;
+
+import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
+import static io.quorate.testing.ClusterFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.platform.Directories;
+import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.CommandResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
+
+class GroupCheckIT {
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1);
+
+    private final TableDamage damage = new TableDamage(CLUSTER);
+    private RecoveryFixture table;
+
+    @BeforeEach
+    void createTable() throws SQLException {
+        CLUSTER.waitUntilHealthy(GROUP);
+        CLUSTER.executeSql(GROUP, "DROP DATABASE IF EXISTS shop");
+        table = new RecoveryFixture(CLUSTER);
+    }
+
+    private static CommandResult checkGroup() {
+        return CLUSTER.runCommand("group", "check", GROUP);
+    }
+
+    private static String listProblems() {
+        return CLUSTER.runCommand("status", "--problems").stdout();
+    }
+
+    private static long countEvents(String type) {
+        return CLUSTER.runCommand("events", GROUP)
+                .stdout()
+                .lines()
+                .filter(line -> line.contains(" " + type + " "))
+                .count();
+    }
+
+    @Test
+    void findsNoDifferenceDuringWritesDdlCutOversAndFailover() throws Exception {
+        long quarantineCount = countEvents("quarantine");
+        AtomicBoolean stopped = new AtomicBoolean();
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            Future<List<CommandResult>> checks = executor.submit(() -> Stream.generate(GroupCheckIT::checkGroup)
+                    .takeWhile(_ -> !stopped.get())
+                    .toList());
+            try {
+                for (int round = 0; round < 3; round++) {
+                    changeRowsAndLayout(round);
+                    String primary = CLUSTER.waitForPrimary(GROUP);
+                    CLUSTER.getProcess(primary).kill();
+                    assertThat(checkGroup().assertExitCode(4).stdout())
+                            .contains("node=" + primary + " result=incomplete");
+                    CLUSTER.startProcess(primary);
+                }
+            } finally {
+                stopped.set(true);
+            }
+            assertThat(checks.get())
+                    .isNotEmpty()
+                    .allSatisfy(result -> assertThat(result.exitCode()).isIn(0, 4));
+        }
+        CLUSTER.waitUntilHealthy(GROUP);
+        JsonNode report = CLUSTER.runJsonCommand("group", "check", GROUP);
+        assertThat(report.get("result").asString()).isEqualTo("consistent");
+        assertThat(report.get("entry_count").asLong()).isEqualTo(5 * 5000);
+        assertThat(countEvents("quarantine")).isEqualTo(quarantineCount);
+    }
+
+    private static void changeRowsAndLayout(int round) throws SQLException {
+        CLUSTER.executeSql(
+                GROUP,
+                IntStream.range(0, 200)
+                        .mapToObj(id -> "UPDATE shop.items SET label = UUID() WHERE id = " + id * 25)
+                        .toArray(String[]::new));
+        CLUSTER.executeSql(
+                GROUP,
+                "CREATE TABLE shop.other (id INT PRIMARY KEY)",
+                "ALTER TABLE shop.items ADD COLUMN c%d INT DEFAULT 7".formatted(round),
+                "ALTER TABLE shop.items ADD INDEX (c%d DESC, label(5))".formatted(round),
+                "ALTER TABLE shop.items MODIFY id %s, ALGORITHM=COPY".formatted(round % 2 == 0 ? "BIGINT" : "INT"),
+                "DROP TABLE shop.other");
+    }
+
+    @Test
+    void backgroundCheckDeposesAndRepairsPrimaryWithEmptyTable() throws Exception {
+        String node = CLUSTER.listReplicas(GROUP).getFirst();
+        long repairCount = countEvents("repair");
+        damage.truncateIndexes(node, "items", 0, 0, 1);
+        // Refused if a background pass has already found the damage.
+        CLUSTER.runCommand("switchover", GROUP, "--to", node, "--yes");
+
+        waitUntil(node + " is repaired", () -> countEvents("repair") > repairCount);
+
+        assertThat(CLUSTER.runCommand("events", GROUP).stdout())
+                .contains("data differs from the majority: nodes=" + node);
+        table.assertCompleteOnEveryMember();
+        assertThat(CLUSTER.getConfig().getNode(node).dataDirectory().resolve("quarantine"))
+                .isDirectoryContaining("glob:**/tables-*");
+    }
+
+    @Test
+    void nodesWithLostRowAndLostIndexEntryStayQuarantinedAcrossRestartUntilRepaired() throws Exception {
+        List<String> nodes = CLUSTER.listReplicas(GROUP).subList(0, 2);
+        // A file in place of the directory fails every repair, because the tables cannot be set aside.
+        List<Path> obstacles = nodes.stream()
+                .map(node -> CLUSTER.getConfig().getNode(node).dataDirectory().resolve("quarantine"))
+                .toList();
+        for (Path path : obstacles) {
+            Directories.deleteRecursively(path);
+            Files.createFile(path);
+        }
+        damage.runWithoutBackgroundCheck(() -> {
+            damage.truncateIndexes(nodes.get(0), "items", 4999, 0);
+            damage.truncateIndexes(nodes.get(1), "items", 4999, 1);
+            waitUntil(
+                    "the damaged node is the primary",
+                    () -> CLUSTER.runCommand("switchover", GROUP, "--to", nodes.get(0), "--yes")
+                                    .exitCode()
+                            == 0);
+            assertThat(checkGroup().assertExitCode(1).stdout())
+                    .contains(nodes.get(0) + " result=inconsistent", nodes.get(1) + " result=inconsistent");
+        });
+
+        assertThat(CLUSTER.waitForPrimary(GROUP)).isNotIn(nodes);
+        CLUSTER.getProcess(nodes.get(0)).kill();
+        CLUSTER.startProcess(nodes.get(0));
+        for (String node : nodes) {
+            table.waitForReadRefusal(CLUSTER.getConfig().getNode(node), "quarantined");
+            CLUSTER.runCommand("switchover", GROUP, "--to", node, "--yes").assertExitCode(3);
+        }
+        assertThat(listProblems()).contains("quarantined", "shop.items");
+        table.insertRows(10);
+        obstacles.forEach(Directories::deleteRecursively);
+        table.assertCompleteOnEveryMember();
+        checkGroup().assertExitCode(0);
+    }
+
+    @Test
+    void onlyAlertsIfMinorityHoldsRowsThatMajorityLacks() throws Exception {
+        List<String> replicas = CLUSTER.listReplicas(GROUP);
+        damage.runWithoutBackgroundCheck(
+                () -> replicas.subList(0, 3).forEach(node -> damage.truncateIndexes(node, "items", 0, 0, 1)));
+
+        assertThat(checkGroup().assertExitCode(1).stdout()).contains("rows that the majority lacks");
+
+        CLUSTER.runCommand("switchover", GROUP, "--yes").assertExitCode(0);
+        assertThat(listProblems()).contains("rows that the majority lacks").doesNotContain("quarantined");
+        assertThat(countEvents("inconsistency")).isPositive();
+        assertThat(table.readRows(replicas.getLast())).hasSize(5000);
+        CLUSTER.executeSql(GROUP, "DROP TABLE shop.items");
+        checkGroup().assertExitCode(0);
+        assertThat(listProblems()).doesNotContain("majority lacks");
+    }
+}

@@ -1,0 +1,58 @@
+package io.quorate.node.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.store.check.EntryDigest;
+import io.quorate.store.check.RangeDigest;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RangeVerdictTest {
+    private static final Set<String> VOTERS = Set.of("n1", "n2", "n3", "n4", "n5");
+
+    /** A letter is a key and its case the value; '!' is an index mismatch, '0' no entry and '-' no response. */
+    private static RangeVerdict compareNodes(String contents, boolean isPrimaryKey) {
+        SortedMap<String, RangeDigest> digests = new TreeMap<>();
+        int number = 0;
+        for (String content : contents.split(" ", -1)) {
+            number++;
+            String entries = content.replaceAll("[!0]", "");
+            if (!content.equals("-")) {
+                digests.put(
+                        "n" + number,
+                        new RangeDigest(
+                                new EntryDigest(entries.length(), entries.hashCode()),
+                                null,
+                                content.contains("!") ? 1 : 0,
+                                entries.chars()
+                                        .mapToObj(key -> (long) Character.toLowerCase(key))
+                                        .toList()));
+            }
+        }
+        return RangeVerdict.compareDigests(digests, VOTERS, isPrimaryKey);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ab ab ab ab ab    | true  | 5 | {}
+            ab ab ab - -      | true  | 3 | {}
+            ab ab - - -       | true  | 0 | {}
+            ab ab - - - ab    | true  | 0 | {}
+            0 ab ab ab aB     | true  | 3 | {DIFFERS=[n1, n5]}
+            0 0 0 ab ab       | true  | 3 | {EXTRA_ROWS=[n4, n5]}
+            ab ab ab ab c     | true  | 4 | {EXTRA_ROWS=[n5]}
+            0 0 0 ab ab       | false | 3 | {}
+            ab ab a - -       | true  | 0 | {NO_MAJORITY=[n1, n2, n3]}
+            ab ab ab ab ab!   | false | 5 | {DIFFERS=[n5]}
+            ab! ab! ab! ab ab | false | 5 | {INDEX_MISMATCH=[n1, n2, n3]}
+            """)
+    void quarantinesOnlyNodesThatAnIntactMajorityCanReplace(
+            String contents, boolean isPrimaryKey, int confirmedCount, String expected) {
+        RangeVerdict verdict = compareNodes(contents, isPrimaryKey);
+        assertThat(verdict.confirmedNodes()).hasSize(confirmedCount);
+        assertThat(verdict.inconsistentNodes()).hasToString(expected);
+    }
+}
