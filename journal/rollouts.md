@@ -74,3 +74,7 @@ The constants are reasoned, not tuned: the policy has not been timed against a f
 
 The median group's duration hid one large group among many small ones. The forecast now schedules the queued groups behind the
 running ones. A running group has its own ETA, and a queued one its estimate, scaled by the median ratio of actual to estimated time.
+
+Four local groups of 8,000, 8,000, 30,000 and 8,000 rows, two at a time and limited to 1,000 rows/s, took 38 s. From 3 s on, the ETA
+was within 1.5 s. Progress weighted by size read 60% at 45% of the time, because the large group ran alone at the end. Progress is
+therefore the finished share of the same schedule.

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.LoadSettings;
@@ -112,7 +113,11 @@ public final class ClusterFile {
                 fields.put("write_address", router.writeAddress().toString());
                 fields.put("read_address", router.readAddress().toString());
             }
-            case CoordinatorConfig _ -> {}
+            case CoordinatorConfig coordinator -> {
+                if (!CoordinatorConfig.DEFAULT_REBALANCE_AFTER_SECONDS.equals(coordinator.rebalanceAfterSeconds())) {
+                    fields.put("rebalance_after_seconds", Objects.toString(coordinator.rebalanceAfterSeconds(), "off"));
+                }
+            }
         }
         fields.put("http_address", process.httpAddress().toString());
         return fields;

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.snakeyaml.engine.v2.nodes.Node;
 
 /** Converts the YAML tree of one cluster file to a validated {@link ClusterConfig}. */
@@ -23,7 +24,7 @@ final class ClusterFileParser {
             List.of("id", "zone", "peer_address", "sql_address", "http_address", "data_directory");
     private static final List<String> ROUTER_KEYS =
             List.of("id", "zone", "write_address", "read_address", "http_address");
-    private static final List<String> COORDINATOR_KEYS = List.of("id", "http_address");
+    private static final List<String> COORDINATOR_KEYS = List.of("id", "http_address", "rebalance_after_seconds");
 
     private final Path file;
     /** Maps the description of each value that must be unique to the line of its first use. */
@@ -113,7 +114,20 @@ final class ClusterFileParser {
     }
 
     private CoordinatorConfig parseCoordinator(YamlMapping coordinator) {
-        return new CoordinatorConfig(parseId(coordinator), parseAddress(coordinator, "http_address"));
+        return new CoordinatorConfig(
+                parseId(coordinator),
+                parseAddress(coordinator, "http_address"),
+                coordinator
+                        .findValue("rebalance_after_seconds", ClusterFileParser::parseOptionalSeconds)
+                        .orElse(Optional.of(CoordinatorConfig.DEFAULT_REBALANCE_AFTER_SECONDS))
+                        .orElse(null));
+    }
+
+    private static Optional<Integer> parseOptionalSeconds(String text) {
+        if (!text.matches("off|\\d{1,9}")) {
+            throw new IllegalArgumentException("'" + text + "', expected a number of seconds or off");
+        }
+        return text.equals("off") ? Optional.empty() : Optional.of(Integer.valueOf(text));
     }
 
     private String parseId(YamlMapping process) {

@@ -42,7 +42,7 @@ public final class HostLoadSampler {
     }
 
     /** Returns the share of the last 10 s in which some task waited for {@code resource}, or 0 if the kernel does not count it. */
-    public static double readPressure(String resource) {
+    static double readPressure(String resource) {
         Matcher matcher = RECENT_PRESSURE.matcher(readOptionalFile("/proc/pressure/" + resource));
         return matcher.find() ? Double.parseDouble(matcher.group(1)) / 100 : 0;
     }

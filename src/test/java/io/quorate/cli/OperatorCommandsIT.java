@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.replication.ReplicationSettings;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.SampleTable;
 import java.io.IOException;
@@ -74,6 +75,34 @@ class OperatorCommandsIT {
         ClusterFixture.waitUntil(
                 "the event is listed",
                 () -> CLUSTER.runCommand("events").stdout().matches("(?s).*promotion +" + target + " .*switchover.*"));
+    }
+
+    @Test
+    void includesDetectionInFailoverDurationAndRecordsStallOfOldPrimary() {
+        String oldPrimary = CLUSTER.waitForPrimary("g1");
+        long oldEpoch = CLUSTER.readGroup("g1").findEpoch().orElseThrow();
+        CLUSTER.getProcess(oldPrimary).pause();
+        try {
+            CLUSTER.waitForPrimary("g1");
+        } finally {
+            CLUSTER.getProcess(oldPrimary).resume();
+        }
+
+        ClusterFixture.waitUntil(
+                "the old primary has recorded its stall",
+                () -> CLUSTER.runCommand("events", "--explain")
+                        .stdout()
+                        .lines()
+                        .anyMatch(line -> line.matches(" +" + oldPrimary + ": .* own_stall_ms=\\d{3,} .*")));
+        JsonNode promotion = CLUSTER.runJsonCommand("events")
+                .get("events")
+                .valueStream()
+                .filter(event -> event.get("epoch").asLong(0) > oldEpoch)
+                .findFirst()
+                .orElseThrow();
+        // The timeout runs from the poll before the last message, so the detection is somewhat shorter.
+        assertThat(promotion.get("duration_millis").asLong())
+                .isGreaterThan(ReplicationSettings.DEFAULT.primaryTimeoutMillis() / 2);
     }
 
     @Test

@@ -2,6 +2,9 @@ package io.quorate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.AtomicFiles;
+import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.Parallel;
 import io.quorate.cluster.status.ClusterReport;
@@ -10,6 +13,8 @@ import io.quorate.cluster.status.Problem;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
 import io.quorate.testing.SampleTable;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -113,6 +118,37 @@ class RolloutIT {
 
         CLUSTER.getProcess("c2").kill();
         assertThat(findCoordinatorReport()).isEmpty();
+    }
+
+    @Test
+    void rebalancesPrimariesOnceClusterFileShortensDelay() throws IOException {
+        ClusterConfig config = CLUSTER.getConfig();
+        for (GroupConfig group : config.groups()) {
+            String target = group.nodes().stream()
+                    .filter(node -> node.zone().equals("b"))
+                    .findFirst()
+                    .orElseThrow()
+                    .id();
+            if (!CLUSTER.waitForPrimary(group.name()).equals(target)) {
+                CLUSTER.runJsonCommand("switchover", group.name(), "--to=" + target, "--yes");
+            }
+        }
+        try {
+            AtomicFiles.writePublicFile(
+                    config.file(),
+                    Files.readString(config.file()).replace("- id: c1", "- rebalance_after_seconds: 1\n    id: c1"));
+
+            ClusterFixture.waitUntil(
+                    "the primaries are in different zones",
+                    () -> GROUPS.stream()
+                                    .map(group -> config.getNode(CLUSTER.waitForPrimary(group))
+                                            .zone())
+                                    .distinct()
+                                    .count()
+                            == 2);
+        } finally {
+            ClusterFile.write(config);
+        }
     }
 
     @Test

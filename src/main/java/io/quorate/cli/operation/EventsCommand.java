@@ -11,6 +11,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code quorate events}. */
@@ -21,6 +22,9 @@ public final class EventsCommand extends ClusterCommand {
             paramLabel = "GROUP",
             description = "One or more groups, comma-separated (default: all).")
     private @Nullable String groupNames;
+
+    @Option(names = "--explain", description = "Add what each node measured before each promotion.")
+    private boolean explain;
 
     @Override
     protected void runCommand() {
@@ -42,6 +46,9 @@ public final class EventsCommand extends ClusterCommand {
                     event.subject(),
                     event.durationMillis(),
                     event.cause());
+            if (explain) {
+                event.observations().forEach(observation -> table.addRow("", "", "", "", "", "", observation));
+            }
         }
         printResult(new NodeApi.EventList(events), table.toString());
     }

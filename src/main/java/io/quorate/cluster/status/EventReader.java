@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
 /** Merges the event histories of a group's reachable nodes, each of which may have missed some events. */
@@ -37,7 +36,12 @@ public final class EventReader {
                 group.nodes().stream().filter(node -> node.status() != null).toList();
         return Parallel.mapAll(reachable, node -> readNodeEvents(client, node.member())).stream()
                 .flatMap(List::stream)
-                .collect(Collectors.toMap(GroupEvent::getKey, event -> event, BinaryOperator.minBy(preference)))
+                .collect(Collectors.toMap(
+                        GroupEvent::getKey,
+                        event -> event,
+                        (left, right) -> preference.compare(left, right) <= 0
+                                ? left.addObservations(right.observations())
+                                : right.addObservations(left.observations())))
                 .values();
     }
 

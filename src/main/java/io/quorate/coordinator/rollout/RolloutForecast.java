@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationReport;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.PriorityQueue;
 import java.util.function.ToDoubleFunction;
 
@@ -21,15 +24,12 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
 
     private record Finish(String group, double seconds) {}
 
-    /** Returns the report with a progress that weights each group by its size, the ETA, and the group that ends last. */
+    /** Returns the report with its progress, its ETA, and the group that ends last. */
     MigrationReport addForecast() {
         Map<String, Double> sizes = estimateSizes();
-        double progress = report.groups().stream()
-                        .mapToDouble(group -> getSize(sizes, group) * group.progress())
-                        .sum()
-                / report.groups().stream()
-                        .mapToDouble(group -> getSize(sizes, group))
-                        .sum();
+        long concurrency =
+                Math.max(policy.estimateConcurrency(), policy.rollout().admitsByLoad() ? countPeakConcurrency() : 0);
+        double progress = computeProgress(sizes, concurrency);
         Optional<Finish> last = report.state() == State.RUNNING
                         && policy.rollout().findHaltingGroup().isEmpty()
                 ? predictLastFinish(sizes)
@@ -61,13 +61,57 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
         return sizes;
     }
 
+    /** Returns the finished share of the whole schedule, or of the groups' sizes if no group can make progress. */
+    private double computeProgress(Map<String, Double> sizes, long concurrency) {
+        ToDoubleFunction<GroupMigration> size = group -> getSize(sizes, group);
+        ToDoubleFunction<GroupMigration> remainder = group -> getSize(sizes, group) * (1 - group.progress());
+        List<GroupMigration> groups = report.groups();
+        if ((report.state() != State.RUNNING && report.state() != State.PAUSED) || report.error() != null) {
+            return 1
+                    - groups.stream().mapToDouble(remainder).sum()
+                            / groups.stream().mapToDouble(size).sum();
+        }
+        double remainingSeconds = scheduleGroups(
+                        List.of(),
+                        groups,
+                        remainder,
+                        concurrency,
+                        policy.rollout().canaryCount())
+                .seconds();
+        return Math.max(
+                0,
+                1
+                        - remainingSeconds
+                                / scheduleGroups(
+                                                List.of(),
+                                                groups,
+                                                size,
+                                                concurrency,
+                                                policy.rollout().canaryCount())
+                                        .seconds());
+    }
+
+    /** Returns the most groups that have been migrating at one time. */
+    private long countPeakConcurrency() {
+        List<GroupMigration> started = report.groups().stream()
+                .filter(group -> group.elapsedSeconds() > 0)
+                .toList();
+        return started.stream()
+                .mapToLong(group -> started.stream()
+                        .filter(other -> {
+                            long offsetMillis = Duration.between(other.startedAt(), group.startedAt())
+                                    .toMillis();
+                            return offsetMillis >= 0 && offsetMillis < 1000 * other.elapsedSeconds();
+                        })
+                        .count())
+                .max()
+                .orElse(0);
+    }
+
     private Optional<Finish> predictLastFinish(Map<String, Double> sizes) {
-        // The median ignores a group whose duration includes a pause or an outage.
+        // The median ignores a completed group whose duration includes a pause or an outage.
         double[] ratios = report.groups().stream()
-                .filter(group -> group.state() == State.COMPLETED
-                        || (group.state() == State.RUNNING && group.etaSeconds() != null))
-                .mapToDouble(group -> (group.elapsedSeconds() + Objects.requireNonNullElse(group.etaSeconds(), 0.0))
-                        / getSize(sizes, group))
+                .flatMapToDouble(group -> findDuration(group).stream().map(seconds -> seconds / getSize(sizes, group)))
                 .sorted()
                 .toArray();
         if (ratios.length == 0) {
@@ -75,22 +119,44 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
         }
         ToDoubleFunction<GroupMigration> remainingSeconds = group -> Objects.requireNonNullElse(
                 group.etaSeconds(), ratios[ratios.length / 2] * getSize(sizes, group) * (1 - group.progress()));
+        return Optional.of(scheduleGroups(
+                listGroups(State.RUNNING),
+                listGroups(State.QUEUED),
+                remainingSeconds,
+                policy.estimateConcurrency(),
+                policy.countMissingCanaries()));
+    }
 
+    private static OptionalDouble findDuration(GroupMigration group) {
+        if (group.state() == State.RUNNING && group.etaSeconds() != null) {
+            // The second term excludes the time in which the group was paused.
+            return OptionalDouble.of(Math.min(
+                    group.elapsedSeconds() + group.etaSeconds(),
+                    group.progress() < 1 ? group.etaSeconds() / (1 - group.progress()) : Double.MAX_VALUE));
+        }
+        return group.state() == State.COMPLETED ? OptionalDouble.of(group.elapsedSeconds()) : OptionalDouble.empty();
+    }
+
+    /** Starts each {@code queued} group as soon as the limits allow, and returns the last finish. */
+    private static Finish scheduleGroups(
+            List<GroupMigration> started,
+            List<GroupMigration> queued,
+            ToDoubleFunction<GroupMigration> duration,
+            long concurrency,
+            long canaryCount) {
         PriorityQueue<Finish> running = new PriorityQueue<>(Comparator.comparingDouble(Finish::seconds));
-        listGroups(State.RUNNING)
-                .forEach(group -> running.add(new Finish(group.group(), remainingSeconds.applyAsDouble(group))));
-        long concurrency = policy.estimateConcurrency();
-        long missingCanaryCount = policy.countMissingCanaries();
+        started.forEach(group -> running.add(new Finish(group.group(), duration.applyAsDouble(group))));
+        long missingCanaryCount = canaryCount;
         double startSeconds = 0;
-        for (GroupMigration group : listGroups(State.QUEUED)) {
+        for (GroupMigration group : queued) {
             while (running.size()
                     >= (missingCanaryCount > 0 ? Math.min(missingCanaryCount, concurrency) : concurrency)) {
                 startSeconds = running.remove().seconds();
                 missingCanaryCount--;
             }
-            running.add(new Finish(group.group(), startSeconds + remainingSeconds.applyAsDouble(group)));
+            running.add(new Finish(group.group(), startSeconds + duration.applyAsDouble(group)));
         }
-        return running.stream().max(Comparator.comparingDouble(Finish::seconds));
+        return Collections.max(running, running.comparator());
     }
 
     private List<GroupMigration> listGroups(State state) {

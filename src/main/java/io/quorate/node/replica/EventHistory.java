@@ -7,13 +7,14 @@ import io.quorate.cluster.admin.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -33,7 +34,7 @@ public final class EventHistory implements AutoCloseable {
     public record SavedEvents(int formatVersion, List<GroupEvent> events) {}
 
     private final Path file;
-    private final Deque<GroupEvent> events = new ArrayDeque<>();
+    private final List<GroupEvent> events = new ArrayList<>();
     private final ScheduledExecutorService saveExecutor = Executors.newScheduledThreadPool(
             0, Thread.ofPlatform().name("event-history").daemon().factory());
 
@@ -69,6 +70,17 @@ public final class EventHistory implements AutoCloseable {
         }
         events.add(event);
         var _ = saveExecutor.schedule(this::saveEvents, SAVE_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Records {@code event} now, and adds {@code observation} to it in the background, before it is saved. */
+    void recordWithObservation(GroupEvent event, Supplier<String> observation) {
+        var _ = saveExecutor.schedule(
+                () -> addObservation(event, observation.get()), SAVE_DELAY.toMillis() / 2, TimeUnit.MILLISECONDS);
+        record(event);
+    }
+
+    private synchronized void addObservation(GroupEvent event, String observation) {
+        Collections.replaceAll(events, event, event.addObservations(List.of(observation)));
     }
 
     /** Returns the events, oldest first. */

@@ -2,12 +2,16 @@ package io.quorate.node.replica;
 
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.GroupEvent;
+import io.quorate.platform.PauseDiagnosis;
+import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
+import io.quorate.replication.message.Envelope;
+import io.quorate.replication.message.Message.FromPrimary;
 import java.time.Instant;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,55 +25,88 @@ final class PromotionRecorder {
 
     private final NodeConfig node;
     private final EventHistory history;
-    /** When this node lost the previous primary; empty while it has one, and until it has had one. */
-    private OptionalLong primaryLossNanos = OptionalLong.empty();
+    private final LongSupplier recentStallMillis;
 
-    private String primaryLossCause = "";
+    /** The node that this one follows, or itself as primary. */
+    private @Nullable NodeId primary;
+
+    /** The last sign that the previous primary was working, from which a failover's duration is counted. */
+    private long lastContactNanos;
+
+    private long detectionMillis;
+
+    private String primaryLossCause = "no primary since its start";
     /** Initially above every epoch, because the first primary after a start may have been promoted long before. */
     private long lastPrimaryEpoch = Long.MAX_VALUE;
 
-    private boolean hadPrimary;
-
-    PromotionRecorder(NodeConfig node, EventHistory history) {
+    PromotionRecorder(NodeConfig node, EventHistory history, LongSupplier recentStallMillis) {
         this.node = node;
         this.history = history;
+        this.recentStallMillis = recentStallMillis;
+    }
+
+    void recordMessage(NodeId sender, Envelope envelope) {
+        if (envelope.message() instanceof FromPrimary && sender.equals(primary)) {
+            lastContactNanos = System.nanoTime();
+        }
     }
 
     void recordRoleChange(RoleState state, String cause, long commitIndex) {
         LOG.info("role={}, epoch={}, primary={}: {}", state.role(), state.epoch(), state.primary(), cause);
-        if (state.role() == Role.PRIMARY) {
-            Long durationMillis = primaryLossNanos.isEmpty()
-                    ? null
-                    : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - primaryLossNanos.getAsLong());
-            recordPromotion(state, commitIndex, commitIndex == 1 ? "group created" : cause, durationMillis);
-        } else if (state.role() == Role.REPLICA && state.primary() != null && state.epoch() > lastPrimaryEpoch) {
-            // Keeps the promotion in the group's history while the promoted node is down.
+        NodeId newPrimary = state.role() == Role.STARTING ? null : state.primary();
+        if (primary != null && !primary.equals(newPrimary)) {
+            if (primary.name().equals(node.id())) {
+                lastContactNanos = System.nanoTime();
+            }
+            primaryLossCause = cause;
+            detectionMillis = getMillisSinceContact();
+        }
+        if (state.role() == Role.PRIMARY && state.epoch() != lastPrimaryEpoch) {
             recordPromotion(
                     state,
                     commitIndex,
-                    "seen by %s: %s".formatted(node.id(), hadPrimary ? cause : primaryLossCause),
-                    null);
+                    commitIndex == 1 ? "group created" : cause,
+                    lastPrimaryEpoch == Long.MAX_VALUE ? null : getMillisSinceContact());
+        } else if (state.role() == Role.REPLICA && newPrimary != null && state.epoch() > lastPrimaryEpoch) {
+            // Keeps the promotion in the group's history while the promoted node is down.
+            recordPromotion(state, commitIndex, "seen by %s: %s".formatted(node.id(), primaryLossCause), null);
         }
-        boolean hasPrimary = state.primary() != null && state.role() != Role.STARTING;
-        if (hasPrimary) {
+        if (newPrimary != null) {
             lastPrimaryEpoch = state.epoch();
-            primaryLossNanos = OptionalLong.empty();
-        } else if (hadPrimary) {
-            primaryLossCause = cause;
-            primaryLossNanos = OptionalLong.of(System.nanoTime());
+            lastContactNanos = System.nanoTime();
         }
-        hadPrimary = hasPrimary;
+        primary = newPrimary;
+    }
+
+    private long getMillisSinceContact() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastContactNanos);
     }
 
     private void recordPromotion(RoleState state, long commitIndex, String cause, @Nullable Long durationMillis) {
-        history.record(new GroupEvent(
-                Instant.now(),
-                node.group(),
-                commitIndex,
-                GroupEvent.Type.PROMOTION,
-                Objects.requireNonNull(state.primary()).name(),
-                cause,
-                durationMillis,
-                state.epoch()));
+        Observation observation =
+                new Observation(node.id(), primaryLossCause, detectionMillis, recentStallMillis.getAsLong());
+        history.recordWithObservation(
+                new GroupEvent(
+                        Instant.now(),
+                        node.group(),
+                        commitIndex,
+                        GroupEvent.Type.PROMOTION,
+                        Objects.requireNonNull(state.primary()).name(),
+                        cause,
+                        durationMillis,
+                        state.epoch()),
+                observation::formatText);
+    }
+
+    private record Observation(String nodeId, String primaryLossCause, long detectionMillis, long stallMillis) {
+        String formatText() {
+            return "%s: %s; detection_ms=%d own_stall_ms=%d %s"
+                    .formatted(
+                            nodeId,
+                            primaryLossCause,
+                            detectionMillis,
+                            stallMillis,
+                            PauseDiagnosis.describeRecentPauses());
+        }
     }
 }

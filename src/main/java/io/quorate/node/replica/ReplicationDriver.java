@@ -89,7 +89,7 @@ public final class ReplicationDriver implements AutoCloseable {
         transport = new PeerTransport(dependencies.network(), new PeerInputs());
         replies = new CommitReplies(dependencies.store(), dependencies.commitLatencyRecorder());
         feeder = new ApplyFeeder(log::readEntries, applyLoop, replies);
-        promotions = new PromotionRecorder(node, dependencies.events());
+        promotions = new PromotionRecorder(node, dependencies.events(), executor::getRecentStallMillis);
         protocol = new ReplicationEngine(
                 id, ReplicationSettings.DEFAULT, recovered, log, transport, new ProtocolEffects(), new SecureRandom());
         commits = new CommitPipeline(protocol, executor, state, feeder, replies);
@@ -279,6 +279,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private final class PeerInputs implements PeerListener {
         @Override
         public void onMessage(NodeId sender, Envelope envelope) {
+            promotions.recordMessage(sender, envelope);
             if (!(envelope.message() instanceof Message.Append append)
                     || commits.getAdmission().tryReserveSpace(append.entries())) {
                 executor.runInput(() -> protocol.onMessage(sender, envelope));

@@ -21,6 +21,7 @@ final class ReplicationExecutor implements Executor {
     private static final int STALL_WARNING_MILLIS = 250;
     private static final int MIN_STALL_MILLIS = 100;
     private static final long RECENT_STALL_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long REPORTED_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final EventLoop eventLoop;
     private final IntSupplier poller;
@@ -31,6 +32,7 @@ final class ReplicationExecutor implements Executor {
     private @Nullable ScheduledFuture<?> timer;
     private long timerDeadlineNanos;
     private long lastStallNanos = System.nanoTime() - RECENT_STALL_NANOS;
+    private long lastStallMillis;
     private volatile boolean stopped;
 
     /** {@code poller} returns the milliseconds after which it must run again if there is no input. */
@@ -87,6 +89,18 @@ final class ReplicationExecutor implements Executor {
         return System.nanoTime() - lastStallNanos < RECENT_STALL_NANOS;
     }
 
+    /** Returns the length of the current stall or of the last one within 10 s, or 0. Must be called on the replication thread. */
+    long getRecentStallMillis() {
+        long currentMillis = timer == null ? 0 : getTimerDelayMillis();
+        return Math.max(
+                currentMillis > MIN_STALL_MILLIS ? currentMillis : 0,
+                System.nanoTime() - lastStallNanos < REPORTED_STALL_NANOS ? lastStallMillis : 0);
+    }
+
+    private long getTimerDelayMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timerDeadlineNanos);
+    }
+
     private void runPoll() {
         pollQueued = false;
         int delayMillis = poller.getAsInt();
@@ -102,8 +116,9 @@ final class ReplicationExecutor implements Executor {
     }
 
     private void handleTimer() {
-        long stallMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timerDeadlineNanos);
+        long stallMillis = getTimerDelayMillis();
         if (stallMillis > MIN_STALL_MILLIS) {
+            lastStallMillis = stallMillis;
             lastStallNanos = System.nanoTime();
         }
         if (stallMillis > STALL_WARNING_MILLIS) {

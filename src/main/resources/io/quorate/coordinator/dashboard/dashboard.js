@@ -42,7 +42,8 @@ function renderEvents(events) {
     createBadge(event.type),
     event.subject,
     formatSeconds(event.duration_millis === null ? null : event.duration_millis / 1000),
-    event.cause,
+    event.observations.length === 0 ? event.cause : createElement('details', {},
+      createElement('summary', {}, event.cause), event.observations.map((text) => createElement('p', {}, text))),
   ]);
   const keys = events.map((event) => `${event.group} ${event.type} ${event.epoch ?? event.log_index}`);
   const table = createTable(['Time (UTC)', 'Group', 'Event', 'Subject', 'Duration', 'Cause'], rows, keys);

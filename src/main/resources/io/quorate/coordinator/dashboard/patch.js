@@ -3,8 +3,9 @@
 const getKey = (node) => `${node.nodeName} ${node.dataset?.key ?? ''}`;
 
 function patchAttributes(current, updated) {
+  // The user sets `open`, by expanding a <details> element.
   current.getAttributeNames()
-    .filter((name) => !updated.hasAttribute(name))
+    .filter((name) => name !== 'open' && !updated.hasAttribute(name))
     .forEach((name) => current.removeAttribute(name));
   for (const { name, value } of updated.attributes) {
     if (current.getAttribute(name) !== value) current.setAttribute(name, value);

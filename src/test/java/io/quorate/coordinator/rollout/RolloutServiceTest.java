@@ -230,14 +230,14 @@ class RolloutServiceTest {
 
     @Test
     void weightsEtaAndProgressBySizeOfQueuedGroup() {
-        // With the fixed cost, g5 takes 96 s and each other group 8 s.
+        // The estimates are 96 s for g5 and 8 s for the others, which actually take 2 s.
         groups.estimates.put("g5", new MigrationApi.Estimate(12_000, 95.5));
-        GROUPS.forEach(group -> groups.etaSeconds.put(group, 7.0));
+        GROUPS.forEach(group -> groups.etaSeconds.put(group, 1.0));
         MigrationReport report = startRollout(0, 4, false);
 
-        assertThat(report.etaSeconds()).isEqualTo(7 + 96);
+        assertThat(report.etaSeconds()).isEqualTo(1 + 24);
         assertThat(report.slowestGroup()).isEqualTo("g5");
-        assertThat(report.progress()).isEqualTo(16.0 / 128);
+        assertThat(report.progress()).isEqualTo(1 - 100.0 / 104);
     }
 
     @Test

@@ -19,7 +19,7 @@ class PromotionRecorderTest {
         Address address = Address.ofLoopback(1);
         try (EventHistory history = new EventHistory(directory.resolve("events.json"))) {
             PromotionRecorder recorder = new PromotionRecorder(
-                    new NodeConfig("n3", "g1", "a", address, address, address, directory), history);
+                    new NodeConfig("n3", "g1", "a", address, address, address, directory), history, () -> 0);
 
             recorder.recordRoleChange(new RoleState(Role.REPLICA, 4, new NodeId("n1")), "following n1", 10);
             recorder.recordRoleChange(new RoleState(Role.REPLICA, 4, null), "no message from n1", 10);
