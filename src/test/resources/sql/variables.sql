@@ -80,8 +80,6 @@ SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE
 --> error 1235
 SET sql_mode = 'PIPES_AS_CONCAT'
 --> error 1235
-SET auto_increment_increment = 2
---> error 1235
 SELECT @@innodb_buffer_pool_size
 --> error 1235
 SET TIMESTAMP = 1000

@@ -62,9 +62,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final Duration TRANSACTION_DRAIN_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration SWITCHOVER_TIMEOUT = Duration.ofSeconds(3);
     private static final int FAILURE_EXIT_CODE = 1;
 
+    private final CompletableFuture<SqlEngine> createdEngine = new CompletableFuture<>();
     private final CloseableStack resources = new CloseableStack();
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final TrafficMonitor traffic = new TrafficMonitor(registry);
@@ -152,7 +154,6 @@ public final class Node implements AutoCloseable {
         new AccountEndpoints(accounts, driver.getCommitService()).registerRoutes(routes);
 
         // The engine submits DDL to the migration service, which holds the engine's writes once both have started.
-        CompletableFuture<SqlEngine> createdEngine = new CompletableFuture<>();
         MigrationService migrations = createMigrationService(createdEngine::join);
         builds.complete(migrations.getBuilds());
         migrations.registerEndpoints(routes);
@@ -245,6 +246,7 @@ public final class Node implements AutoCloseable {
                 new AdminService.Dependencies(
                         options.config(),
                         driver.getReplica(),
+                        createdEngine.join(),
                         store,
                         tls,
                         traffic,
@@ -285,10 +287,14 @@ public final class Node implements AutoCloseable {
     public void close() {
         long epoch = driver.getCommitService().getWritableEpoch();
         if (epoch != CommitService.NO_EPOCH) {
-            String outcome = driver.getReplica()
-                    .requestSwitchover(epoch, null)
-                    .thenApply(OperationResult::detail)
-                    .completeOnTimeout("timeout", SWITCHOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            String outcome = createdEngine
+                    .join()
+                    .runAfterOpenTransactions(
+                            TRANSACTION_DRAIN_TIMEOUT,
+                            () -> driver.getReplica()
+                                    .requestSwitchover(epoch, null)
+                                    .thenApply(OperationResult::detail)
+                                    .completeOnTimeout("timeout", SWITCHOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
                     .join();
             LOG.info("switchover before shutdown: {}", outcome);
         }

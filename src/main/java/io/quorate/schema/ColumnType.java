@@ -114,6 +114,11 @@ public record ColumnType(
         return countMagnitudeBits() >= Long.SIZE - 1 ? Long.MAX_VALUE : (1L << countMagnitudeBits()) - 1;
     }
 
+    /** Returns the maximum of an integer type, whose bits are read as unsigned. */
+    public long getMaxUnsignedValue() {
+        return kind == TypeKind.BIGINT && unsigned ? -1 : getMaxUnscaledValue();
+    }
+
     /** Returns the smallest value of an integer or DECIMAL type. */
     public BigDecimal getMinValue() {
         return unsigned || kind.isInteger()

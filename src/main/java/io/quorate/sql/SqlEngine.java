@@ -4,9 +4,14 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.session.EngineServices;
 import io.quorate.sql.transaction.RowNumbering;
 import io.quorate.store.Store;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The SQL layer of one node. Thread-safe. */
 public final class SqlEngine implements AutoCloseable {
+    /** How long a switchover waits for the transactions that are open when it is requested. */
+    public static final Duration MAX_TRANSACTION_DRAIN = Duration.ofSeconds(5);
 
     private final EngineServices services;
 
@@ -23,7 +28,18 @@ public final class SqlEngine implements AutoCloseable {
      * that changes or drops a table must be submitted and resolved under a drained hold.
      */
     public TableHold holdWrites(long tableId) {
-        return services.getTransactions().getGate().holdWrites(tableId);
+        return services.getTransactions().holdWrites(tableId);
+    }
+
+    /** Like {@link #holdWrites} for a change that keeps all encoded rows and keys valid. It aborts no transaction. */
+    public TableHold holdCommits(long tableId) {
+        return services.getTransactions().holdCommits(tableId);
+    }
+
+    /** Starts {@code switchover} once the open transactions have ended, or shortly after {@code timeout}. */
+    public <T> CompletableFuture<T> runAfterOpenTransactions(
+            Duration timeout, Supplier<CompletableFuture<T>> switchover) {
+        return services.getDrain().runWhenDrained(timeout, switchover);
     }
 
     /** Prepares to number the rows of {@code table} while this node is the primary of {@code epoch}. */
@@ -41,9 +57,9 @@ public final class SqlEngine implements AutoCloseable {
         return services.areWorkersSaturated();
     }
 
-    /** Ends the lock waits of an epoch that is no longer writable. */
+    /** Ends the lock waits of an epoch that is no longer writable, and the sessions that held table locks in it. */
     public void handleStepDown() {
-        services.getTransactions().handleStepDown();
+        services.handleStepDown();
     }
 
     /** Cancels the running statements and stops the worker threads. */

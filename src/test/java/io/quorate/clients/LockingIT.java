@@ -5,6 +5,7 @@ import static io.quorate.testing.SqlAssertions.executeSql;
 import static io.quorate.testing.SqlAssertions.queryColumn;
 import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.testing.ClusterFixture;
 import java.sql.Connection;
@@ -12,9 +13,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +33,7 @@ class LockingIT {
     private static final int DEADLOCK = 1213;
 
     @RegisterExtension
-    static final ClusterFixture CLUSTER = new ClusterFixture(1);
+    static final ClusterFixture CLUSTER = new ClusterFixture(1).withRouters(1);
 
     private interface ClientTransaction {
         void run(Connection client, int round, Random random) throws SQLException;
@@ -39,7 +43,7 @@ class LockingIT {
 
     @BeforeEach
     void createLedger() throws SQLException {
-        CLUSTER.executeSql("g1", "DROP DATABASE IF EXISTS bank", "CREATE DATABASE bank");
+        ClientTarget.resetDatabase(CLUSTER);
         connection = openConnection();
         executeSql(connection, "CREATE TABLE ledger (id BIGINT PRIMARY KEY, account INT, amount INT, KEY (account))");
     }
@@ -110,14 +114,101 @@ class LockingIT {
                 "BEGIN",
                 "SELECT * FROM ledger WHERE id = 1 FOR UPDATE");
         CLUSTER.executeSql(
-                "g1", "ALTER TABLE bank.ledger MODIFY amount DECIMAL(12, 2)", "UPDATE bank.ledger SET amount = 0");
+                "g1", "ALTER TABLE shop.ledger MODIFY amount DECIMAL(12, 2)", "UPDATE shop.ledger SET amount = 0");
 
         assertSqlError(DEADLOCK, () -> executeSql(connection, "COMMIT"));
     }
 
+    @Test
+    void continuesTransactionAcrossMetadataChanges() throws SQLException {
+        executeSql(connection, "BEGIN", "INSERT INTO ledger VALUES (1, 1, 100), (2, 1, 100)");
+        CLUSTER.executeSql(
+                "g1", "ALTER TABLE shop.ledger ADD fee INT NOT NULL DEFAULT 7", "ALTER TABLE shop.ledger DROP amount");
+        executeSql(connection, "UPDATE ledger SET fee = fee + 1 WHERE id = 2", "COMMIT");
+
+        assertThat(queryColumn(connection, "SELECT fee FROM ledger WHERE account = 1"))
+                .containsExactly("7", "8");
+    }
+
+    @Test
+    void continuesExhaustedCounterInWiderColumn() throws SQLException {
+        executeSql(
+                connection,
+                "CREATE TABLE small (id TINYINT AUTO_INCREMENT PRIMARY KEY)",
+                "INSERT INTO small VALUES (127)",
+                "ALTER TABLE small MODIFY id INT AUTO_INCREMENT",
+                "INSERT INTO small VALUES ()");
+
+        assertThat(queryColumn(connection, "SELECT id FROM small")).containsExactly("127", "128");
+    }
+
+    @Test
+    void switchesOverWithoutAbortingTransactions() throws Exception {
+        try (Connection client = openRoutedConnection()) {
+            executeSql(connection, "BEGIN", "INSERT INTO ledger VALUES (0, 0, 0)");
+            String primary = CLUSTER.waitForPrimary("g1");
+            var switchover = CompletableFuture.runAsync(() -> CLUSTER.runJsonCommand("switchover", "g1", "--yes"));
+            assertThatThrownBy(() -> switchover.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            executeSql(connection, "COMMIT");
+            int rowCount = 1;
+            do {
+                executeSql(client, "BEGIN", "INSERT INTO shop.ledger VALUES (" + rowCount++ + ", 0, 0)", "COMMIT");
+            } while (!switchover.isDone());
+
+            switchover.get();
+            assertThat(CLUSTER.waitForPrimary("g1")).isNotEqualTo(primary);
+            assertThat(queryLong(client, "SELECT COUNT(*) FROM shop.ledger")).isEqualTo(rowCount);
+        }
+    }
+
+    /** Follows the protocol of parallel dump programs such as mydumper. */
+    @Test
+    void givesEqualSnapshotsUnderGlobalReadLock() throws Exception {
+        executeSql(connection, "INSERT INTO ledger VALUES (1, 1, 0)");
+        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            Future<?> writers = thread.submit(() -> {
+                runClients(
+                        "REPEATABLE READ",
+                        (client, _, _) -> executeSql(client, "UPDATE ledger SET amount = amount + 1"));
+                return null;
+            });
+            int dumpCount = 0;
+            do {
+                List<Long> amounts = new ArrayList<>();
+                executeSql(connection, "FLUSH TABLES WITH READ LOCK", "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+                for (int count = 0; count < 4; count++) {
+                    try (Connection worker = openRoutedConnection()) {
+                        amounts.add(queryLong(worker, "SELECT amount FROM ledger"));
+                    }
+                }
+                executeSql(connection, "UNLOCK TABLES");
+                assertThat(amounts).containsOnly(queryLong(connection, "SELECT amount FROM ledger"));
+            } while (!writers.isDone() && ++dumpCount < 10);
+            writers.get();
+        }
+    }
+
+    @Test
+    void closesSessionsThatLoseTableLocks() throws SQLException {
+        try (Connection client = openRoutedConnection()) {
+            executeSql(client, "FLUSH TABLES WITH READ LOCK");
+            executeSql(connection, "LOCK TABLES ledger READ");
+            CLUSTER.runJsonCommand("switchover", "g1", "--yes");
+
+            for (Connection holder : List.of(client, connection)) {
+                assertThatThrownBy(() -> executeSql(holder, "UNLOCK TABLES")).isInstanceOf(SQLException.class);
+                assertThat(holder.isValid(0)).isFalse();
+            }
+        }
+    }
+
+    private static Connection openRoutedConnection() throws SQLException {
+        return ClientTarget.ROUTER.connectAsAdmin(CLUSTER, "");
+    }
+
     private static Connection openConnection() throws SQLException {
         Connection opened = CLUSTER.connectToPrimary("g1");
-        executeSql(opened, "USE bank");
+        executeSql(opened, "USE shop");
         return opened;
     }
 

@@ -20,6 +20,26 @@ class TransactionTest extends EngineTestBase {
     }
 
     @Test
+    void appliesUnscopedIsolationVariableToNextTransactionOnly() {
+        first.executeAll("SET @@transaction_isolation = 'READ-COMMITTED'");
+        for (int count = 0; count < 2; count++) {
+            first.executeAll("BEGIN", "SELECT * FROM t");
+            second.executeAll("UPDATE t SET n = n + 1");
+            assertThat(first.execute("SELECT MAX(n) FROM t")).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void leavesNoGapInIdsOfInsertThatWaited() {
+        first.executeAll("BEGIN", "SELECT * FROM t FOR SHARE");
+        var waiting = second.startStatement("INSERT INTO t () VALUES (), ()");
+        assertNoReply(waiting);
+        first.executeAll("COMMIT");
+        assertThat(getSummary(waiting)).isEqualTo("ok 2");
+        assertThat(first.execute("SELECT MAX(id) FROM t")).isEqualTo("4");
+    }
+
+    @Test
     void rollsBackTransactionThatClosesDeadlock() {
         first.executeAll("BEGIN", "UPDATE t SET n = 1 WHERE id = 1");
         second.executeAll("BEGIN", "UPDATE t SET n = 1 WHERE id = 2");
@@ -166,7 +186,7 @@ class TransactionTest extends EngineTestBase {
     void readsOneSnapshotUnderTableReadLockOnReplica() {
         engine.stepDown();
         first = engine.openSession();
-        first.executeAll("LOCK TABLES t READ");
+        first.executeAll("LOCK TABLES t READ LOCAL");
         log.startNextEpoch();
         second.executeAll("DELETE FROM t");
         assertThat(first.execute("SELECT COUNT(*) FROM t")).isEqualTo("2");

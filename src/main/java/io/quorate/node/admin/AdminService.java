@@ -15,6 +15,7 @@ import io.quorate.node.disk.DiskMeter;
 import io.quorate.node.replica.FaultInjection;
 import io.quorate.node.replica.Replica;
 import io.quorate.replication.NodeId;
+import io.quorate.sql.SqlEngine;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class AdminService {
     public record Dependencies(
             NodeConfig config,
             Replica replica,
+            SqlEngine engine,
             Store store,
             TlsContexts tls,
             TrafficMonitor traffic,
@@ -55,7 +57,7 @@ public final class AdminService {
                 NodeApi.EVENTS, _ -> new NodeApi.EventList(node.events().get()));
         routes.addAction(NodeApi.DRAIN, request -> node.drainMarker().setDrained(request.drained()));
 
-        GroupOperations operations = new GroupOperations(node.config(), node.replica());
+        GroupOperations operations = new GroupOperations(node.config(), node.replica(), node.engine());
         routes.addAction(NodeApi.CREATE_GROUP, operations::createGroup);
         routes.addEndpoint(NodeApi.FAILOVER, operations::runFailover);
         routes.addEndpoint(NodeApi.SWITCHOVER, operations::runSwitchover);

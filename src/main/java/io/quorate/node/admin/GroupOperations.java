@@ -11,7 +11,10 @@ import io.quorate.replication.NodeId;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
+import io.quorate.sql.SqlEngine;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +28,10 @@ public final class GroupOperations {
 
     private final NodeConfig config;
     private final Replica replica;
+    private final SqlEngine engine;
 
-    GroupOperations(NodeConfig config, Replica replica) {
+    GroupOperations(NodeConfig config, Replica replica, SqlEngine engine) {
+        this.engine = engine;
         this.config = config;
         this.replica = replica;
     }
@@ -86,8 +91,12 @@ public final class GroupOperations {
         }
         Deadline deadline = Deadline.after(Duration.ofMillis(request.timeoutMillis()));
         NodeId target = request.to() == null ? null : new NodeId(request.to());
+        Duration drainTimeout = Collections.min(
+                List.of(SqlEngine.MAX_TRANSACTION_DRAIN, deadline.timeout().dividedBy(2)));
         waitForSuccess(
-                "switchover of group " + config.group(), replica.requestSwitchover(role.epoch(), target), deadline);
+                "switchover of group " + config.group(),
+                engine.runAfterOpenTransactions(drainTimeout, () -> replica.requestSwitchover(role.epoch(), target)),
+                deadline);
         return waitForPrimary(deadline);
     }
 

@@ -124,7 +124,11 @@ final class MigrationDriver {
                         "migration {}: switching over to {}, because this node is far behind a ready majority",
                         migration.getId(),
                         target);
-                trackStep(services.replica().requestSwitchover(epoch, new NodeId(target)));
+                trackStep(services.engine()
+                        .get()
+                        .runAfterOpenTransactions(
+                                SqlEngine.MAX_TRANSACTION_DRAIN,
+                                () -> services.replica().requestSwitchover(epoch, new NodeId(target))));
             }
         }
     }
@@ -168,8 +172,8 @@ final class MigrationDriver {
         EntryCommitter committer = services.committer();
         long startNanos = System.nanoTime();
         return committer
-                .runWithWritesHeld(
-                        List.of(migration.spec().tableId()),
+                .runCutOver(
+                        running.plan(),
                         () -> services.builds().confirmReady(running).thenCompose(ready -> {
                             if (!ready) {
                                 throw new SqlException(

@@ -78,8 +78,7 @@ public final class MigrationService implements AutoCloseable {
         storedMigrations = StoredMigrations.register(local.store(), builds, this::queueChange);
         reports = new ReportExchange(group.replica(), group.messenger(), builds, local.pacer());
         Supplier<Migrations> migrations = storedMigrations::getMigrations;
-        EntryCommitter committer = new EntryCommitter(
-                group.commitService(), tableId -> engine.get().holdWrites(tableId));
+        EntryCommitter committer = new EntryCommitter(group.commitService(), engine);
         MigrationPlanner planner = new MigrationPlanner(local.store(), migrations, reports, builds);
         MigrationSubmitter submitter = new MigrationSubmitter(migrations, planner, committer);
         drivers = new MigrationDrivers(new MigrationDriver.Services(

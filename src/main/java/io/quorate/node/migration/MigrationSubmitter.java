@@ -6,7 +6,6 @@ import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +33,9 @@ final class MigrationSubmitter {
         // Without a plan the migration stays queued until its driver starts it.
         MigrationEntry.Submit entry =
                 new MigrationEntry.Submit(spec, controls, now, plan == null || plan.usesRowNumbers() ? null : plan);
-        List<Long> heldTableIds = entry.includesCutOver() ? List.of(spec.tableId()) : List.of();
         byte[] payload = entry.encode();
-        return committer.runWithWritesHeld(heldTableIds, () -> committer.commitPayload(epoch, payload));
+        return plan != null && entry.includesCutOver()
+                ? committer.runCutOver(plan, () -> committer.commitPayload(epoch, payload))
+                : committer.commitPayload(epoch, payload);
     }
 }

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,8 +64,22 @@ public final class AccessPlanner {
         return new AccessPlanner(table, binder, request).choosePath();
     }
 
+    /** Returns null if {@code path}, the plan of {@code request}, looks up values and therefore excludes keys. */
+    public static @Nullable KeyRestriction planRestriction(
+            AccessPath path, ExpressionBinder binder, AccessRequest request) {
+        if (path.getTemplates().stream()
+                .noneMatch(template -> template.equalities().isEmpty())) {
+            return null;
+        }
+        return new KeyRestriction(
+                path.getTable(),
+                listAllowedIndexes(path.getTable(), request),
+                Objects.requireNonNullElse(request.where(), Node.Literal.of(1L)),
+                binder);
+    }
+
     private AccessPath choosePath() {
-        List<AccessPath> candidates = new ArrayList<>(listAllowedIndexes().stream()
+        List<AccessPath> candidates = new ArrayList<>(listAllowedIndexes(table, request).stream()
                 .map(number -> createPath(number, alternatives))
                 .filter(path -> !path.isFullScan()
                         || path.isCovering()
@@ -114,7 +129,7 @@ public final class AccessPlanner {
         return Arrays.equals(columns, request.columns()) ? null : columns;
     }
 
-    private List<Integer> listAllowedIndexes() {
+    private static List<Integer> listAllowedIndexes(TableLayout table, AccessRequest request) {
         Set<Integer> named = new HashSet<>();
         Set<Integer> ignored = new HashSet<>();
         TableDefinition definition = table.getDefinition();

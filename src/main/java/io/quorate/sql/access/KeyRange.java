@@ -24,6 +24,34 @@ record KeyRange(byte[] start, byte[] end, boolean unique) {
         return merged;
     }
 
+    /** Returns the keys in both lists, each of which is sorted and disjoint. */
+    static List<KeyRange> intersectRanges(List<KeyRange> first, List<KeyRange> second) {
+        List<KeyRange> common = new ArrayList<>();
+        for (int firstIndex = 0, secondIndex = 0; firstIndex < first.size() && secondIndex < second.size(); ) {
+            KeyRange overlap = first.get(firstIndex).intersectWith(second.get(secondIndex));
+            if (Arrays.compareUnsigned(overlap.start, overlap.end) < 0) {
+                common.add(overlap);
+            }
+            if (Arrays.equals(overlap.end, first.get(firstIndex).end)) {
+                firstIndex++;
+            } else {
+                secondIndex++;
+            }
+        }
+        return common;
+    }
+
+    boolean isCoveredBy(List<KeyRange> sortedRanges) {
+        byte[] coveredEnd = start;
+        for (KeyRange range : sortedRanges) {
+            if (Arrays.compareUnsigned(range.start, coveredEnd) <= 0
+                    && Arrays.compareUnsigned(coveredEnd, range.end) < 0) {
+                coveredEnd = range.end;
+            }
+        }
+        return Arrays.compareUnsigned(coveredEnd, end) >= 0;
+    }
+
     /** Returns the keys in both ranges; {@code start} is not below {@code end} if there are none. */
     KeyRange intersectWith(KeyRange other) {
         return new KeyRange(

@@ -171,7 +171,7 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
     }
 
     /** Returns the keys under {@code prefix} whose next value is on one side of {@code bound}. */
-    private static KeyRange createHalfOpenRange(
+    static KeyRange createHalfOpenRange(
             byte[] prefix, KeyPart part, @Nullable Object bound, boolean isLowerBound, boolean inclusive) {
         byte[] key = part.extendKey(prefix, bound);
         return isLowerBound != part.isDescending()

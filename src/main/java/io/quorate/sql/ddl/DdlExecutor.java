@@ -14,7 +14,9 @@ import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.SessionResult;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Runs DDL statements. Thread-safe; each call blocks until its change is applied or its migration has ended. */
 public final class DdlExecutor {
@@ -68,6 +70,10 @@ public final class DdlExecutor {
             if (alter.clauses().clauses().isEmpty()) {
                 planner.getTable(alter.table());
             } else {
+                // A repeated statement can name a table that its first execution has renamed.
+                Optional.ofNullable(catalog.findTable(
+                                alter.table().database(), alter.table().name()))
+                        .ifPresent(context::awaitDdlAccess);
                 service.alterTable(epoch, () -> planner.getTable(alter.table()), sql, context);
             }
             return UpdateResult.EMPTY;
@@ -80,6 +86,10 @@ public final class DdlExecutor {
                 catalog.listTables(drop.name()).size();
             default -> 0;
         };
+        changes.stream()
+                .flatMap(change -> change.listAffectedTableIds(catalog).stream())
+                .flatMap(tableId -> Stream.ofNullable(catalog.findTable(tableId)))
+                .forEach(context::awaitDdlAccess);
         if (!changes.isEmpty()) {
             CommitTag tag = context.getCommitTag();
             SessionResult result =

@@ -164,16 +164,17 @@ public final class StatementParser {
         TableParser tables = new TableParser(cursor);
         List<TableSource.Named> readTables = new ArrayList<>();
         List<TableSource.Named> writeTables = new ArrayList<>();
+        boolean local = true;
         do {
             TableSource.Named table = tables.readAlias(tables.readName());
             if (cursor.acceptKeywords("WRITE")) {
                 writeTables.add(table);
             } else {
                 cursor.expectKeywords("READ");
-                cursor.acceptKeywords("LOCAL");
+                local &= cursor.acceptKeywords("LOCAL");
                 readTables.add(table);
             }
         } while (cursor.acceptKeywords(","));
-        return new Statement.LockTables(readTables, writeTables);
+        return new Statement.LockTables(readTables, writeTables, local);
     }
 }

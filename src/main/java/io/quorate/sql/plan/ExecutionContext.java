@@ -1,7 +1,9 @@
 package io.quorate.sql.plan;
 
+import io.quorate.schema.SqlException;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.transaction.AutoIncrementSequence;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
 import io.quorate.sql.transaction.Transaction;
@@ -13,7 +15,12 @@ public interface ExecutionContext extends EvaluationContext {
     Transaction getTransaction();
 
     /** Checks that the session may write, and passes the write gate of {@code table}. */
-    TableWrites openWrites(TableLayout table);
+    TableWrites openWrites(TableLayout table, boolean exclusive);
+
+    /** Waits while another session has locked {@code table} for writing. */
+    void awaitReadAccess(TableLayout table);
+
+    AutoIncrementSequence getAutoIncrementSequence();
 
     /** Returns the account for rows that the statement holds in memory. */
     MemoryAccount getMemory();
@@ -25,6 +32,8 @@ public interface ExecutionContext extends EvaluationContext {
 
     /** Returns the literal rows that follow those in the syntax tree of an INSERT. */
     List<@Nullable Object[]> getAdditionalRows();
+
+    void addNote(SqlException condition);
 
     int getWarningCount();
 

@@ -23,6 +23,10 @@ public record Limit(@Nullable Node count, @Nullable Node offset) {
         return evaluateOperand(offset, 0, context) + evaluateOperand(count, UNLIMITED, context);
     }
 
+    public boolean isUnlimited(EvaluationContext context) {
+        return getEnd(context) >= UNLIMITED;
+    }
+
     RowSource applyTo(RowSource source) {
         return count == null
                 ? source

@@ -32,7 +32,7 @@ public record LockingRead(
 
     @Override
     public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
-        TableWrites writes = context.openWrites(path.getTable());
+        TableWrites writes = context.openWrites(path.getTable(), mode.exclusive());
         if (context.getTransaction().isRepeatableRead()) {
             // Range locks protect the rows, so a query needs no memory for each of them.
             return new LockingScan(path, writes, mode, context)

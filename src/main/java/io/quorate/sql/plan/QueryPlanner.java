@@ -207,6 +207,7 @@ public final class QueryPlanner {
 
     private static RowSource createScan(AccessPath path) {
         return (context, consumer) -> {
+            context.awaitReadAccess(path.getTable());
             Transaction transaction = context.getTransaction();
             return IndexScan.scanRows(
                     path,

@@ -1,5 +1,7 @@
 package io.quorate.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.Role;
@@ -7,10 +9,13 @@ import io.quorate.sql.UpdateResult;
 import io.quorate.sql.plan.Plan;
 import io.quorate.sql.plan.QueryPlan;
 import io.quorate.sql.plan.RowSource;
+import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.write.WritePlan;
+import io.quorate.store.catalog.Catalog;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 record DataStatementExecutor(StatementRunner runner, Execution execution) {
     Outcome executeStatement(Statement.DataStatement statement) {
         SqlSession session = execution.session;
-        if (session.transactions.holdsTableLocks()) {
+        if (session.transactions.locks.holdsTableLocks()) {
             checkTableLocks(statement);
         }
         if (statement instanceof Statement.Select select && (select.locking() == null || select.from() == null)) {
@@ -34,7 +39,10 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         }
         session.checkRole(Role.WRITER, "Changing or locking rows");
         session.transactions.checkEpoch();
-        session.transactions.checkWritable();
+        if (!(statement instanceof Statement.Select select)
+                || requireNonNull(select.locking()).exclusive()) {
+            session.transactions.checkWritable();
+        }
         long epoch = session.requireWritableEpoch();
         if (statement instanceof Statement.Insert insert
                 && insert.query() != null
@@ -75,7 +83,9 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         if (source instanceof TableSource.Named table) {
             String database = table.database() != null ? table.database() : execution.getDatabase();
             if (database != null && !execution.session.services.metadata.isSystemDatabase(database)) {
-                execution.session.transactions.checkTableLock(database, table, exclusive);
+                Catalog catalog = execution.session.services.store.getCatalog();
+                execution.session.transactions.locks.checkTableLock(
+                        table.alias(), lock -> lock.coversTable(catalog, database, table), exclusive);
             }
         }
     }
@@ -92,12 +102,22 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
             // A locking query sends no row before it has all its locks, because a deadlock can restart it.
             RowSource rows = select.locking() == null
                     ? plan.rows()
-                    : RowSource.fromList(context -> plan.rows().collectRows(context, maxRowCount));
+                    : RowSource.fromList(_ -> collectLockedRows(plan, maxRowCount));
             rows.produceRows(execution, row -> {
                 results.addRow(row);
                 return results.getRowCount() < maxRowCount;
             });
         }
+    }
+
+    private List<@Nullable Object[]> collectLockedRows(QueryPlan plan, long maxRowCount) {
+        List<@Nullable Object[]> rows = plan.rows().collectRows(execution, maxRowCount);
+        checkLayouts();
+        return rows;
+    }
+
+    private void checkLayouts() {
+        execution.getTransaction().checkStatementLayouts(!execution.effects.isIrreversible());
     }
 
     private Outcome executeWithLocks(Statement.DataStatement statement, long epoch) {
@@ -115,6 +135,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                     execution.effects.refuseStateChanges();
                 }
                 result = write.executeWrite(execution);
+                checkLayouts();
                 if (transaction.isLarge() && !transactions.isMultiStatement()) {
                     execution.control.requireWorker();
                 }
@@ -124,6 +145,11 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
             }
         } catch (RuntimeException | StackOverflowError e) {
             transaction.rollbackTo(undoPosition);
+            boolean mayResultFromLayout =
+                    e instanceof SqlException error ? mayDependOnRows(error) : !(e instanceof Suspension);
+            if (mayResultFromLayout && runner.results.getRowCount() == 0) {
+                checkLayouts();
+            }
             if (e instanceof SqlException error && mayDependOnRows(error)) {
                 return new Outcome(null, error, confirmObservations(transaction, epoch));
             }
@@ -137,7 +163,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 null,
                 transactions.isMultiStatement()
                         ? transaction.drainAcknowledgements()
-                        : transactions.commit(execution.createSessionResult(result)));
+                        : transactions.commit(execution.createSessionResult(result), execution.createLockRequester()));
     }
 
     /** Without a log entry of its own, a reply waits for the pending images that it read and for a majority. */

@@ -45,6 +45,7 @@ public final class EngineServices {
     final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("sql-worker-", 1).daemon().factory());
 
+    private final TransactionDrain drain = new TransactionDrain(sessions.values());
     private final TransactionManager transactions;
 
     public EngineServices(Store store, CommitService commitService, DdlService ddlService) {
@@ -66,6 +67,15 @@ public final class EngineServices {
 
     public TransactionManager getTransactions() {
         return transactions;
+    }
+
+    public TransactionDrain getDrain() {
+        return drain;
+    }
+
+    public void handleStepDown() {
+        transactions.handleStepDown();
+        sessions.values().forEach(SqlSession::closeIfLocksAreLost);
     }
 
     public RowNumbering openRowNumbering(TableDefinition table, long epoch) {

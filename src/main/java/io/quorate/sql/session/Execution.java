@@ -2,6 +2,7 @@ package io.quorate.sql.session;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitTag;
 import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.PreparedStatement;
@@ -23,9 +24,13 @@ import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.runtime.StatementMemory;
 import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.AutoIncrementSequence;
+import io.quorate.sql.transaction.LockRequester;
+import io.quorate.sql.transaction.TableAccess;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
 import io.quorate.sql.transaction.Transaction;
+import io.quorate.sql.transaction.WriteGate;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.SessionResult;
 import java.time.Instant;
@@ -130,7 +135,14 @@ final class Execution implements ExecutionContext, StatementContext {
             control.requireWorker();
         }
         awaitCommit(session.transactions.commit(
-                commitTag == null ? null : new SessionResult(commitTag.sessionId(), commitTag.sequence() - 1, 0, 0)));
+                commitTag == null ? null : new SessionResult(commitTag.sessionId(), commitTag.sequence() - 1, 0, 0),
+                createLockRequester()));
+    }
+
+    LockRequester createLockRequester() {
+        SessionSettings settings = session.state.getSettings();
+        return new LockRequester(
+                session.transactions.lockOwner, control, settings.getLockWaitTimeout(), settings.getTableLockTimeout());
     }
 
     private Caches getCaches() {
@@ -228,14 +240,33 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
-    public TableWrites openWrites(TableLayout table) {
+    public TableWrites openWrites(TableLayout table, boolean exclusive) {
         InternalDatabase.checkWriteAccess(table.getDefinition().database(), session.options);
-        return getTransaction()
-                .openWrites(
-                        table,
-                        requireWritableEpoch(),
-                        control,
-                        session.state.getSettings().getLockWaitTimeout());
+        return getTransaction().openWrites(table, exclusive, requireWritableEpoch(), createLockRequester());
+    }
+
+    @Override
+    public void awaitReadAccess(TableLayout table) {
+        awaitAccess(table.getDefinition().id(), TableAccess.PLAIN_READ);
+    }
+
+    @Override
+    public void awaitDdlAccess(TableDefinition table) {
+        session.transactions.locks.checkTableLock(
+                table.name(), lock -> lock.followTable(session.services.store.getCatalog(), table), true);
+        awaitAccess(table.id(), TableAccess.DDL_STATEMENT);
+    }
+
+    void awaitAccess(long tableId, TableAccess access) {
+        WriteGate gate = session.services.getTransactions().getGate();
+        if (gate.hasHolds()) {
+            gate.awaitAccess(tableId, access, createLockRequester());
+        }
+    }
+
+    @Override
+    public AutoIncrementSequence getAutoIncrementSequence() {
+        return session.state.getSettings().getAutoIncrementSequence();
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.quorate.schema.value.Text;
 import io.quorate.sql.SqlMode;
 import io.quorate.sql.function.TemporalFunctions;
 import io.quorate.sql.parse.LexicalMode;
+import io.quorate.sql.transaction.AutoIncrementSequence;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Collections;
@@ -29,6 +30,8 @@ final class SessionSettings {
     private final CharacterSet clientCharset;
     private final @Nullable CharacterSet resultsCharset;
     private final Duration lockWaitTimeout;
+    private final Duration tableLockTimeout;
+    private final AutoIncrementSequence autoIncrementSequence;
     private final Duration idleTimeout;
     private final Duration selectTimeout;
     private final long selectLimit;
@@ -50,6 +53,9 @@ final class SessionSettings {
         resultsCharset =
                 CharacterSet.findByName(getText("character_set_results")).orElse(null);
         lockWaitTimeout = Duration.ofSeconds(getNumber("innodb_lock_wait_timeout"));
+        tableLockTimeout = Duration.ofSeconds(Math.min(lockWaitTimeout.toSeconds(), getNumber("lock_wait_timeout")));
+        autoIncrementSequence =
+                new AutoIncrementSequence(getNumber("auto_increment_increment"), getNumber("auto_increment_offset"));
         idleTimeout = Duration.ofSeconds(getNumber("wait_timeout"));
         selectTimeout = Duration.ofMillis(getNumber("max_execution_time"));
         selectLimit = getNumber("sql_select_limit");
@@ -134,6 +140,14 @@ final class SessionSettings {
 
     Duration getLockWaitTimeout() {
         return lockWaitTimeout;
+    }
+
+    Duration getTableLockTimeout() {
+        return tableLockTimeout;
+    }
+
+    AutoIncrementSequence getAutoIncrementSequence() {
+        return autoIncrementSequence;
     }
 
     /** Returns zero if there is no limit. */

@@ -7,25 +7,24 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.SessionOptions;
 import io.quorate.sql.SqlLimits;
-import io.quorate.sql.TableHold;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Statement;
-import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.LockOwner;
+import io.quorate.sql.transaction.LockRequester;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.transaction.TransactionManager;
 import io.quorate.store.payload.SessionResult;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The transaction boundaries, savepoints and table locks of one session. */
+/** The transaction boundaries and savepoints of one session. */
 final class SessionTransactions {
 
     private record Savepoint(String name, int undoPosition) {
@@ -37,29 +36,34 @@ final class SessionTransactions {
     }
 
     final LockOwner lockOwner;
+    final SessionLocks locks;
     private final TransactionManager manager;
+    private final TransactionDrain drain;
     private final SessionState state;
+    private final BooleanSupplier isReplicaSession;
     private final Executor eventLoop;
     private final Executor workers;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final MemoryAccount savepointMemory;
-    private final List<TableHold> tableHolds = new ArrayList<>();
-    private List<TableLock> tableLocks = List.of();
     private @Nullable Transaction transaction;
 
     /** Whether the transaction continues after the current statement. */
     private boolean multiStatement;
 
-    /** The snapshot that stands for FLUSH TABLES WITH READ LOCK, or for read locks on a replica. */
-    private @Nullable Transaction lockedSnapshot;
+    /** Completes once the last multi-statement transaction on a primary has its outcome. */
+    private volatile CompletableFuture<Boolean> transactionEnd = CompletableFuture.completedFuture(true);
 
     private @Nullable Boolean nextRepeatableRead;
     private @Nullable Boolean nextReadOnly;
 
-    SessionTransactions(EngineServices services, SessionState state, SessionOptions options) {
+    SessionTransactions(
+            EngineServices services, SessionState state, SessionOptions options, BooleanSupplier isReplicaSession) {
+        this.isReplicaSession = isReplicaSession;
         lockOwner = new LockOwner(options.connectionId());
         workers = services.workers;
         manager = services.getTransactions();
+        locks = new SessionLocks(manager, services.store);
+        drain = services.getDrain();
         savepointMemory = new MemoryAccount(
                 services.memoryPool,
                 SqlLimits.MAX_SAVEPOINT_BYTES,
@@ -78,11 +82,7 @@ final class SessionTransactions {
     }
 
     boolean hasState() {
-        return multiStatement
-                || holdsTableLocks()
-                || lockedSnapshot != null
-                || nextRepeatableRead != null
-                || nextReadOnly != null;
+        return multiStatement || holdsSessionLocks() || nextRepeatableRead != null || nextReadOnly != null;
     }
 
     boolean holdsRowLocks() {
@@ -91,7 +91,7 @@ final class SessionTransactions {
 
     /** Returns whether the session is under LOCK TABLES or FLUSH TABLES WITH READ LOCK. */
     boolean holdsSessionLocks() {
-        return holdsTableLocks() || lockedSnapshot != null;
+        return locks.holdsLocks();
     }
 
     boolean holdsLocks() {
@@ -108,19 +108,23 @@ final class SessionTransactions {
     }
 
     boolean hasSnapshot() {
-        return transaction == null ? lockedSnapshot != null : transaction.hasSnapshot();
+        return transaction == null ? locks.getSnapshot() != null : transaction.hasSnapshot();
     }
 
     Transaction getOrBeginTransaction() {
         if (transaction != null) {
             return transaction;
         }
+        Transaction lockedSnapshot = locks.getSnapshot();
         return lockedSnapshot != null
                 ? lockedSnapshot
                 : beginTransaction(!state.getSettings().isAutocommit(), null);
     }
 
     Transaction beginTransaction(boolean continuesAfterStatement, @Nullable Boolean readOnly) {
+        if (continuesAfterStatement && !isReplicaSession.getAsBoolean()) {
+            announceTransaction();
+        }
         transaction = new Transaction(
                 manager,
                 lockOwner,
@@ -130,26 +134,24 @@ final class SessionTransactions {
         return transaction;
     }
 
-    /** Under LOCK TABLES, throws unless {@code source} is locked in a sufficient mode. */
-    void checkTableLock(String database, TableSource.Named source, boolean exclusive) {
-        TableLock lock = tableLocks.stream()
-                .filter(candidate -> candidate.coversTable(database, source))
-                .findFirst()
-                .orElseThrow(() -> new SqlException(
-                        ErrorCode.TABLE_NOT_LOCKED, "Table '" + source.alias() + "' was not locked with LOCK TABLES"));
-        if (exclusive && !lock.exclusive()) {
-            throw new SqlException(
-                    ErrorCode.TABLE_NOT_LOCKED_FOR_WRITE,
-                    "Table '" + source.alias() + "' was locked with a READ lock and can't be updated");
+    /** Makes a switchover wait for the next transaction, or suspends the statement if one is about to begin. */
+    private void announceTransaction() {
+        CompletableFuture<Boolean> end = new CompletableFuture<>();
+        transactionEnd = end;
+        CompletableFuture<?> pauseEnd = drain.getPauseEnd();
+        if (!pauseEnd.isDone()) {
+            end.complete(true);
+            throw Suspension.waitFor(pauseEnd);
         }
     }
 
+    /** Thread-safe. */
+    CompletableFuture<Boolean> getTransactionEnd() {
+        return transactionEnd;
+    }
+
     void checkWritable() {
-        if (lockedSnapshot != null || (holdsTableLocks() && tableLocks.stream().noneMatch(TableLock::exclusive))) {
-            throw new SqlException(
-                    ErrorCode.TABLE_NOT_LOCKED_FOR_WRITE,
-                    "Tables were locked with a READ lock and can't be updated; run UNLOCK TABLES");
-        }
+        locks.checkNoGlobalLock();
         if (transaction != null ? transaction.isReadOnly() : isNextReadOnly()) {
             throw new SqlException(
                     ErrorCode.READ_ONLY_TRANSACTION, "Cannot execute statement in a READ ONLY transaction.");
@@ -176,10 +178,30 @@ final class SessionTransactions {
         nextReadOnly = statement.readOnly() != null ? statement.readOnly() : nextReadOnly;
     }
 
-    CompletableFuture<@Nullable Void> commit(@Nullable SessionResult result) {
-        Executor executor = isLarge() ? workers : eventLoop;
-        Transaction ended = detachTransaction(true);
-        return ended == null ? ExecutionControl.COMPLETED : ended.commit(result, executor);
+    /** A change of the session's characteristic replaces one that was set for the next transaction. */
+    void clearNextCharacteristic(String variableName) {
+        if (variableName.equals("transaction_isolation")) {
+            nextRepeatableRead = null;
+        } else if (variableName.equals("transaction_read_only")) {
+            nextReadOnly = null;
+        }
+    }
+
+    /** Ends the transaction, unless this method throws {@link Suspension}. */
+    CompletableFuture<@Nullable Void> commit(@Nullable SessionResult result, LockRequester requester) {
+        CompletableFuture<@Nullable Void> outcome = ExecutionControl.COMPLETED;
+        try {
+            if (transaction != null) {
+                outcome = transaction.commit(result, requester, isLarge() ? workers : eventLoop);
+            }
+        } catch (Suspension e) {
+            throw e;
+        } catch (RuntimeException e) {
+            detachTransaction(true, outcome);
+            throw e;
+        }
+        detachTransaction(true, outcome);
+        return outcome;
     }
 
     void rollback() {
@@ -187,10 +209,10 @@ final class SessionTransactions {
     }
 
     private void rollback(boolean usesCharacteristics) {
-        Transaction ended = detachTransaction(usesCharacteristics);
-        if (ended != null) {
-            ended.rollback();
+        if (transaction != null) {
+            transaction.rollback();
         }
+        detachTransaction(usesCharacteristics, ExecutionControl.COMPLETED);
     }
 
     /** Releases what one attempt held. A deadlock or a change of primary ends the whole transaction. */
@@ -230,51 +252,9 @@ final class SessionTransactions {
         savepoints.subList(findSavepoint(name), savepoints.size()).clear();
     }
 
-    /** Makes the session read one snapshot until {@link #unlockTables}, without blocking any writer. */
-    void lockSnapshot(List<TableLock> locks) {
-        unlockTables();
-        tableLocks = locks;
-        lockedSnapshot = new Transaction(manager, lockOwner, true, true);
-        lockedSnapshot.openSnapshot();
-    }
-
-    /** Excludes other writers from the tables. Locking in the order of their ids avoids deadlocks. */
-    void lockTables(List<TableLock> locks, ExecutionControl control) {
-        unlockTables();
-        tableLocks = locks;
-        try {
-            locks.stream()
-                    .sorted(Comparator.comparingLong(lock -> lock.table().id()))
-                    .forEach(lock -> tableHolds.add(manager.getGate()
-                            .lockTable(
-                                    lock.table().id(),
-                                    lockOwner,
-                                    !lock.exclusive(),
-                                    control,
-                                    state.getSettings().getLockWaitTimeout())));
-        } catch (SqlException | Suspension e) {
-            unlockTables();
-            throw e;
-        }
-    }
-
-    boolean holdsTableLocks() {
-        return !tableLocks.isEmpty();
-    }
-
-    void unlockTables() {
-        tableHolds.forEach(TableHold::close);
-        tableHolds.clear();
-        tableLocks = List.of();
-        if (lockedSnapshot != null) {
-            lockedSnapshot.rollback();
-            lockedSnapshot = null;
-        }
-    }
-
     void reset() {
         rollback();
-        unlockTables();
+        locks.unlockAll();
         clearNextCharacteristics();
     }
 
@@ -290,16 +270,18 @@ final class SessionTransactions {
                         new SqlException(ErrorCode.OBJECT_DOES_NOT_EXIST, "SAVEPOINT " + name + " does not exist"));
     }
 
-    private @Nullable Transaction detachTransaction(boolean usesCharacteristics) {
-        Transaction ended = transaction;
-        if (ended != null && usesCharacteristics) {
+    private void detachTransaction(boolean usesCharacteristics, CompletableFuture<?> outcome) {
+        if (multiStatement) {
+            CompletableFuture<Boolean> end = transactionEnd;
+            var _ = outcome.whenComplete((_, _) -> end.complete(true));
+        }
+        if (transaction != null && usesCharacteristics) {
             clearNextCharacteristics();
         }
         transaction = null;
         multiStatement = false;
         savepoints.clear();
         savepointMemory.releaseAll();
-        return ended;
     }
 
     private void clearNextCharacteristics() {

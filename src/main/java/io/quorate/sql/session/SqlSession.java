@@ -55,7 +55,7 @@ final class SqlSession implements Session {
         this.state = new SessionState(services.memoryPool);
         diagnosticsMemory = new MemoryAccount(
                 services.memoryPool, Long.MAX_VALUE, ErrorCode.OUT_OF_RESOURCES, "Cannot keep the warnings");
-        this.transactions = new SessionTransactions(services, state, options);
+        this.transactions = new SessionTransactions(services, state, options, this::isReplicaSession);
     }
 
     @Override
@@ -175,6 +175,15 @@ final class SqlSession implements Session {
                                     options.host(),
                                     role.name().toLowerCase(Locale.ROOT)));
         }
+    }
+
+    /** Closes the connection, and returns true, if a change of primary has ended its table locks. Thread-safe. */
+    boolean closeIfLocksAreLost() {
+        boolean lost = transactions.locks.hasLostLocks(services.commitService);
+        if (lost) {
+            options.closeConnection().run();
+        }
+        return lost;
     }
 
     boolean mayControl(SqlSession other) {

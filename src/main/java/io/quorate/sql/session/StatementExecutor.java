@@ -11,11 +11,13 @@ import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.plan.Explanation;
-import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.TableAccess;
 import io.quorate.sql.transaction.Transaction;
+import io.quorate.sql.transaction.WriteGate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +40,10 @@ final class StatementExecutor {
     }
 
     Outcome executeStatement() {
+        if (session.closeIfLocksAreLost()) {
+            throw new SqlException(
+                    ErrorCode.WRITE_REFUSED, "A change of primary has ended the session's table locks; reconnect");
+        }
         checkConvertible();
         return switch (execution.getStatement()) {
             case Statement.DataStatement statement ->
@@ -53,9 +59,11 @@ final class StatementExecutor {
                 runCommand(() -> statement.expressions().forEach(this::evaluateNode));
             case Statement.Use(String database) -> runCommand(() -> session.useDatabase(database));
             case Statement.Kill kill -> runCommand(() -> killSession(kill));
-            case Statement.LockTables lock -> runCommand(() -> lockTables(lock));
-            case Statement.UnlockTables _ -> runCommand(this::unlockTables);
-            case Statement.FlushTables(boolean readLock) -> runCommand(() -> flushTables(readLock));
+            case Statement.LockTables lock ->
+                runCommand(() -> createLockExecutor().lockTables(lock));
+            case Statement.UnlockTables _ -> runCommand(createLockExecutor()::unlockTables);
+            case Statement.FlushTables(boolean readLock) ->
+                runCommand(() -> createLockExecutor().flushTables(readLock));
             case Statement.Ddl(String text) -> new Outcome(executeDdl(text), null, ExecutionControl.COMPLETED);
             case Statement.ShowWarnings(boolean errorsOnly) ->
                 runner.results.writeRowSet(session.diagnostics.toRowSet(errorsOnly));
@@ -100,7 +108,8 @@ final class StatementExecutor {
                 ? new Outcome(
                         UpdateResult.EMPTY,
                         null,
-                        transactions.commit(execution.createSessionResult(UpdateResult.EMPTY)))
+                        transactions.commit(
+                                execution.createSessionResult(UpdateResult.EMPTY), execution.createLockRequester()))
                 : runCommand(transactions::rollback);
     }
 
@@ -109,7 +118,11 @@ final class StatementExecutor {
         if (begin.consistentSnapshot()) {
             runner.confirmRead();
         }
-        transactions.unlockTables();
+        if (!session.isReplicaSession()) {
+            // A statement that a switchover has paused must be repeated on the new primary.
+            session.requireWritableEpoch();
+        }
+        transactions.locks.unlockTables();
         Transaction transaction = transactions.beginTransaction(true, begin.readOnly());
         if (begin.consistentSnapshot()) {
             transaction.openSnapshot();
@@ -120,20 +133,35 @@ final class StatementExecutor {
     private void setVariables(List<Statement.Assignment> assignments) {
         SessionSettings settings = session.state.getSettings();
         Map<String, @Nullable Object> userVariables = new HashMap<>();
+        List<String> sessionVariableNames = new ArrayList<>();
+        String nextIsolation = null;
+        Boolean nextReadOnly = null;
         for (Statement.Assignment assignment : assignments) {
             if (!(assignment.target() instanceof Node.SystemVariable(String name, Node.VariableScope scope))) {
                 userVariables.put(((Node.UserVariable) assignment.target()).name(), evaluateNode(assignment.value()));
             } else if (scope != Node.VariableScope.GLOBAL) {
-                settings = settings.withValue(
+                SessionSettings changed = settings.withValue(
                         name,
                         assignment.value() instanceof Node.Default
                                 ? SystemVariables.getDefaultValue(name)
                                 : evaluateNode(assignment.value()));
+                if (scope == Node.VariableScope.UNSPECIFIED && name.equals("transaction_isolation")) {
+                    nextIsolation = String.valueOf(changed.getValue(name));
+                } else if (scope == Node.VariableScope.UNSPECIFIED && name.equals("transaction_read_only")) {
+                    nextReadOnly = changed.isReadOnly();
+                } else {
+                    settings = changed;
+                    sessionVariableNames.add(name);
+                }
             } else if (name.equals("gtid_purged")) {
                 execution.addWarning(SqlException.unsupported("GTIDs; the assignment to gtid_purged has no effect"));
             } else {
                 throw SqlException.unsupported("SET GLOBAL");
             }
+        }
+        sessionVariableNames.forEach(transactions::clearNextCharacteristic);
+        if (nextIsolation != null || nextReadOnly != null) {
+            transactions.setNextCharacteristics(new Statement.SetNextTransaction(nextIsolation, nextReadOnly));
         }
         if (settings.isAutocommit() && !session.isAutocommit()) {
             execution.commitImplicitly();
@@ -164,37 +192,8 @@ final class StatementExecutor {
         execution.control.checkCancellation();
     }
 
-    private void lockTables(Statement.LockTables lock) {
-        execution.control.requireWorker();
-        execution.commitImplicitly();
-        runner.confirmRead();
-        PlanningContext planning = execution.createPlanningContext(session.services.store.getCatalog());
-        List<TableLock> locks = Stream.concat(
-                        lock.readTables().stream().map(table -> TableLock.of(table, false, planning)),
-                        lock.writeTables().stream().map(table -> TableLock.of(table, true, planning)))
-                .toList();
-        if (lock.writeTables().isEmpty() && session.isReplicaSession()) {
-            transactions.lockSnapshot(locks);
-        } else {
-            session.checkRole(Role.WRITER, "LOCK TABLES on the primary");
-            session.requireWritableEpoch();
-            transactions.lockTables(locks, execution.control);
-        }
-    }
-
-    private void unlockTables() {
-        if (transactions.holdsTableLocks()) {
-            execution.commitImplicitly();
-        }
-        transactions.unlockTables();
-    }
-
-    private void flushTables(boolean readLock) {
-        execution.commitImplicitly();
-        if (readLock) {
-            runner.confirmRead();
-            transactions.lockSnapshot(List.of());
-        }
+    private LockStatementExecutor createLockExecutor() {
+        return new LockStatementExecutor(runner, execution);
     }
 
     private UpdateResult executeDdl(String text) {
@@ -207,6 +206,7 @@ final class StatementExecutor {
         }
         session.requireWritableEpoch();
         execution.commitImplicitly();
+        execution.awaitAccess(WriteGate.NO_TABLE, TableAccess.DDL_STATEMENT);
         // A reply such as "table exists" has no log entry, and must not come from a deposed primary.
         runner.confirmRead();
         boolean databaseExisted = hasCurrentDatabase();

@@ -115,7 +115,7 @@ final class SystemVariables {
                 "sql_require_primary_key",
                 "sql_big_selects");
         defineVariables(false, fixed, "sql_auto_is_null");
-        defineVariables(1L, fixed, "auto_increment_increment", "auto_increment_offset");
+        defineVariables(1L, createIntegerParser(1, 65_535), "auto_increment_increment", "auto_increment_offset");
         defineVariables((long) Arithmetic.DIVISION_SCALE_INCREMENT, fixed, "div_precision_increment");
         defineVariables("InnoDB", fixed, "default_storage_engine");
         defineVariables("en_US", fixed, "lc_time_names", "lc_messages");

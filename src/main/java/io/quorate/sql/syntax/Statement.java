@@ -78,7 +78,9 @@ public sealed interface Statement {
 
     record Kill(Node connectionId, boolean queryOnly) implements Statement {}
 
-    record LockTables(List<TableSource.Named> readTables, List<TableSource.Named> writeTables) implements Statement {}
+    /** {@code local} tells whether every read lock is READ LOCAL. */
+    record LockTables(List<TableSource.Named> readTables, List<TableSource.Named> writeTables, boolean local)
+            implements Statement {}
 
     record UnlockTables() implements Statement {}
 

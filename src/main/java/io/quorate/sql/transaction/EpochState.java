@@ -34,15 +34,9 @@ record EpochState(
     }
 
     AutoIncrementCounter getCounter(TableLayout table, Store store) {
-        long tableId = table.getDefinition().id();
-        AutoIncrementCounter counter = counters.get(tableId);
-        if (counter != null && counter.getLayoutVersion() >= table.getVersion()) {
-            return counter;
-        }
-        counters.keySet().removeIf(id -> store.getCatalog().findTable(id) == null);
-        return counters.merge(
-                tableId,
-                new AutoIncrementCounter(table, store),
-                (existing, loaded) -> existing.getLayoutVersion() >= loaded.getLayoutVersion() ? existing : loaded);
+        AutoIncrementCounter counter =
+                counters.computeIfAbsent(table.getDefinition().id(), _ -> new AutoIncrementCounter());
+        counter.adoptLayout(table, store);
+        return counter;
     }
 }

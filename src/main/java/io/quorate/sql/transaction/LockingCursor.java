@@ -188,7 +188,7 @@ public final class LockingCursor implements AutoCloseable {
     /** Returns whether the stored row has no conflicting lock. The caller must pass it in the same critical section. */
     private boolean tryPassLocks(byte[] key) {
         byte[] primaryKey = table.extractPrimaryKey(request.indexNumber(), key);
-        KeyLock lock = locker.keyLocks.findLock(locker.createKey(TableLayout.PRIMARY, primaryKey));
+        KeyLock lock = locker.keyLocks.findLock(table.createLockKey(TableLayout.PRIMARY, primaryKey));
         if (lock != null) {
             if (!lock.listBlockers(transaction, range.exclusive ? LockMode.EXCLUSIVE : LockMode.SHARED)
                     .isEmpty()) {

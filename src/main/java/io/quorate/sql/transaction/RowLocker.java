@@ -105,8 +105,8 @@ public final class RowLocker {
     KeyLock lockKey(int indexNumber, byte[] key, LockMode mode, LockWait lockWait) {
         int lockPosition = transaction.getLockPosition();
         while (true) {
-            KeyLock lock = keyLocks.acquireLock(
-                    new LockTable.Request(transaction, createKey(indexNumber, key), mode, lockWait, control, timeout));
+            KeyLock lock = keyLocks.acquireLock(new LockTable.Request(
+                    transaction, table.createLockKey(indexNumber, key), mode, lockWait, control, timeout));
             if (lock == null) {
                 return null;
             }
@@ -177,7 +177,7 @@ public final class RowLocker {
 
     /** Returns a row as of the last submitted commit, or {@link KeyLock#ABSENT}, without locking it. */
     byte[] readSubmittedRow(byte[] primaryKey) {
-        KeyLock.Key key = createKey(TableLayout.PRIMARY, primaryKey);
+        KeyLock.Key key = table.createLockKey(TableLayout.PRIMARY, primaryKey);
         KeyLock lock = keyLocks.findLock(key);
         byte[] image = lock == null ? null : lock.submittedValue;
         if (image == null) {
@@ -189,10 +189,6 @@ public final class RowLocker {
 
     ReadView openLatestView() {
         return writes.openLatestView();
-    }
-
-    KeyLock.Key createKey(int indexNumber, byte[] key) {
-        return new KeyLock.Key(table.getIndex(indexNumber).keyspaceId(), key);
     }
 
     UniqueKeyFilter getFilter(int indexNumber) {

@@ -92,10 +92,12 @@ public final class RowNumbering {
     }
 
     private CompletableFuture<Integer> commitBatch(Batch batch) {
-        Transaction transaction = new Transaction(manager, new LockOwner(0), false, false);
+        LockRequester requester =
+                new LockRequester(new LockOwner(0), new ExecutionControl(), Duration.ZERO, Duration.ZERO);
+        Transaction transaction = new Transaction(manager, requester.owner(), false, false);
         List<byte[]> skippedKeys = new ArrayList<>();
         try {
-            TableWrites writes = transaction.openWrites(table, epoch, new ExecutionControl(), Duration.ZERO);
+            TableWrites writes = transaction.openWrites(table, true, epoch, requester);
             for (byte[] key : batch.unnumberedKeys()) {
                 LockedRow row = writes.getLocker().lockRow(key, SKIP_LOCKED);
                 if (row == null) {
@@ -104,6 +106,10 @@ public final class RowNumbering {
                     writes.writeRow(row, row.getValues(), false);
                 }
             }
+            return transaction.commit(null, requester, executor).thenApply(_ -> {
+                advanceScan(batch, skippedKeys);
+                return batch.unnumberedKeys().size() - skippedKeys.size();
+            });
         } catch (Suspension tableIsLocked) {
             transaction.rollback();
             return CompletableFuture.completedFuture(0);
@@ -111,10 +117,6 @@ public final class RowNumbering {
             transaction.rollback();
             throw e;
         }
-        return transaction.commit(null, executor).thenApply(_ -> {
-            advanceScan(batch, skippedKeys);
-            return batch.unnumberedKeys().size() - skippedKeys.size();
-        });
     }
 
     private void advanceScan(Batch batch, List<byte[]> skippedKeys) {

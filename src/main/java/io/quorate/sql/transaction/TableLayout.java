@@ -100,6 +100,19 @@ public final class TableLayout {
         return autoIncrementPosition;
     }
 
+    /** Returns the id of the AUTO_INCREMENT column, or -1. */
+    int findAutoIncrementColumnId() {
+        return autoIncrementPosition < 0 ? -1 : getColumn(autoIncrementPosition).id();
+    }
+
+    KeyLock.Key createLockKey(int indexNumber, byte[] key) {
+        return new KeyLock.Key(getIndex(indexNumber).keyspaceId(), key);
+    }
+
+    boolean hasKeyspace(long keyspaceId) {
+        return definition.indexes().stream().anyMatch(index -> index.keyspaceId() == keyspaceId);
+    }
+
     public byte[] extractPrimaryKey(int indexNumber, byte[] storedKey) {
         return indexNumber == PRIMARY
                 ? storedKey

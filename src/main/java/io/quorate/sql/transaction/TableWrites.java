@@ -3,16 +3,16 @@ package io.quorate.sql.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.value.Numbers;
 import io.quorate.sql.SqlLimits;
-import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
+import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.WriteEntryBuilder;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
@@ -28,17 +28,16 @@ public final class TableWrites {
     /** The row with {@code primaryKey} already has the key that a write needs in an index. */
     public record Conflict(int indexNumber, byte[] primaryKey) {}
 
+    final TableWriter writer;
     private final Transaction transaction;
-    private final TableLayout table;
-    private final WriteGate.Writer writer;
     private final EpochState epochState;
     private final Store store;
     private final UncommittedRows uncommittedRows;
+    private TableLayout table;
     private @Nullable AutoIncrementCounter counter;
     private @Nullable RowLocker locker;
 
-    TableWrites(
-            Transaction transaction, TableLayout table, WriteGate.Writer writer, EpochState epochState, Store store) {
+    TableWrites(Transaction transaction, TableLayout table, TableWriter writer, EpochState epochState, Store store) {
         this.transaction = transaction;
         this.table = table;
         this.writer = writer;
@@ -67,7 +66,7 @@ public final class TableWrites {
     public ReadView openLatestView() {
         ReadView view = store.openReadView();
         // The layout changes only after this writer is aborted, so the check must follow the opening.
-        if (writer.isAborted()) {
+        if (writer.hasState(TableWriter.State.ABORTED)) {
             view.close();
             throw Transaction.createLayoutError(table);
         }
@@ -90,7 +89,13 @@ public final class TableWrites {
         @Nullable KeyLock[] added = new @Nullable KeyLock[table.getIndexCount()];
         byte[] image = null;
         while (true) {
-            int duplicateIndex = lockChangedKeys(previous, values, mode, removed, added);
+            int duplicateIndex;
+            try {
+                duplicateIndex = lockChangedKeys(previous, values, mode, removed, added);
+            } catch (RuntimeException e) {
+                transaction.releaseLocksAfter(lockPosition);
+                throw e;
+            }
             if (duplicateIndex >= 0) {
                 KeyLock duplicate = requireNonNull(added[duplicateIndex]);
                 // Which row an upsert changes depends on the absence of its earlier keys.
@@ -186,7 +191,7 @@ public final class TableWrites {
 
     /** Returns whether this transaction has changed or deleted the row, so that its stored version is hidden. */
     public boolean isModified(byte[] primaryKey) {
-        KeyLock lock = epochState.locks().findLock(getLocker().createKey(TableLayout.PRIMARY, primaryKey));
+        KeyLock lock = epochState.locks().findLock(table.createLockKey(TableLayout.PRIMARY, primaryKey));
         return lock != null && lock.isModifiedBy(transaction);
     }
 
@@ -196,12 +201,43 @@ public final class TableWrites {
         return uncommittedRows.scanIndex(table, indexNumber, new ScanRange(start, end, descending));
     }
 
-    void beginStatement(ExecutionControl control, Duration lockTimeout) {
-        locker = new RowLocker(transaction, this, epochState, control, lockTimeout);
+    void beginStatement(LockRequester requester) {
+        locker = new RowLocker(transaction, this, epochState, requester.control(), requester.rowLockTimeout());
     }
 
-    void checkNotAborted() {
-        if (writer.isAborted()) {
+    void endStatement() {
+        locker = null;
+    }
+
+    /** Returns whether the running statement has used a layout of the table that is no longer current. */
+    boolean hasUsedOutdatedLayout() {
+        return locker != null && !locker.table.isCurrent(store.getCatalog());
+    }
+
+    /**
+     * Continues in the current layout after a change of metadata, which keeps the encoded rows valid. Throws if the
+     * change has ended a lock, or has replaced the column for which the rows were numbered.
+     */
+    void adoptCurrentLayout() {
+        Catalog catalog = store.getCatalog();
+        checkNotAborted();
+        if (table.isCurrent(catalog)) {
+            return;
+        }
+        transaction.checkEpoch();
+        TableLayout current = new TableLayout(catalog, requireNonNull(catalog.findTable(writer.tableId)));
+        boolean losesLocks = table.getDefinition().indexes().stream()
+                .mapToLong(IndexDefinition::keyspaceId)
+                .anyMatch(keyspaceId -> !current.hasKeyspace(keyspaceId) && transaction.hasReadKeyspace(keyspaceId));
+        if (losesLocks || current.findAutoIncrementColumnId() != table.findAutoIncrementColumnId()) {
+            throw Transaction.createLayoutError(table);
+        }
+        table = current;
+        counter = counter == null ? null : epochState.getCounter(current, store);
+    }
+
+    private void checkNotAborted() {
+        if (writer.hasState(TableWriter.State.ABORTED)) {
             throw Transaction.createLayoutError(table);
         }
     }
@@ -211,14 +247,12 @@ public final class TableWrites {
         uncommittedRows.appendChanges(entry);
     }
 
-    void beginCommit() {
-        if (!writer.tryBeginCommit()) {
+    /** Returns whether an entry that was built for the present layout may be submitted. */
+    boolean tryBeginCommit() {
+        if (!writer.changeState(TableWriter.State.OPEN, TableWriter.State.COMMITTING)) {
             throw Transaction.createLayoutError(table);
         }
-    }
-
-    void leaveGate() {
-        writer.leave();
+        return transaction.getGate().mayCommit(writer) && table.isCurrent(store.getCatalog());
     }
 
     /** A row keeps its number, and gets one at its first write after the table has gained the column. */
@@ -227,7 +261,7 @@ public final class TableWrites {
         @Nullable Object[] numbered = Arrays.copyOf(values, values.length + 1);
         numbered[values.length] = number != null
                 ? number
-                : Numbers.fromUnsigned(getAutoIncrementCounter().reserveValues(1));
+                : Numbers.fromUnsigned(getAutoIncrementCounter().reserveValue());
         return numbered;
     }
 

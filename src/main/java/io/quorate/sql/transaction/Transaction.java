@@ -13,7 +13,6 @@ import io.quorate.sql.runtime.Suspension;
 import io.quorate.store.ReadView;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.store.payload.WriteEntryBuilder;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -163,7 +162,10 @@ public final class Transaction {
     public @Nullable TableWrites findWrites(TableLayout table) {
         for (TableWrites writes : tables) {
             if (writes.getTable().getDefinition().id() == table.getDefinition().id()) {
-                writes.checkNotAborted();
+                writes.adoptCurrentLayout();
+                if (writes.getTable().getVersion() != table.getVersion()) {
+                    throw Suspension.planAgain();
+                }
                 return writes;
             }
         }
@@ -171,8 +173,7 @@ public final class Transaction {
     }
 
     /** Prepares a statement to lock and write rows of {@code table}. Call it before any side effect. */
-    public TableWrites openWrites(
-            TableLayout table, long writableEpoch, ExecutionControl control, Duration lockTimeout) {
+    public TableWrites openWrites(TableLayout table, boolean exclusive, long writableEpoch, LockRequester requester) {
         epoch = epoch == CommitService.NO_EPOCH ? writableEpoch : epoch;
         if (epoch != writableEpoch) {
             throw manager.commitService.createWriteRefusal();
@@ -181,18 +182,19 @@ public final class Transaction {
         epochState = state;
         TableWrites writes = findWrites(table);
         if (writes == null) {
-            WriteGate.Writer writer =
-                    manager.getGate().enterTable(table.getDefinition().id(), owner, control, lockTimeout);
+            TableWriter writer = getGate().enterTable(table.getDefinition().id(), exclusive, requester);
             try {
                 checkLayout(table);
             } catch (Suspension | SqlException e) {
-                writer.leave();
+                getGate().leaveTable(writer);
                 throw e;
             }
             writes = new TableWrites(this, table, writer, state, manager.store);
             tables.add(writes);
+        } else if (exclusive) {
+            getGate().awaitWriteAccess(writes.writer, requester);
         }
-        writes.beginStatement(control, lockTimeout);
+        writes.beginStatement(requester);
         return writes;
     }
 
@@ -212,7 +214,20 @@ public final class Transaction {
                         + table.getDefinition().getQualifiedName() + "'; try restarting transaction");
     }
 
+    /**
+     * Restarts the running statement if a table has changed under it, because it may then have read rows of
+     * the new layout as rows of the old one. Throws error 1213 instead unless it is {@code repeatable}.
+     */
+    public void checkStatementLayouts(boolean repeatable) {
+        for (TableWrites writes : tables) {
+            if (writes.hasUsedOutdatedLayout()) {
+                throw repeatable ? Suspension.planAgain() : createLayoutError(writes.getTable());
+            }
+        }
+    }
+
     public void endStatement() {
+        tables.forEach(TableWrites::endStatement);
         if (!repeatableRead) {
             closeSnapshot();
         }
@@ -327,17 +342,25 @@ public final class Transaction {
         removeRanges();
         release(null);
         releaseMemory();
-        tables.forEach(TableWrites::leaveGate);
+        leaveTables();
     }
 
-    /** Ends the transaction, also if this method throws. A submitted commit completes on {@code executor}. */
-    public CompletableFuture<@Nullable Void> commit(@Nullable SessionResult sessionResult, Executor executor) {
+    /** Ends the transaction, unless this method throws {@link Suspension}. A submitted commit completes on {@code executor}. */
+    public CompletableFuture<@Nullable Void> commit(
+            @Nullable SessionResult sessionResult, LockRequester requester, Executor executor) {
         if (undoLog.isEmpty()) {
             return commitWithoutEntry();
         }
         byte[] payload;
         try {
-            payload = buildPayload(sessionResult);
+            do {
+                for (TableWrites writes : tables) {
+                    getGate().awaitAccess(writes.writer.tableId, TableAccess.COMMIT, requester);
+                }
+                payload = buildPayload(sessionResult);
+            } while (!tryBeginCommit());
+        } catch (Suspension e) {
+            throw e;
         } catch (RuntimeException e) {
             rollback();
             throw e;
@@ -358,7 +381,7 @@ public final class Transaction {
                 return ExecutionControl.COMPLETED;
             }
             checkEpoch();
-            tables.forEach(TableWrites::checkNotAborted);
+            tables.forEach(TableWrites::adoptCurrentLayout);
             return CommitService.adaptCallback(callback -> manager.commitService.confirmEpoch(epoch, callback));
         } finally {
             rollback();
@@ -373,6 +396,7 @@ public final class Transaction {
         checkEpoch();
         WriteEntryBuilder entry = new WriteEntryBuilder();
         for (TableWrites table : tables) {
+            table.adoptCurrentLayout();
             table.appendChanges(entry);
         }
 
@@ -381,15 +405,25 @@ public final class Transaction {
         boolean isInternal =
                 tables.getFirst().getTable().getDefinition().database().equals(InternalDatabase.NAME);
         manager.commitService.reserveDiskSpace(payload.length, entry.hasAfterImage() && !isInternal);
-        tables.forEach(TableWrites::beginCommit);
         return payload;
+    }
+
+    private boolean tryBeginCommit() {
+        for (TableWrites writes : tables) {
+            if (!writes.tryBeginCommit()) {
+                tables.forEach(begun -> getGate().cancelCommit(begun.writer));
+                releaseLargeCommitPermit();
+                return false;
+            }
+        }
+        return true;
     }
 
     private void finishCommit(PendingCommit commit, @Nullable SqlException error) {
         synchronized (this) {
             removeRanges();
             releaseMemory();
-            tables.forEach(TableWrites::leaveGate);
+            leaveTables();
             // A failed commit stays pending until its epoch's locks are discarded, so every reader of its images fails.
             if (error == null) {
                 for (KeyLock lock : locks) {
@@ -414,6 +448,12 @@ public final class Transaction {
         closeSnapshot();
     }
 
+    private void leaveTables() {
+        for (TableWrites writes : tables) {
+            getGate().leaveTable(writes.writer);
+        }
+    }
+
     private void removeRanges() {
         while (!ranges.isEmpty()) {
             RangeLock range = ranges.removeLast();
@@ -423,6 +463,10 @@ public final class Transaction {
 
     private void releaseMemory() {
         memory.releaseAll();
+        releaseLargeCommitPermit();
+    }
+
+    private void releaseLargeCommitPermit() {
         if (hasLargeCommitPermit) {
             hasLargeCommitPermit = false;
             manager.largeCommitPermit.release();
@@ -466,6 +510,13 @@ public final class Transaction {
     /** Returns a future that completes when the ranges are no longer locked. Thread-safe once one has been found. */
     CompletableFuture<Boolean> getRangeRelease() {
         return requireNonNull(rangeRelease);
+    }
+
+    /** Returns whether the transaction relies on a lock in an index for a key that it has not written. */
+    boolean hasReadKeyspace(long keyspaceId) {
+        return ranges.stream().anyMatch(range -> range.keyspaceId == keyspaceId)
+                || locks.stream()
+                        .anyMatch(lock -> lock.key.keyspaceId() == keyspaceId && lock.uncommittedValue == null);
     }
 
     void addRange(RangeLock range) {

@@ -1,6 +1,7 @@
 package io.quorate.sql.transaction;
 
 import io.quorate.sql.CommitService;
+import io.quorate.sql.TableHold;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,7 @@ public final class TransactionManager {
     final Semaphore memoryPool;
     final Semaphore largeCommitPermit = new Semaphore(1, true);
     final WaitForGraph waits = new WaitForGraph();
-    private final WriteGate gate = new WriteGate(waits);
+    private final WriteGate gate = new WriteGate(waits, this::checkPrimary);
     private volatile EpochState state;
 
     public TransactionManager(Store store, CommitService commitService, Semaphore memoryPool) {
@@ -31,6 +32,29 @@ public final class TransactionManager {
 
     public WriteGate getGate() {
         return gate;
+    }
+
+    /** Holds a table for a change after which its AUTO_INCREMENT counter is read from the store again. */
+    public TableHold holdWrites(long tableId) {
+        TableHold hold = gate.holdTable(tableId, HoldKind.SCHEMA_CHANGE);
+        return new TableHold() {
+            @Override
+            public CompletableFuture<@Nullable Void> getDrained() {
+                return hold.getDrained();
+            }
+
+            @Override
+            public void close() {
+                if (hold.getDrained().isDone()) {
+                    state.counters().remove(tableId);
+                }
+                hold.close();
+            }
+        };
+    }
+
+    public TableHold holdCommits(long tableId) {
+        return gate.holdTable(tableId, HoldKind.METADATA_CHANGE);
     }
 
     /** Returns the lock for which a session waits and the connections that hold it, or null if it does not wait. */
@@ -59,6 +83,12 @@ public final class TransactionManager {
             throw commitService.createWriteRefusal();
         }
         return current;
+    }
+
+    private void checkPrimary() {
+        if (commitService.getWritableEpoch() == CommitService.NO_EPOCH) {
+            throw commitService.createWriteRefusal();
+        }
     }
 
     private EpochState advanceState(long epoch) {

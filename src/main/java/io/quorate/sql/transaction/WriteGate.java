@@ -1,97 +1,51 @@
 package io.quorate.sql.transaction;
 
-import io.quorate.schema.SqlException;
 import io.quorate.sql.TableHold;
-import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.Suspension;
-import java.time.Duration;
+import io.quorate.sql.transaction.TableWriter.State;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks the writers of each table, from a transaction's first lock until its entry is applied, so that a schema
- * change is never logged before a write that was encoded for the previous layout. Thread-safe.
+ * Orders the writers of each table with its schema changes and table locks, so that a schema change is never logged
+ * before a write that was encoded for the previous layout. Thread-safe.
  */
 public final class WriteGate {
-    private static final String TABLE_LOCK_STATE = "Waiting for table metadata lock";
+    /** The table id of a hold or an access that concerns every table. */
+    public static final long ALL_TABLES = -1;
+
+    /** The table id of an access that only a hold of {@link #ALL_TABLES} delays. */
+    public static final long NO_TABLE = -2;
+
     private static final Executor AFTER_GRACE_PERIOD =
             CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS, Runnable::run);
 
-    /** The permission of one transaction to write one table. */
-    final class Writer {
-        final UncommittedRows rows = new UncommittedRows();
-        private final long tableId;
-        private final LockOwner owner;
-
-        /** A writer keeps this link after it has left, because a traversal may still be at it. */
-        private volatile @Nullable Writer older;
-
-        private @Nullable Writer newer;
-        private boolean hasLeft;
-
-        /** Set by whichever comes first of the commit and the abort. */
-        private final AtomicBoolean decided = new AtomicBoolean();
-
-        private Writer(long tableId, LockOwner owner) {
-            this.owner = owner;
-            this.tableId = tableId;
-        }
-
-        /** Valid until {@link #tryBeginCommit} is called. */
-        boolean isAborted() {
-            return decided.get();
-        }
-
-        boolean tryBeginCommit() {
-            return !decided.getAndSet(true);
-        }
-
-        void leave() {
-            List<Hold> currentHolds;
-            synchronized (WriteGate.this) {
-                unlinkWriter(this);
-                currentHolds = holds;
-            }
-            for (Hold hold : currentHolds) {
-                hold.removeWriter(this);
-            }
-        }
-    }
-
     private final class Hold implements TableHold {
-        private final long tableId;
+        private final HoldKind kind;
+        private final LongSupplier tableId;
 
-        /** The session of LOCK TABLES, which may still write, or null for a schema change. */
+        /** The session that holds a lock, or null for a schema change. */
         private final @Nullable LockOwner owner;
 
-        /** Whether other sessions may take shared holds of the table too. */
-        private final boolean shared;
-
-        private final Set<Writer> earlierWriters;
+        private final Set<TableWriter> earlierWriters = new HashSet<>();
         private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
         private final CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
+        private volatile boolean hasGracePeriodEnded;
+        private boolean closed;
 
-        Hold(long tableId, @Nullable LockOwner owner, boolean shared) {
+        Hold(HoldKind kind, LongSupplier tableId, @Nullable LockOwner owner) {
+            this.kind = kind;
             this.tableId = tableId;
             this.owner = owner;
-            this.shared = shared;
-            earlierWriters = Stream.iterate(newestWriter, Objects::nonNull, writer -> writer.older)
-                    .filter(writer -> writer.tableId == tableId)
-                    .collect(Collectors.toCollection(HashSet::new));
-            if (earlierWriters.isEmpty()) {
-                drained.complete(null);
-            }
         }
 
         @Override
@@ -102,12 +56,50 @@ public final class WriteGate {
         @Override
         public void close() {
             synchronized (WriteGate.this) {
+                closed = true;
                 holds = holds.stream().filter(hold -> !hold.equals(this)).toList();
             }
             released.complete(null);
         }
 
-        void removeWriter(Writer writer) {
+        /** Returns null if this hold has begun, and otherwise the one that delays it. */
+        @Nullable
+        Hold tryBegin() {
+            synchronized (WriteGate.this) {
+                Hold blocker = findBlocker(tableId.getAsLong(), kind.acquisition, owner);
+                if (blocker != null || closed) {
+                    return blocker;
+                }
+                // A writer sets its state before it reads the holds, so one of the two sees the other.
+                holds = Stream.concat(holds.stream(), Stream.of(this)).toList();
+                for (TableWriter writer = writers.getNewest(); writer != null; writer = writer.getOlder()) {
+                    if (coversTable(writer.tableId) && kind.awaitsWriter(writer)) {
+                        earlierWriters.add(writer);
+                    }
+                }
+                if (!earlierWriters.isEmpty()) {
+                    return null;
+                }
+            }
+            drained.complete(null);
+            return null;
+        }
+
+        void beginSchemaChange() {
+            Hold blocker = tryBegin();
+            if (blocker != null) {
+                var _ = blocker.released.thenRun(this::beginSchemaChange);
+            } else if (kind == HoldKind.SCHEMA_CHANGE) {
+                AFTER_GRACE_PERIOD.execute(this::abortOpenWriters);
+            }
+        }
+
+        boolean coversTable(long otherTableId) {
+            long heldTableId = tableId.getAsLong();
+            return heldTableId == otherTableId || heldTableId == ALL_TABLES || otherTableId == ALL_TABLES;
+        }
+
+        void removeWriter(TableWriter writer) {
             synchronized (WriteGate.this) {
                 if (!earlierWriters.remove(writer) || !earlierWriters.isEmpty()) {
                     return;
@@ -116,141 +108,189 @@ public final class WriteGate {
             drained.complete(null);
         }
 
-        List<LockOwner> listEarlierOwners() {
+        /** The session of a committing writer may already wait in its next transaction. */
+        List<LockOwner> listOpenOwners() {
             synchronized (WriteGate.this) {
                 return earlierWriters.stream()
-                        .filter(writer -> !writer.decided.get())
+                        .filter(writer -> writer.hasState(State.OPEN))
                         .map(writer -> writer.owner)
                         .toList();
             }
         }
 
         void abortOpenWriters() {
-            List<Writer> aborted;
+            hasGracePeriodEnded = true;
+            List<TableWriter> aborted;
             synchronized (WriteGate.this) {
                 aborted = earlierWriters.stream()
-                        .filter(writer -> holds.contains(this) && !writer.decided.getAndSet(true))
+                        .filter(writer -> !closed && writer.changeState(State.OPEN, State.ABORTED))
                         .toList();
             }
-            aborted.forEach(Writer::leave);
+            aborted.forEach(WriteGate.this::leaveTable);
         }
     }
 
-    /** The head of a linked list of all writers, which changes under the monitor and is traversed without it. */
-    private volatile @Nullable Writer newestWriter;
-
-    private List<Hold> holds = List.of();
-
     private final WaitForGraph waits;
+    private final Runnable primaryCheck;
+    private final TableWriter.Registry writers = new TableWriter.Registry();
+    private volatile List<Hold> holds = List.of();
 
-    WriteGate(WaitForGraph waits) {
+    /** {@code primaryCheck} throws unless this node is the primary. */
+    WriteGate(WaitForGraph waits, Runnable primaryCheck) {
+        this.primaryCheck = primaryCheck;
         this.waits = waits;
     }
 
-    /** Holds new writers of a table, and aborts the open transactions that have not begun to commit after 10 ms. */
-    public TableHold holdWrites(long tableId) {
-        Hold hold = addHold(tableId, null, false);
-        AFTER_GRACE_PERIOD.execute(hold::abortOpenWriters);
+    /**
+     * Holds a table for a schema change, once it has no read lock. {@link HoldKind#SCHEMA_CHANGE} then aborts the open
+     * transactions that have not begun to commit after 10 ms.
+     */
+    TableHold holdTable(long tableId, HoldKind kind) {
+        Hold hold = new Hold(kind, () -> tableId, null);
+        hold.beginSchemaChange();
         return hold;
     }
 
-    /** Waits for the writers of a table, and excludes those of other sessions. Only shared locks can coexist. */
-    public TableHold lockTable(
-            long tableId, LockOwner session, boolean shared, ExecutionControl control, Duration timeout) {
-        control.requireWorker();
-        Hold hold = admitSession(tableId, session, shared, control, timeout, () -> addHold(tableId, session, shared));
+    /** Takes a lock for a session, and waits until the writes that conflict with it are applied or rolled back. {@code tableId} returns the present id on any thread. */
+    public TableHold lockTable(LongSupplier tableId, HoldKind kind, LockRequester requester) {
+        requester.control().requireWorker();
+        Hold hold = new Hold(kind, tableId, requester.owner());
+        Hold blocker = hold.tryBegin();
+        if (blocker != null) {
+            throw restartAfter(blocker, requester);
+        }
         try {
-            awaitCompletion(session, hold::listEarlierOwners, hold.drained, control, timeout);
+            awaitCompletion(hold.drained, hold, hold::listOpenOwners, requester);
             return hold;
-        } catch (SqlException e) {
+        } catch (RuntimeException e) {
             hold.close();
             throw e;
         }
     }
 
-    Writer enterTable(long tableId, LockOwner session, ExecutionControl control, Duration timeout) {
-        return admitSession(tableId, session, false, control, timeout, () -> {
-            Writer writer = new Writer(tableId, session);
-            Writer previous = newestWriter;
-            writer.older = previous;
-            if (previous != null) {
-                previous.newer = writer;
+    /** Returns once no hold delays {@code access}. */
+    public void awaitAccess(long tableId, TableAccess access, LockRequester requester) {
+        Hold blocker;
+        while ((blocker = findBlocker(tableId, access, requester.owner())) != null) {
+            awaitRelease(blocker, requester);
+        }
+    }
+
+    public boolean hasHolds() {
+        return !holds.isEmpty();
+    }
+
+    TableWriter enterTable(long tableId, boolean exclusive, LockRequester requester) {
+        TableWriter writer = new TableWriter(tableId, requester.owner());
+        writer.exclusive = exclusive;
+        TableAccess access = exclusive ? TableAccess.FIRST_WRITE : TableAccess.FIRST_SHARED_LOCK;
+        Hold blocker;
+        synchronized (this) {
+            blocker = findBlocker(tableId, access, writer.owner);
+            if (blocker == null) {
+                writers.addWriter(writer);
+                return writer;
             }
-            newestWriter = writer;
-            return writer;
-        });
+        }
+        throw restartAfter(blocker, requester);
+    }
+
+    /** Precedes each later statement that writes or takes exclusive locks. */
+    void awaitWriteAccess(TableWriter writer, LockRequester requester) {
+        while (!writer.exclusive) {
+            Hold blocker;
+            synchronized (this) {
+                blocker = holds.stream()
+                        .filter(hold -> hold.kind == HoldKind.TABLE_READ_LOCK && hold.coversTable(writer.tableId))
+                        .findFirst()
+                        .orElse(null);
+                writer.exclusive = blocker == null;
+            }
+            if (blocker != null) {
+                awaitRelease(blocker, requester);
+            }
+        }
+        awaitAccess(writer.tableId, TableAccess.LATER_WRITE, requester);
+    }
+
+    /** Returns whether a writer, which is in the state COMMITTING, may submit its entry. */
+    boolean mayCommit(TableWriter writer) {
+        return findBlocker(writer.tableId, TableAccess.COMMIT, writer.owner) == null;
+    }
+
+    /** Makes a writer that has submitted nothing open again. */
+    void cancelCommit(TableWriter writer) {
+        if (!writer.changeState(State.COMMITTING, State.OPEN)) {
+            return;
+        }
+        for (Hold hold : holds) {
+            if (hold.hasGracePeriodEnded) {
+                hold.abortOpenWriters();
+            } else if (!hold.kind.awaitsWriter(writer)) {
+                hold.removeWriter(writer);
+            }
+        }
+    }
+
+    void leaveTable(TableWriter writer) {
+        synchronized (this) {
+            writers.removeWriter(writer);
+        }
+        for (Hold hold : holds) {
+            hold.removeWriter(writer);
+        }
     }
 
     /** Visits the rows of at least the transactions that write {@code tableId} during the whole call. */
     void forEachWriter(long tableId, Consumer<UncommittedRows> visitor) {
-        for (Writer writer = newestWriter; writer != null; writer = writer.older) {
+        for (TableWriter writer = writers.getNewest(); writer != null; writer = writer.getOlder()) {
             if (writer.tableId == tableId) {
                 visitor.accept(writer.rows);
             }
         }
     }
 
-    private void unlinkWriter(Writer writer) {
-        if (writer.hasLeft) {
-            return;
+    private @Nullable Hold findBlocker(long tableId, TableAccess access, @Nullable LockOwner session) {
+        for (Hold hold : holds) {
+            if (hold.coversTable(tableId)
+                    && hold.kind.delaysAccess(access)
+                    && (session == null || !session.equals(hold.owner))
+                    && (access != TableAccess.PLAIN_READ || hold.drained.isDone())) {
+                return hold;
+            }
         }
-        writer.hasLeft = true;
-        Writer older = writer.older;
-        if (older != null) {
-            older.newer = writer.newer;
-        }
-        if (writer.newer == null) {
-            newestWriter = older;
-        } else {
-            writer.newer.older = older;
-        }
-        writer.newer = null;
+        return null;
     }
 
-    /** Runs {@code admission} atomically with finding that no hold excludes {@code session}. */
-    private <T> T admitSession(
-            long tableId,
-            LockOwner session,
-            boolean shared,
-            ExecutionControl control,
-            Duration timeout,
-            Supplier<T> admission) {
-        Hold blocker = null;
-        synchronized (this) {
-            for (Hold hold : holds) {
-                if (hold.tableId == tableId && !session.equals(hold.owner) && !(shared && hold.shared)) {
-                    blocker = hold;
-                }
-            }
-            if (blocker == null) {
-                return admission.get();
-            }
+    /** The restart releases the statement's other table locks, for which a schema change may be waiting. */
+    private Suspension restartAfter(Hold hold, LockRequester requester) {
+        if (hold.owner != null) {
+            awaitRelease(hold, requester);
         }
-        LockOwner holder = blocker.owner;
-        if (holder != null) {
-            awaitCompletion(session, () -> List.of(holder), blocker.released, control, timeout);
+        return Suspension.waitFor(hold.released);
+    }
+
+    /** A schema change ends within a commit round trip, so only a session's lock has a timeout. */
+    private void awaitRelease(Hold hold, LockRequester requester) {
+        LockOwner holder = hold.owner;
+        if (holder == null) {
+            requester.control().awaitOrSuspend(hold.released);
+        } else {
+            awaitCompletion(hold.released, hold, () -> hold.released.isDone() ? List.of() : List.of(holder), requester);
         }
-        throw Suspension.waitFor(blocker.released);
     }
 
     private void awaitCompletion(
-            LockOwner session,
-            Supplier<List<LockOwner>> blockers,
-            CompletableFuture<?> future,
-            ExecutionControl control,
-            Duration timeout) {
+            CompletableFuture<?> future, Hold hold, Supplier<List<LockOwner>> blockers, LockRequester requester) {
+        String state = hold.kind == HoldKind.GLOBAL_READ_LOCK
+                ? "Waiting for global read lock"
+                : "Waiting for table metadata lock";
         while (!future.isDone()) {
             waits.awaitSignal(
-                    new WaitForGraph.Wait(session, TABLE_LOCK_STATE, blockers, future.thenApply(_ -> true)),
-                    () -> {},
-                    control,
-                    timeout.toNanos());
+                    new WaitForGraph.Wait(requester.owner(), state, blockers, future.thenApply(_ -> true)),
+                    primaryCheck,
+                    requester.control(),
+                    requester.tableLockTimeout().toNanos());
         }
-    }
-
-    private synchronized Hold addHold(long tableId, @Nullable LockOwner owner, boolean shared) {
-        Hold hold = new Hold(tableId, owner, shared);
-        holds = Stream.concat(holds.stream(), Stream.of(hold)).toList();
-        return hold;
     }
 }

@@ -28,7 +28,7 @@ public final class DeletePlan implements WritePlan {
 
     @Override
     public UpdateResult executeWrite(ExecutionContext context) {
-        TableWrites writes = context.openWrites(table);
+        TableWrites writes = context.openWrites(table, true);
         List<LockedRow> rows = selector.lockRows(writes, context);
         rows.forEach(writes::deleteRow);
         return new UpdateResult(rows.size(), 0, "");

@@ -137,7 +137,7 @@ public record InsertPlan(
     @Override
     public UpdateResult executeWrite(ExecutionContext context) {
         // Passing the write gate can restart the statement, so it precedes the query, which can have side effects.
-        TableWrites writes = context.openWrites(table);
+        TableWrites writes = context.openWrites(table, true);
         // The query ends before the first write, so it never reads an inserted row.
         List<@Nullable Object[]> valueRows =
                 query == null ? context.getAdditionalRows() : query.rows().collectRows(context, Long.MAX_VALUE);

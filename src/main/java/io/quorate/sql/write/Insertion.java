@@ -4,14 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
-import io.quorate.schema.ColumnType;
-import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.Numbers;
 import io.quorate.sql.SqlMode;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.transaction.LockedRow;
 import io.quorate.sql.transaction.TableLayout;
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of an {@link InsertPlan}. */
 final class Insertion {
-    private static final int MAX_QUERY_RESERVATION_SIZE = 65_535;
-
     private final InsertPlan plan;
     private final TableLayout table;
     private final ExecutionContext context;
@@ -33,12 +30,7 @@ final class Insertion {
     private final TableWrites writes;
     private final RowEditor editor;
     private final int counterPosition;
-
-    /** The reserved AUTO_INCREMENT values that are still unused, as unsigned numbers; the end is exclusive. */
-    private long nextReservedId;
-
-    private long reservedIdEnd;
-    private int reservationSize;
+    private final IdGenerator ids;
 
     /** The value generated for the current row, or 0. */
     private long generatedId;
@@ -56,10 +48,21 @@ final class Insertion {
         this.writes = writes;
         editor = new RowEditor(writes, context, plan.ignore());
         counterPosition = table.getAutoIncrementPosition();
+        ids = new IdGenerator(writes, context.getAutoIncrementSequence(), plan.query() != null, rowCount);
     }
 
     /** Inserts the plan's rows of expressions, and then {@code valueRows}. */
     UpdateResult insertRows(List<@Nullable Object[]> valueRows) {
+        try {
+            writeRows(valueRows);
+        } catch (Suspension e) {
+            ids.cancelReservations();
+            throw e;
+        }
+        return createResult();
+    }
+
+    private void writeRows(List<@Nullable Object[]> valueRows) {
         @Nullable Object[] defaults = createDefaultRow();
         int rowIndex = 0;
         for (List<ColumnAssignment> assignments : plan.rows()) {
@@ -83,7 +86,6 @@ final class Insertion {
             }
             insertRow(row, rowIndex++);
         }
-        return createResult();
     }
 
     /** A value can refer to a column that is assigned later, and then reads its constant or implicit default. */
@@ -141,7 +143,7 @@ final class Insertion {
                 && (row[counterPosition] == null
                         || (Objects.equals(row[counterPosition], 0L)
                                 && !context.hasSqlMode(SqlMode.NO_AUTO_VALUE_ON_ZERO)))) {
-            generatedId = generateId(rowIndex);
+            generatedId = ids.generateId(rowIndex);
             row[counterPosition] = Numbers.fromUnsigned(generatedId);
         }
         TableWrites.Conflict conflict;
@@ -197,34 +199,12 @@ final class Insertion {
         }
     }
 
-    /** Like MySQL, reserves consecutive values for all rows of VALUES, and 1, 2, 4 and so on for those of a query. */
-    private long generateId(int rowIndex) {
-        if (Long.compareUnsigned(nextReservedId, reservedIdEnd) >= 0) {
-            if (plan.query() != null) {
-                reservationSize = Math.clamp(2L * reservationSize, 1, MAX_QUERY_RESERVATION_SIZE);
-            } else {
-                reservationSize = reservationSize == 0 ? rowCount : rowCount - rowIndex;
-            }
-            nextReservedId = writes.getAutoIncrementCounter().reserveValues(reservationSize);
-            reservedIdEnd = nextReservedId + reservationSize;
-        }
-        ColumnType type = table.getColumn(counterPosition).type();
-        long maxValue = type.kind() == TypeKind.BIGINT && type.unsigned() ? -1 : type.getMaxUnscaledValue();
-        return Long.compareUnsigned(nextReservedId, maxValue) > 0 ? maxValue : nextReservedId;
-    }
-
     private void recordInsertion(@Nullable Object[] row) {
         affectedRowCount++;
         firstInsertedId = firstInsertedId == 0 ? generatedId : firstInsertedId;
         recordWrittenId(row);
-        if (counterPosition >= 0
-                && row[counterPosition] instanceof Number id
-                && id.doubleValue() > 0
-                && Long.compareUnsigned(id.longValue(), nextReservedId) >= 0) {
-            nextReservedId = id.longValue() == -1 ? -1 : id.longValue() + 1;
-            if (generatedId == 0) {
-                writes.getAutoIncrementCounter().advancePast(id);
-            }
+        if (counterPosition >= 0 && row[counterPosition] instanceof Number id && id.doubleValue() > 0) {
+            ids.recordId(id, generatedId != 0);
         }
     }
 

@@ -7,6 +7,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Coercion;
+import io.quorate.schema.value.CoercionNotes;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.expression.EvaluationContext;
@@ -96,8 +97,17 @@ final class RowEditor {
         context.recordEvaluations(1);
         rowBytes += MemoryAccount.getStringLength(value);
         ValueAccounting.reserveForBuffer(rowBytes, context);
-        return Coercion.coerceIgnoringErrors(
-                value, table.getColumn(position), context.getTimeZone(), rowNumber, invalidDataHandler);
+        Column column = table.getColumn(position);
+        int warningCount = context.getWarningCount();
+        Object stored =
+                Coercion.coerceIgnoringErrors(value, column, context.getTimeZone(), rowNumber, invalidDataHandler);
+        if (value != null && stored != null && context.getWarningCount() == warningCount) {
+            SqlException note = CoercionNotes.findNote(value, stored, column, context.getTimeZone(), rowNumber);
+            if (note != null) {
+                context.addNote(note);
+            }
+        }
+        return stored;
     }
 
     /**

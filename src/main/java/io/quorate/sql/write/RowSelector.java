@@ -5,6 +5,8 @@ import io.quorate.schema.SqlException;
 import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.AccessPlanner;
 import io.quorate.sql.access.AccessRequest;
+import io.quorate.sql.access.KeyRestriction;
+import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.plan.Limit;
 import io.quorate.sql.plan.LockingRead;
@@ -19,20 +21,20 @@ import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Finds and locks the rows that an UPDATE or a DELETE changes. */
 final class RowSelector {
     private final Plan.Access access;
     private final LockingRead read;
-    private final boolean unbounded;
+    private final @Nullable KeyRestriction restriction;
 
     RowSelector(
             TableLayout table, TableSource.Named source, Statement.Selection selection, Scope scope, boolean update) {
-        AccessPath path = AccessPlanner.planAccess(
-                table,
-                scope.createBinder("where clause"),
-                new AccessRequest(
-                        selection.where(), selection.orderBy(), selection.limit() != null, null, source.hints()));
+        ExpressionBinder binder = scope.createBinder("where clause");
+        AccessRequest request = new AccessRequest(
+                selection.where(), selection.orderBy(), selection.limit() != null, null, source.hints());
+        AccessPath path = AccessPlanner.planAccess(table, binder, request);
         if (selection.orderBy().stream()
                 .anyMatch(
                         item -> item.expression() instanceof Node.Literal literal && literal.value() instanceof Long)) {
@@ -42,7 +44,7 @@ final class RowSelector {
         access = new Plan.Access(source.alias(), path, selection.where() != null, false, !path.isOrdered());
         read = new LockingRead(
                 path, Statement.Locking.FOR_UPDATE, access.sorts() ? ordering : null, Limit.of(selection), update);
-        unbounded = path.isFullScan() && selection.limit() == null;
+        restriction = AccessPlanner.planRestriction(path, binder, request);
     }
 
     Plan.Access getAccess() {
@@ -50,7 +52,10 @@ final class RowSelector {
     }
 
     List<LockedRow> lockRows(TableWrites writes, ExecutionContext context) {
-        if (unbounded && Objects.equals(context.getSessionAccess().getSystemVariable("sql_safe_updates", false), 1L)) {
+        if (restriction != null
+                && Objects.equals(context.getSessionAccess().getSystemVariable("sql_safe_updates", false), 1L)
+                && read.limit().isUnlimited(context)
+                && !restriction.excludesKeys(context)) {
             throw new SqlException(
                     ErrorCode.UPDATE_WITHOUT_KEY,
                     "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.");

@@ -33,7 +33,7 @@ public final class UpdatePlan implements WritePlan {
 
     @Override
     public UpdateResult executeWrite(ExecutionContext context) {
-        TableWrites writes = context.openWrites(table);
+        TableWrites writes = context.openWrites(table, true);
         RowEditor editor = new RowEditor(writes, context, ignore);
         List<LockedRow> rows = selector.lockRows(writes, context);
         int changedCount = 0;

@@ -1,0 +1,72 @@
+package io.quorate.sql.session;
+
+import io.quorate.schema.SqlException;
+import io.quorate.sql.Role;
+import io.quorate.sql.plan.PlanningContext;
+import io.quorate.sql.syntax.Statement;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Runs LOCK TABLES, UNLOCK TABLES and FLUSH TABLES. */
+record LockStatementExecutor(StatementRunner runner, Execution execution) {
+    void lockTables(Statement.LockTables statement) {
+        SqlSession session = execution.session;
+        boolean onReplica = statement.writeTables().isEmpty() && session.isReplicaSession();
+        if (onReplica && !statement.local()) {
+            throw createReplicaError("LOCK TABLES ... READ");
+        }
+        execution.control.requireWorker();
+        execution.commitImplicitly();
+        runner.confirmRead();
+        SessionLocks held = session.transactions.locks;
+        held.unlockTables();
+        PlanningContext planning = execution.createPlanningContext(session.services.store.getCatalog());
+        List<TableLock> locks = Stream.concat(
+                        statement.readTables().stream().map(table -> TableLock.of(table, false, planning)),
+                        statement.writeTables().stream().map(table -> TableLock.of(table, true, planning)))
+                .toList();
+        if (onReplica) {
+            held.lockSnapshot(locks, session.transactions.lockOwner);
+            return;
+        }
+        session.checkRole(Role.WRITER, "LOCK TABLES on the primary");
+        if (!statement.writeTables().isEmpty()) {
+            held.checkNoGlobalLock();
+        }
+        held.lockTables(locks, session.requireWritableEpoch(), execution.createLockRequester());
+    }
+
+    void unlockTables() {
+        SessionLocks held = execution.session.transactions.locks;
+        if (held.holdsTableLocks()) {
+            execution.commitImplicitly();
+        }
+        if (held.holdsLocks() && held.getSnapshot() == null) {
+            // Success means that the locks have held until now, and waiting readers must see the holder's last write.
+            runner.confirmRead();
+        }
+        held.unlockAll();
+    }
+
+    void flushTables(boolean readLock) {
+        SqlSession session = execution.session;
+        if (readLock) {
+            if (session.isReplicaSession()) {
+                throw createReplicaError("FLUSH TABLES WITH READ LOCK");
+            }
+            session.checkRole(Role.ADMIN, "FLUSH TABLES WITH READ LOCK");
+            execution.control.requireWorker();
+        }
+        execution.commitImplicitly();
+        if (readLock) {
+            runner.confirmRead();
+            session.transactions.locks.lockAllTables(session.requireWritableEpoch(), execution.createLockRequester());
+        }
+    }
+
+    private static SqlException createReplicaError(String statement) {
+        return SqlException.unsupported(
+                statement
+                        + " on a replica, which cannot hold writes; use the primary or START TRANSACTION WITH CONSISTENT SNAPSHOT");
+    }
+}

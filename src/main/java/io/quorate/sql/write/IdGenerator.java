@@ -1,0 +1,85 @@
+package io.quorate.sql.write;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.transaction.AutoIncrementCounter;
+import io.quorate.sql.transaction.AutoIncrementSequence;
+import io.quorate.sql.transaction.TableLayout;
+import io.quorate.sql.transaction.TableWrites;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Generates the AUTO_INCREMENT values of one INSERT, as unsigned numbers. */
+final class IdGenerator {
+    private static final int MAX_QUERY_RESERVATION_SIZE = 65_535;
+
+    private final TableWrites writes;
+    private final AutoIncrementSequence sequence;
+    private final boolean hasQuery;
+    private final int rowCount;
+    private final List<AutoIncrementCounter.Reservation> reservations = new ArrayList<>(0);
+
+    /** The reserved values that are still unused; the end is exclusive. */
+    private long nextId;
+
+    private long endId;
+    private int reservationSize;
+
+    IdGenerator(TableWrites writes, AutoIncrementSequence sequence, boolean hasQuery, int rowCount) {
+        this.writes = writes;
+        this.sequence = sequence;
+        this.hasQuery = hasQuery;
+        this.rowCount = rowCount;
+    }
+
+    /** Like MySQL, reserves consecutive values for all rows of VALUES, and 1, 2, 4 and so on for those of a query. */
+    long generateId(int rowIndex) {
+        AutoIncrementCounter counter = writes.getAutoIncrementCounter();
+        if (Long.compareUnsigned(nextId, endId) >= 0) {
+            if (hasQuery) {
+                reservationSize = Math.clamp(2L * reservationSize, 1, MAX_QUERY_RESERVATION_SIZE);
+            } else {
+                reservationSize = reservationSize == 0 ? rowCount : rowCount - rowIndex;
+            }
+            reservations.add(counter.reserveValues(reservationSize, sequence));
+            nextId = reservations.getLast().firstValue();
+            endId = sequence.skipValues(nextId, reservationSize);
+        }
+        if (!counter.isUsable(nextId)) {
+            throw createExhaustionError(counter, rowIndex);
+        }
+        return nextId;
+    }
+
+    /** Records that a row with {@code id}, which is positive, was inserted. */
+    void recordId(Number id, boolean generated) {
+        if (Long.compareUnsigned(id.longValue(), nextId) >= 0) {
+            nextId = reservations.isEmpty() ? 0 : sequence.getValueAfter(id.longValue());
+            if (!generated) {
+                writes.getAutoIncrementCounter().advancePast(id);
+            }
+        }
+    }
+
+    /** Lets the next attempt of the statement generate the same values, so that a wait leaves no gap. */
+    void cancelReservations() {
+        reservations
+                .reversed()
+                .forEach(reservation -> writes.getAutoIncrementCounter().cancelReservation(reservation));
+    }
+
+    private SqlException createExhaustionError(AutoIncrementCounter counter, int rowIndex) {
+        TableLayout table = writes.getTable();
+        AutoIncrementCounter.Reservation last = reservations.getLast();
+        return nextId == last.firstValue() && counter.isUsable(last.previousValue())
+                ? new SqlException(
+                        ErrorCode.OUT_OF_RANGE,
+                        "Out of range value for column '%s' at row %d"
+                                .formatted(
+                                        table.getColumn(table.getAutoIncrementPosition())
+                                                .name(),
+                                        rowIndex + 1))
+                : new SqlException(
+                        ErrorCode.AUTO_INCREMENT_EXHAUSTED, "Failed to read auto-increment value from storage engine");
+    }
+}
