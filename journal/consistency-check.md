@@ -25,3 +25,7 @@ Only the chosen options were built; the others were rejected by reasoning, witho
   primary thus cannot make the others read their whole table in one view.
 - A node with a corrupt file used to stay eligible as a last resort ([table-repair.md](table-repair.md)). It now does so only while every reachable node is damaged.
 - The command holds its own position, so it needs no state on the primary, survives failovers and ends with its process.
+
+**Backups.** Comparing the copy itself with other nodes would make a majority keep a checkpoint of one exact index for hours. The command instead
+runs a pass immediately before the copy, which misses only damage that arises between the two. A pass can be answered from the block cache while the file is
+corrupt, so a copy with a wrong block checksum makes the source verify its files.

@@ -7,6 +7,7 @@ import io.quorate.store.Batch;
 import io.quorate.store.EntryHandler;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
+import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.payload.PayloadKind;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,6 +39,17 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
         store.getApplier().setTableGuard(tableId -> stored.stateMachine.checkTableIsNotMigrating(tableId));
         store.getApplier().registerHandler(PayloadKind.MIGRATION, stored);
         return stored;
+    }
+
+    /** Pauses the migrations of a backup that is being restored, which lacks the operator's later decisions. */
+    public static void pauseUnfinished(StoreCheckpoint checkpoint) {
+        checkpoint.updateMetadata(KEY_PREFIX, record -> {
+            Migration migration = MigrationCodec.decodeMigration(record);
+            return migration.isFinished()
+                    ? record
+                    : MigrationCodec.encodeMigration(
+                            migration.withControls(migration.controls().applyAction(Controls.Action.PAUSE, 0)));
+        });
     }
 
     /** Returns the migrations as of the last written batch. Thread-safe. */

@@ -56,7 +56,7 @@ final class Database extends ReferenceCounted {
         this.rowCache = rowCache;
     }
 
-    static Database open(Path directory, StoreOptions storeOptions, Cache cache) {
+    static Database open(Path directory, StoreOptions storeOptions, Cache cache, boolean isReadOnly) {
         int tableFileCount = requireNonNull(directory.toFile().list((_, name) -> name.endsWith(".sst"))).length;
         RocksOptions options = new RocksOptions(storeOptions, cache, tableFileCount);
         try {
@@ -68,7 +68,9 @@ final class Database extends ReferenceCounted {
                 descriptors.add(options.createDescriptor(name, descriptors.size()));
             }
             List<ColumnFamilyHandle> handles = new ArrayList<>();
-            RocksDB rocksDb = RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, handles);
+            RocksDB rocksDb = isReadOnly
+                    ? RocksDB.openReadOnly(options.getDatabaseOptions(), directory.toString(), descriptors, handles)
+                    : RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, handles);
             Database database = new Database(directory, options, rocksDb, new RowCache(storeOptions.rowCacheBytes()));
             database.keyspaces.registerColumnFamilies(names, handles.subList(1, handles.size()));
             return database;

@@ -17,7 +17,11 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
     private static final String FORMAT_KEY = "format-version";
 
     static Generation open(Path directory, StoreOptions options, Cache cache) {
-        Database database = Database.open(directory, options, cache);
+        return load(Database.open(directory, options, cache, false));
+    }
+
+    /** Takes over {@code database}. */
+    static Generation load(Database database) {
         try {
             checkFormatVersion(database);
             Optional.ofNullable(database.readMetadata(BatchWriter.REDO_KEY))

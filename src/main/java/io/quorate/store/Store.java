@@ -72,6 +72,21 @@ public final class Store implements AutoCloseable {
         return generation.database().isDamaged();
     }
 
+    /** Reads every file from the disk, and marks the store as damaged if a block is. Blocks. */
+    public void verifyFiles() {
+        var _ = callDatabase(database -> {
+            try {
+                database.verifyChecksums();
+            } catch (StoreException e) {
+                if (!e.isDamage()) {
+                    throw e;
+                }
+                database.markDamaged();
+            }
+            return true;
+        });
+    }
+
     /** Treats the data as damaged until a snapshot is installed. */
     public void markDamaged() {
         version.database.markDamaged();

@@ -3,7 +3,10 @@ package io.quorate.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Cache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -12,6 +15,40 @@ import org.rocksdb.RocksDBException;
 public record StoreCheckpoint(Path directory) {
     public long readAppliedIndex() {
         return Database.decodeNumber(readMetadata(Database.APPLIED_INDEX_KEY));
+    }
+
+    /** Reads a checkpoint that {@link Store#prepareSnapshot} has prepared, without changing the directory. */
+    public <T> T readTables(Function<ReadView, T> reader) {
+        return callGeneration(true, generation -> {
+            try (ReadView view = new ReadView(
+                    generation.tables().createVersion(generation.database().readNumber(Database.APPLIED_INDEX_KEY)))) {
+                return reader.apply(view);
+            }
+        });
+    }
+
+    /** Durably replaces each replicated metadata record whose key starts with {@code prefix}. */
+    public void updateMetadata(String prefix, UnaryOperator<byte[]> update) {
+        var _ = callGeneration(false, generation -> {
+            Database database = generation.database();
+            Batch batch = new Batch();
+            database.listMetadata(prefix)
+                    .forEach((key, record) -> batch.putMetadata(prefix + key, update.apply(record)));
+            database.write(batch);
+            database.flush();
+            return true;
+        });
+    }
+
+    private <T> T callGeneration(boolean isReadOnly, Function<Generation, T> operation) {
+        try (Cache cache = RocksOptions.createCache(StoreOptions.SMALL)) {
+            Generation generation = Generation.load(Database.open(directory, StoreOptions.SMALL, cache, isReadOnly));
+            try {
+                return operation.apply(generation);
+            } finally {
+                generation.close();
+            }
+        }
     }
 
     /** Returns a replicated metadata record without changing the directory. */

@@ -2,27 +2,20 @@ package io.quorate.cli.recovery;
 
 import io.quorate.cli.BaseCommand;
 import io.quorate.cli.ClusterCommand;
-import io.quorate.cluster.Deadline;
-import io.quorate.cluster.GroupConfig;
+import io.quorate.cli.TextFormat;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.WitnessDirectory;
-import io.quorate.cluster.admin.AdminClient;
-import io.quorate.cluster.admin.ClusterClient;
-import io.quorate.cluster.admin.GroupMember;
-import io.quorate.cluster.admin.GroupView;
-import io.quorate.cluster.admin.GroupView.NodeView;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.security.Credentials;
+import io.quorate.node.backup.BackupCreator;
 import io.quorate.node.backup.BackupManifest;
+import io.quorate.node.backup.BackupRequest;
 import io.quorate.node.backup.Backups;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,7 +28,15 @@ import picocli.CommandLine.Parameters;
         description = "Create, verify or restore a backup of one group.",
         subcommands = {BackupCommand.Create.class, BackupCommand.Verify.class, BackupCommand.Restore.class})
 public final class BackupCommand {
-    record Result(String directory, String group, String node, long logIndex, Instant createdAt, long byteCount) {
+    record Result(
+            String directory,
+            String group,
+            String node,
+            long logIndex,
+            Instant createdAt,
+            long byteCount,
+            @Nullable Long rowCount,
+            boolean confirmed) {
         static Result of(Path directory, BackupManifest manifest) {
             return new Result(
                     directory.toString(),
@@ -43,18 +44,30 @@ public final class BackupCommand {
                     manifest.node(),
                     manifest.logIndex(),
                     manifest.createdAt(),
-                    manifest.getByteCount());
+                    manifest.getByteCount(),
+                    manifest.findRowCount(),
+                    manifest.confirmed());
         }
 
         String formatText(String action) {
-            return "%s %s: group=%s node=%s log_index=%d created_at=%s bytes=%d"
-                    .formatted(action, directory, group, node, logIndex, createdAt, byteCount);
+            return "%s %s: group=%s node=%s log_index=%d created_at=%s bytes=%d rows=%s confirmed=%s"
+                    .formatted(
+                            action,
+                            directory,
+                            group,
+                            node,
+                            logIndex,
+                            createdAt,
+                            byteCount,
+                            TextFormat.formatValue(rowCount),
+                            confirmed);
         }
     }
 
     @Command(
             name = "create",
-            description = "Copy a replica's tables, with every write acknowledged so far, into a new local directory.")
+            description =
+                    "Copy a replica's tables, with every write acknowledged so far, into a new local directory, or continue an interrupted copy.")
     static final class Create extends ClusterCommand {
         @Parameters(index = "0", paramLabel = "GROUP", description = "The group to back up.")
         private String groupName = "";
@@ -65,53 +78,26 @@ public final class BackupCommand {
         @Option(names = "--from", paramLabel = "NODE", description = "The source (default: the most current replica).")
         private @Nullable String sourceId;
 
+        @Option(
+                names = "--allow-unconfirmed",
+                description = "Copy a node although it may lack acknowledged writes or be inconsistent.")
+        private boolean allowUnconfirmed;
+
         @Override
         protected void runCommand() throws IOException {
-            Deadline deadline = startOptionalDeadline();
-            GroupConfig group = getCluster().getGroup(groupName);
-            GroupView view = getClient().readGroup(group);
-            long minimumIndex = view.listStatuses().stream()
-                    .filter(NodeStatus::isWritable)
-                    .mapToLong(NodeStatus::commitIndex)
-                    .max()
-                    .orElse(1);
-            if (view.findPrimary().isEmpty()) {
-                printDiagnostic("group " + groupName + " has no primary, so the backup may lack recent writes");
-            }
-            GroupMember source = selectSource(view);
-            AdminClient client = getClient().getAdminClient();
-            if (!Deadline.after(getTimeout())
-                    .waitUntil(
-                            () -> client.findStatus(source.httpAddress(), ClusterClient.STATUS_TIMEOUT)
-                                    .filter(status -> status.appliedIndex() >= minimumIndex)
-                                    .isPresent(),
-                            Duration.ofMillis(100))) {
-                throw OperationException.ofRefusal("node %s has not applied log_index=%d; choose another with --from"
-                        .formatted(source.id(), minimumIndex));
-            }
-            Result result =
-                    Result.of(directory, Backups.createBackup(client, source, minimumIndex, directory, deadline));
+            BackupRequest request = new BackupRequest(
+                    getCluster().getGroup(groupName),
+                    directory,
+                    sourceId,
+                    allowUnconfirmed,
+                    startOptionalDeadline(),
+                    this::printDiagnostic);
+            Result result = Result.of(directory, new BackupCreator(getClient(), request).createBackup());
             printResult(result, result.formatText("created"));
-        }
-
-        private GroupMember selectSource(GroupView view) {
-            Comparator<NodeStatus> preference = Comparator.comparing(
-                            (NodeStatus status) -> status.state() == NodeStatus.State.STREAMING)
-                    .thenComparingLong(NodeStatus::appliedIndex);
-            return view.listStatuses().stream()
-                    .filter(status -> sourceId == null || status.id().equals(sourceId))
-                    .max(preference)
-                    .flatMap(status -> view.findNode(status.id()))
-                    .map(NodeView::member)
-                    .orElseThrow(() -> OperationException.ofRefusal("cannot back up group %s from %s: %s"
-                            .formatted(
-                                    groupName,
-                                    Objects.requireNonNullElse(sourceId, "any node"),
-                                    view.describeNodes())));
         }
     }
 
-    @Command(name = "verify", description = "Check every file of a backup against its manifest. Needs no cluster.")
+    @Command(name = "verify", description = "Check a backup's files, rows and indexes. Needs no cluster.")
     static final class Verify extends BaseCommand implements Callable<Integer> {
         @Parameters(paramLabel = "DIRECTORY", description = "The backup.")
         private Path directory = Path.of("");

@@ -45,6 +45,7 @@ public final class CheckService implements AutoCloseable {
 
     public void registerRoutes(HttpRoutes routes, PrometheusRegistry registry) {
         routes.addEndpoint(CheckApi.PLAN, _ -> runner.planPass());
+        routes.addAction(CheckApi.VERIFY_FILES, _ -> context.store().verifyFiles());
         routes.addEndpoint(CheckApi.STEP, runner::runStep);
         registry.register(new GaugeSet<CheckState>(
                         () -> List.of(CheckState.readState(context.store())),

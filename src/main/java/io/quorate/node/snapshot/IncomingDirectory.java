@@ -12,8 +12,8 @@ import java.nio.file.Path;
 import java.util.Optional;
 
 /** The directory into which a {@link SnapshotDownload} copies, on the file system of the store. */
-record IncomingDirectory(Path root) {
-    Optional<PartialTransfer> findPartialTransfer() {
+public record IncomingDirectory(Path root) {
+    public Optional<PartialTransfer> findPartialTransfer() {
         File[] peerDirectories = root.toFile().listFiles((_, name) -> !name.startsWith("."));
         if (peerDirectories == null || peerDirectories.length == 0) {
             return Optional.empty();
@@ -31,7 +31,7 @@ record IncomingDirectory(Path root) {
     }
 
     /** Returns a second directory with the files of {@code download}, which stays resumable while that one changes. */
-    Path createWorkingCopy(Path download) throws IOException {
+    public Path createWorkingCopy(Path download) throws IOException {
         Path copy = root.resolve(".prepared");
         Directories.deleteRecursively(copy);
         Files.createDirectory(copy);
@@ -49,7 +49,7 @@ record IncomingDirectory(Path root) {
         return copy;
     }
 
-    void deleteFiles() {
+    public void deleteFiles() {
         Directories.deleteRecursively(root);
     }
 }

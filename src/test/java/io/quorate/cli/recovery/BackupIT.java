@@ -3,9 +3,12 @@ package io.quorate.cli.recovery;
 import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -66,6 +69,11 @@ class BackupIT {
         cluster.startProcess(ids.getFirst());
         table.addEmptyNodes(ids.subList(1, ids.size()));
         assertThat(readGroupId()).isNotEqualTo(oldGroupId);
+        assertThat(cluster.runJsonCommand("migration", "show", "widen")
+                        .get("state")
+                        .asString())
+                .isEqualTo("paused");
+        cluster.runCommand("migration", "resume", "widen").assertExitCode(0);
         cluster.runCommand("migration", "complete", "widen").assertExitCode(0);
         ClusterFixture.waitUntil(
                 "the migration has completed",
@@ -76,6 +84,22 @@ class BackupIT {
         assertThat(table.listVoterIds()).isEqualTo(ids);
         table.waitForRowsOnEveryMember(expectedRows);
         verifyBackup().assertExitCode(0);
+    }
+
+    @Test
+    void verifiesAndRestoresBackupOfFirstRelease() throws Exception {
+        try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/resources/released-backups/0.1.0.zip"))) {
+            Files.delete(backup);
+            Directories.copyRecursively(archive.getPath("/backup"), backup);
+        }
+        assertThat(verifyBackup().assertExitCode(0).stdout()).contains("rows=3 confirmed=false");
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        table.listVoterIds().forEach(table::eraseNode);
+
+        restoreBackup().assertExitCode(0);
+
+        cluster.startProcess("g1-n1");
+        assertThat(table.readRows(cluster.waitForPrimary(GROUP))).containsExactly("1 oak", "2 elm", "3 null");
     }
 
     private void assertDamageIsRefused() throws IOException {
@@ -94,8 +118,10 @@ class BackupIT {
 
         Path manifestFile = backup.resolve("backup.json");
         String manifest = Files.readString(manifestFile);
-        Files.writeString(manifestFile, "{\"format_version\": 2}");
-        assertThat(verifyBackup().assertExitCode(1).stderr()).contains("format version=2");
+        Files.writeString(manifestFile, "{\"format_version\": 3}");
+        assertThat(verifyBackup().assertExitCode(1).stderr()).contains("format version=3");
+        Files.writeString(manifestFile, manifest.replace(": 5000,", ": 5001,"));
+        assertThat(verifyBackup().assertExitCode(1).stderr()).contains("differ from the manifest: [shop.items]");
         Files.writeString(manifestFile, manifest);
     }
 }

@@ -31,8 +31,6 @@ class GroupCheckIT {
 
     @BeforeEach
     void createTable() throws SQLException {
-        CLUSTER.waitUntilHealthy(GROUP);
-        CLUSTER.executeSql(GROUP, "DROP DATABASE IF EXISTS shop");
         table = new RecoveryFixture(CLUSTER);
     }
 

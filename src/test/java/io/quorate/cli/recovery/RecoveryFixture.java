@@ -27,8 +27,10 @@ final class RecoveryFixture {
 
     RecoveryFixture(ClusterFixture cluster) throws SQLException {
         this.cluster = cluster;
+        cluster.waitUntilHealthy(GROUP);
         cluster.executeSql(
                 GROUP,
+                "DROP DATABASE IF EXISTS shop",
                 "CREATE DATABASE shop",
                 "CREATE TABLE shop.items (id INT PRIMARY KEY, label VARCHAR(64), KEY by_label (label))");
         insertRows(5000);

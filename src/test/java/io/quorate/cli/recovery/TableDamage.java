@@ -46,11 +46,14 @@ record TableDamage(ClusterFixture cluster) {
         cluster.waitUntilHealthy(RecoveryFixture.GROUP);
     }
 
-    /** Restarts {@code nodeId}, which empties its caches, and overwrites a block of its largest table file. */
-    void corruptLargestFile(String nodeId) throws IOException {
+    /** Restarts {@code nodeId}, which flushes its tables. */
+    void restartNode(String nodeId) {
         stopAfterApply(nodeId);
         cluster.startProcess(nodeId);
         cluster.waitUntilHealthy(RecoveryFixture.GROUP);
+    }
+
+    void corruptLargestFile(String nodeId) throws IOException {
         File largest = Directories.listRecursively(getTablesDirectory(nodeId)).stream()
                 .map(Path::toFile)
                 .filter(file -> file.getName().endsWith(".sst"))

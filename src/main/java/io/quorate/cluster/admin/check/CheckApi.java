@@ -14,6 +14,10 @@ public final class CheckApi {
     public static final Endpoint<StepRequest, StepResult> STEP =
             Endpoint.ofQuery("check/step", StepRequest.class, StepResult.class);
 
+    /** On any node: reads every table file, and quarantines the node if one is corrupt. */
+    public static final Endpoint<Empty, Empty> VERIFY_FILES =
+            Endpoint.ofCommand("check/verify-files", Empty.class, Empty.class);
+
     private CheckApi() {}
 
     public record Plan(List<ScanPosition> positions) {}

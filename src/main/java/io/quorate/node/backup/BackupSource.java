@@ -1,0 +1,11 @@
+package io.quorate.node.backup;
+
+import io.quorate.cluster.admin.GroupMember;
+
+/**
+ * The node to copy.
+ *
+ * @param minimumIndex covers every write that was acknowledged before the selection, unless the group had no primary
+ * @param confirmed whether a consistency check has found all of the node's data equal to a majority's
+ */
+record BackupSource(GroupMember member, long minimumIndex, boolean confirmed) {}
