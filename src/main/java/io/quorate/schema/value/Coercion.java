@@ -6,6 +6,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -97,6 +98,12 @@ public final class Coercion {
 
     private static Object coerceDateTime(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
         LocalDateTime dateTime = Temporals.toDateTime(value, zone);
+        // MySQL refuses such a literal, but drops the fraction of such a parameter.
+        if (dateTime == null
+                && value instanceof Number number
+                && Temporals.toDateTime(Numbers.toDecimal(number).setScale(0, RoundingMode.DOWN), zone) != null) {
+            throw SqlException.unsupported("reading the fractional number " + number + " as a date");
+        }
         if (dateTime != null && Temporals.roundDateTime(dateTime, type.scale()).getYear() > Temporals.MAX_YEAR) {
             errors.reportError(ErrorCode.DATETIME_OVERFLOW, "Datetime field overflow");
         }

@@ -88,7 +88,7 @@ public final class Arithmetic {
     /** MySQL reports an overflow for some such products that fit. */
     private static long multiplyIntegers(long left, long right) {
         long product = Math.multiplyExact(left, right);
-        if (product == Long.MIN_VALUE) {
+        if (product == Long.MIN_VALUE && left != 1 && right != 1) {
             throw SqlException.unsupported(left + " * " + right);
         }
         return product;
