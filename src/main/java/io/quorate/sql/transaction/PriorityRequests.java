@@ -56,7 +56,9 @@ final class PriorityRequests {
     void awaitRequests(
             Transaction reader, long keyspaceId, ScanRange range, ExecutionControl control, Duration timeout) {
         for (Request request : requests) {
-            if (request.hasKeyIn(keyspaceId, range) && !request.blockers.get().contains(reader)) {
+            if (!request.transaction.equals(reader)
+                    && request.hasKeyIn(keyspaceId, range)
+                    && !request.blockers.get().contains(reader)) {
                 WaitForGraph.Wait wait = reader.createWait(
                         LockTable.WAIT_STATE, () -> List.of(request.transaction), request.closed.copy());
                 if (!reader.getWaits().closesCycle(wait)) {

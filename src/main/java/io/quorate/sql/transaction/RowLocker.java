@@ -141,10 +141,11 @@ public final class RowLocker {
         if (awaitFirstBlocker(blockers, startNanos)) {
             return;
         }
-        try (var _ = keyLocks.priorityRequests.addRequest(transaction, row.listKeys(), blockers)) {
-            while (!awaitFirstBlocker(blockers, startNanos)) {
-                control.checkCancellation();
-            }
+        if (exclusive) {
+            transaction.setPriorityRequest(keyLocks.priorityRequests.addRequest(transaction, row.listKeys(), blockers));
+        }
+        while (!awaitFirstBlocker(blockers, startNanos)) {
+            control.checkCancellation();
         }
     }
 

@@ -87,6 +87,7 @@ public final class Transaction {
     private @Nullable CompletableFuture<Boolean> rangeRelease;
 
     private volatile @Nullable PendingCommit pendingCommit;
+    private PriorityRequests.@Nullable Request priorityRequest;
     private int conflictCount;
     private long epoch;
     private boolean hasLargeCommitPermit;
@@ -227,6 +228,7 @@ public final class Transaction {
     }
 
     public void endStatement() {
+        setPriorityRequest(null);
         tables.forEach(TableWrites::endStatement);
         if (!repeatableRead) {
             closeSnapshot();
@@ -436,6 +438,7 @@ public final class Transaction {
 
     /** The ranges of a commit remain until it is applied, and make those who pass them depend on it. */
     private void release(@Nullable PendingCommit commit) {
+        setPriorityRequest(null);
         if (rangeRelease != null) {
             pendingCommit = commit;
         }
@@ -550,6 +553,14 @@ public final class Transaction {
             dependencies = dependencies != null ? dependencies : HashSet.newHashSet(2);
             dependencies.add(commit);
         }
+    }
+
+    /** Keeps {@code request} until the next one or the end of the statement, so no reader precedes its write. */
+    void setPriorityRequest(PriorityRequests.@Nullable Request request) {
+        if (priorityRequest != null) {
+            priorityRequest.close();
+        }
+        priorityRequest = request;
     }
 
     void recordConflict() {
