@@ -24,7 +24,12 @@ because each new row has a NULL.
    is in no deadlock. It waits as long as each batch took, which slows it when commits do.
 4. `Start` follows. If a row lacked a number, the build would report it as a conflict.
 
-The scan position is not replicated: a new primary reads past the rows that have numbers. A rollback leaves the hidden
+Every 16 batches, the primary logs the key below which all rows have numbers, and a new primary resumes there. Release 0.1.0
+read past all numbered rows again, 2 MiB at a time with a 10 ms delay: by calculation at least 50 minutes for 600 GB. A
+binary search for the position needs no log entry but is wrong, because live writes number rows ahead of the scan. A locked row
+holds the checkpoint back until its further pass.
+
+A rollback leaves the hidden
 column until the table's next cut-over, because removing it would need a hold of the writes in every path to a rollback.
 
 The numbers are distinct, so the build needs no check for duplicates in the new key.

@@ -28,6 +28,9 @@ public sealed interface MigrationEntry {
      */
     record Prepare(String id, MigrationPlan plan) implements MigrationEntry {}
 
+    /** Records that every row below the encoded primary key {@code nextKey} has its number. Needs group version 2. */
+    record NumberingCheckpoint(String id, int attempt, byte[] nextKey) implements MigrationEntry {}
+
     /** Starts a migration that is first in its table's queue. */
     record Start(String id, MigrationPlan plan) implements MigrationEntry {}
 

@@ -35,6 +35,8 @@ final class MigrationEntryCodec {
     /** Precedes the tag of an entry whose plan has the extended form. */
     private static final int EXTENDED = 9;
 
+    private static final int NUMBERING_CHECKPOINT = 10;
+
     private MigrationEntryCodec() {}
 
     static byte[] encodeEntry(MigrationEntry entry) {
@@ -53,6 +55,11 @@ final class MigrationEntryCodec {
             case MigrationEntry.Attach attach -> {
                 writeHeader(ATTACH, attach.id(), writer);
                 writer.writeString(attach.statementId());
+            }
+            case MigrationEntry.NumberingCheckpoint checkpoint -> {
+                writeHeader(NUMBERING_CHECKPOINT, checkpoint.id(), writer);
+                writer.writeVarInt(checkpoint.attempt());
+                writer.writeSizedBytes(checkpoint.nextKey());
             }
             case Prepare prepare -> {
                 writeHeader(PREPARE, prepare.id(), writer);
@@ -117,6 +124,8 @@ final class MigrationEntryCodec {
                         readControls(body),
                         readTime(body),
                         body.readBoolean() ? readPlan(body, extended) : null);
+            case NUMBERING_CHECKPOINT ->
+                new MigrationEntry.NumberingCheckpoint(body.readString(), body.readVarInt(), body.readSizedBytes());
             case PREPARE -> new Prepare(body.readString(), readPlan(body, extended));
             case START -> new Start(body.readString(), readPlan(body, extended));
             case CONTROL ->

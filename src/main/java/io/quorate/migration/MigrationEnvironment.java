@@ -13,6 +13,9 @@ public interface MigrationEnvironment {
 
     void saveMigration(Migration migration);
 
+    /** Stores the position of the row numbering until the migration is saved in another stage than queued. */
+    void saveNumberingKey(String id, byte[] nextKey);
+
     void deleteMigration(String id);
 
     void openBuild(Migration migration, Stage.Running stage);

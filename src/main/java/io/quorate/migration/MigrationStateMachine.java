@@ -43,6 +43,7 @@ public final class MigrationStateMachine {
         switch (entry) {
             case Submit submit -> applySubmit(index, submit);
             case Prepare prepare -> applyPrepare(index, prepare);
+            case MigrationEntry.NumberingCheckpoint checkpoint -> applyNumberingCheckpoint(checkpoint);
             case Start start -> startMigration(index, getStartableMigration(start.id(), start.plan()), start.plan());
             case MigrationEntry.Attach attach -> applyAttach(attach);
             case Control control -> applyControl(control);
@@ -126,6 +127,13 @@ public final class MigrationStateMachine {
     private void applyPrepare(long index, Prepare prepare) {
         getStartableMigration(prepare.id(), prepare.plan());
         environment.cutOver(new Stage.Running(index, prepare.plan()));
+    }
+
+    private void applyNumberingCheckpoint(MigrationEntry.NumberingCheckpoint checkpoint) {
+        Migration migration = getMigration("number the rows of", checkpoint.id());
+        if (migration.stage() instanceof Stage.Queued && migration.attempt() == checkpoint.attempt()) {
+            environment.saveNumberingKey(checkpoint.id(), checkpoint.nextKey());
+        }
     }
 
     private Migration getStartableMigration(String id, MigrationPlan plan) {

@@ -11,10 +11,12 @@ import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.payload.PayloadKind;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link MigrationStateMachine} on a store's apply thread, with its state in metadata records. */
 public final class StoredMigrations implements EntryHandler, MigrationEnvironment {
     private static final String KEY_PREFIX = "migration/";
+    private static final String NUMBERING_KEY_PREFIX = "numbering/";
 
     private final Store store;
     private final Applier applier;
@@ -55,6 +57,16 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     /** Returns the migrations as of the last written batch. Thread-safe. */
     public Migrations getMigrations() {
         return visibleMigrations;
+    }
+
+    /** Thread-safe, unlike {@link #getGroupVersion}. */
+    public boolean supportsNumberingCheckpoints() {
+        return store.getGroupVersion().isAtLeast(GroupVersion.V2);
+    }
+
+    /** Returns the encoded primary key at which a queued migration continues to number rows, or null for the first. */
+    public byte @Nullable [] findNumberingKey(String id) {
+        return store.readMetadata(NUMBERING_KEY_PREFIX + id);
     }
 
     @Override
@@ -98,10 +110,18 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     @Override
     public void saveMigration(Migration migration) {
         applier.getBatch().putMetadata(KEY_PREFIX + migration.getId(), MigrationCodec.encodeMigration(migration));
+        if (!(migration.stage() instanceof Stage.Queued)) {
+            applier.getBatch().deleteMetadata(NUMBERING_KEY_PREFIX + migration.getId());
+        }
         applier.getBatch().runAfterWrite(() -> {
             visibleMigrations = stateMachine.getMigrations();
             listener.accept(migration);
         });
+    }
+
+    @Override
+    public void saveNumberingKey(String id, byte[] nextKey) {
+        applier.getBatch().putMetadata(NUMBERING_KEY_PREFIX + id, nextKey);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The SQL layer of one node. Thread-safe. */
 public final class SqlEngine implements AutoCloseable {
@@ -43,8 +44,8 @@ public final class SqlEngine implements AutoCloseable {
     }
 
     /** Prepares to number the rows of {@code table} while this node is the primary of {@code epoch}. */
-    public RowNumbering openRowNumbering(TableDefinition table, long epoch) {
-        return services.openRowNumbering(table, epoch);
+    public RowNumbering openRowNumbering(TableDefinition table, long epoch, byte @Nullable [] resumeKey) {
+        return services.openRowNumbering(table, epoch, resumeKey);
     }
 
     /** Returns whether transactions and statements hold enough memory to cause long garbage collection pauses. */

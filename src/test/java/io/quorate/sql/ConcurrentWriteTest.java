@@ -77,6 +77,37 @@ class ConcurrentWriteTest extends EngineTestBase {
         assertThat(first.execute("SELECT SUM(n), SUM(ABS(n)) > 0 FROM t")).isEqualTo("0|1");
     }
 
+    /** Rows move between groups and keys, and every read of a locked group repeats until its transaction ends. */
+    @Test
+    void repeatsLockingReadsOfRanges() throws Exception {
+        List<String> writes = List.of(
+                "REPLACE INTO t (id, n) VALUES (%d, %d)",
+                "UPDATE t SET n = %d WHERE id = %d",
+                "UPDATE t SET id = %d WHERE n = %d ORDER BY id DESC LIMIT 1",
+                "UPDATE t SET n = %d WHERE n = %d",
+                "DELETE FROM t WHERE id > %d AND n = %d");
+        AtomicInteger comparedCount = new AtomicInteger();
+        runSessions((session, random) -> {
+            if (random.nextInt(4) > 0) {
+                String write = writes.get(random.nextInt(writes.size()))
+                        .formatted(1 + random.nextInt(KEY_COUNT), 1 + random.nextInt(KEY_COUNT));
+                assertThat(session.execute(write)).matches("ok \\d|error (1062|1213|1290|1180)");
+                return;
+            }
+            String read = "SELECT id FROM t WHERE n = %d ORDER BY id FOR %s"
+                    .formatted(1 + random.nextInt(KEY_COUNT), random.nextBoolean() ? "SHARE" : "UPDATE");
+            session.execute("BEGIN");
+            String rows = session.execute(read);
+            String repeated = session.callSession(Session::isInTransaction) ? session.execute(read) : "error 1213";
+            if (!rows.matches("error (1213|1290)") && !repeated.matches("error (1213|1290)")) {
+                assertThat(repeated).doesNotStartWith("error").isEqualTo(rows);
+                comparedCount.incrementAndGet();
+            }
+            session.executeAll("ROLLBACK");
+        });
+        assertThat(comparedCount.get()).isGreaterThan(OPERATION_COUNT);
+    }
+
     private void runSessions(BiConsumer<TestSession, Random> operation) throws Exception {
         log.pauseCommits();
         try (ExecutorService clients = Executors.newFixedThreadPool(SESSION_COUNT)) {
@@ -110,6 +141,10 @@ class ConcurrentWriteTest extends EngineTestBase {
             cutOver(table -> table.columns().size() > 3
                     ? table.withColumns(table.columns().subList(0, 3))
                     : addColumn(table));
+            log.pauseCommits();
+        } else if (round % 50 == 25) {
+            log.resumeCommits();
+            changeMetadata(table -> table.columns().size() > 3 ? table : addColumn(table));
             log.pauseCommits();
         }
         log.commitPendingEntries();

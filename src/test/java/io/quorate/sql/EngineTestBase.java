@@ -68,6 +68,17 @@ abstract class EngineTestBase {
         }
     }
 
+    TableHold holdCommits() {
+        return engine.getEngine().holdCommits(engine.getTable("t").id());
+    }
+
+    void changeMetadata(UnaryOperator<TableDefinition> change) {
+        try (TableHold hold = holdCommits()) {
+            hold.getDrained().join();
+            log.replaceTable(change.apply(engine.getTable("t")));
+        }
+    }
+
     static TableDefinition addColumn(TableDefinition table) {
         Column column = Column.of(table.nextColumnId(), "added" + table.nextColumnId(), ColumnType.INT, true);
         return table.withColumns(

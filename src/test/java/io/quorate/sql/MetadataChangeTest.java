@@ -2,9 +2,7 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.schema.TableDefinition;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,16 +56,5 @@ class MetadataChangeTest extends EngineTestBase {
         first.executeAll("BEGIN", "DELETE FROM t WHERE " + predicate);
         changeMetadata(table -> table.withIndexes(table.indexes().subList(0, 1)));
         assertThat(first.execute("COMMIT")).isEqualTo(expected);
-    }
-
-    private TableHold holdCommits() {
-        return engine.getEngine().holdCommits(engine.getTable("t").id());
-    }
-
-    private void changeMetadata(UnaryOperator<TableDefinition> change) {
-        try (TableHold hold = holdCommits()) {
-            hold.getDrained().join();
-            log.replaceTable(change.apply(engine.getTable("t")));
-        }
     }
 }

@@ -7,6 +7,7 @@ import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.Stage;
+import io.quorate.migration.StoredMigrations;
 import io.quorate.migration.cutover.Decision;
 import io.quorate.migration.cutover.MigrationController;
 import io.quorate.migration.cutover.VoterState;
@@ -36,6 +37,7 @@ final class MigrationDriver {
     /** What the drivers of one node share. {@code stepRequester} schedules the next {@link #advanceMigration}. */
     record Services(
             Replica replica,
+            StoredMigrations migrations,
             MigrationPlanner planner,
             EntryCommitter committer,
             ReportExchange reports,
@@ -154,8 +156,18 @@ final class MigrationDriver {
                 .runWithWritesHeld(
                         List.of(table.id()),
                         () -> commitEntry(new MigrationEntry.Prepare(migration.getId(), preparation)))
-                .thenRun(() ->
-                        numbering = new PacedNumbering(services.engine().get().openRowNumbering(table, epoch)));
+                .thenRun(() -> numbering = new PacedNumbering(
+                        services.engine()
+                                .get()
+                                .openRowNumbering(
+                                        table, epoch, services.migrations().findNumberingKey(migration.getId())),
+                        nextKey -> commitNumberingCheckpoint(migration, nextKey)));
+    }
+
+    private CompletableFuture<?> commitNumberingCheckpoint(Migration migration, byte[] nextKey) {
+        return services.migrations().supportsNumberingCheckpoints()
+                ? commitEntry(new MigrationEntry.NumberingCheckpoint(migration.getId(), migration.attempt(), nextKey))
+                : CompletableFuture.completedFuture(null);
     }
 
     static String describeConflict(Conflict conflict) {

@@ -82,7 +82,14 @@ public final class MigrationService implements AutoCloseable {
         MigrationPlanner planner = new MigrationPlanner(local.store(), migrations, reports, builds);
         MigrationSubmitter submitter = new MigrationSubmitter(migrations, planner, committer);
         drivers = new MigrationDrivers(new MigrationDriver.Services(
-                group.replica(), planner, committer, reports, builds, engine, scheduler::requestStep));
+                group.replica(),
+                storedMigrations,
+                planner,
+                committer,
+                reports,
+                builds,
+                engine,
+                scheduler::requestStep));
         MigrationDescriber describer = new MigrationDescriber(group.name(), migrations, reports, drivers, planner);
         endpoints = new MigrationEndpoints(group.commitService(), migrations, planner, committer, submitter, describer);
         alerts = new MigrationAlerts(

@@ -4,14 +4,28 @@ import io.quorate.sql.transaction.RowNumbering;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Spaces the batches of a {@link RowNumbering}, which share the log and the apply threads with the clients' writes. */
-record PacedNumbering(RowNumbering numbering) {
+final class PacedNumbering {
     private static final int MAX_BATCH_ROW_COUNT = 500;
     private static final int LIMITED_BATCHES_PER_SECOND = 20;
 
     /** The delay after a batch that numbered no row, as when the remaining ones are locked. */
     private static final Duration EMPTY_BATCH_DELAY = Duration.ofMillis(10);
+
+    /** Bounds the batches that a new primary reads again. */
+    private static final int BATCHES_PER_CHECKPOINT = 16;
+
+    private final RowNumbering numbering;
+    private final Function<byte[], CompletableFuture<?>> checkpointWriter;
+    private long batchCount;
+
+    /** {@code checkpointWriter} commits the key at which a new primary resumes. */
+    PacedNumbering(RowNumbering numbering, Function<byte[], CompletableFuture<?>> checkpointWriter) {
+        this.numbering = numbering;
+        this.checkpointWriter = checkpointWriter;
+    }
 
     boolean isComplete() {
         return numbering.isComplete();
@@ -19,7 +33,8 @@ record PacedNumbering(RowNumbering numbering) {
 
     /** Thread-safe. */
     String describeProgress() {
-        return "numbering the existing rows: next_number=" + Long.toUnsignedString(numbering.getNextNumber());
+        return "numbering the existing rows: next_number=" + Long.toUnsignedString(numbering.getNextNumber())
+                + ", scanned_rows=" + numbering.getScannedRowCount();
     }
 
     /** Runs one batch, and completes when the next may start. {@code maxRowsPerSecond} is 0 for no limit. */
@@ -28,6 +43,7 @@ record PacedNumbering(RowNumbering numbering) {
         long startNanos = System.nanoTime();
         return numbering
                 .numberBatch(Math.clamp(rowsPerSecond / LIMITED_BATCHES_PER_SECOND, 1, MAX_BATCH_ROW_COUNT))
+                .thenCompose(rowCount -> writeCheckpointIfDue().thenApply(_ -> rowCount))
                 .thenCompose(rowCount -> {
                     long batchNanos = System.nanoTime() - startNanos;
                     // A delay as long as the batch lowers the rate whenever commits become slower.
@@ -37,5 +53,12 @@ record PacedNumbering(RowNumbering numbering) {
                     return new CompletableFuture<Integer>()
                             .completeOnTimeout(rowCount, delayNanos, TimeUnit.NANOSECONDS);
                 });
+    }
+
+    private CompletableFuture<?> writeCheckpointIfDue() {
+        byte[] resumeKey = numbering.getResumeKey();
+        return ++batchCount % BATCHES_PER_CHECKPOINT == 0 && resumeKey != null
+                ? checkpointWriter.apply(resumeKey)
+                : CompletableFuture.completedFuture(null);
     }
 }

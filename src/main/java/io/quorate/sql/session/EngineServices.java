@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** The objects that all sessions of a node share. Thread-safe. */
 public final class EngineServices {
@@ -78,8 +79,8 @@ public final class EngineServices {
         sessions.values().forEach(SqlSession::closeIfLocksAreLost);
     }
 
-    public RowNumbering openRowNumbering(TableDefinition table, long epoch) {
-        return new RowNumbering(transactions, workers, table, epoch);
+    public RowNumbering openRowNumbering(TableDefinition table, long epoch, byte @Nullable [] resumeKey) {
+        return new RowNumbering(transactions, workers, table, epoch, resumeKey);
     }
 
     public Session openSession(SessionOptions options) {

@@ -127,7 +127,7 @@ final class SqlSession implements Session {
      * session that has been on a primary never reads as on a replica: the confirmation of an ended epoch fails.
      */
     long getReadEpoch() {
-        if (requiredEpoch > CommitService.NO_EPOCH) {
+        if (isRoutedForWrites()) {
             return requireWritableEpoch();
         }
         long epoch = isRoutedForReads() ? services.commitService.getWritableEpoch() : observeEpoch();
@@ -140,6 +140,10 @@ final class SqlSession implements Session {
     /** Returns whether this node is a replica, or stands in for one at a router's read address. */
     boolean isReplicaSession() {
         return requiredEpoch == ANY_EPOCH ? observeEpoch() == CommitService.NO_EPOCH : isRoutedForReads();
+    }
+
+    boolean isRoutedForWrites() {
+        return requiredEpoch > CommitService.NO_EPOCH;
     }
 
     /** Returns whether the client is connected to a router's read address. */

@@ -118,7 +118,7 @@ final class StatementExecutor {
         if (begin.consistentSnapshot()) {
             runner.confirmRead();
         }
-        if (!session.isReplicaSession()) {
+        if (session.isRoutedForWrites()) {
             // A statement that a switchover has paused must be repeated on the new primary.
             session.requireWritableEpoch();
         }

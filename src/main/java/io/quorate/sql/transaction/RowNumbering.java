@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class RowNumbering {
     private final Executor executor;
     private final TableLayout table;
     private final long epoch;
+    private final AtomicLong scannedRowCount = new AtomicLong();
 
     // The rest of the current pass, and the range of the rows that it has skipped. Ends are exclusive.
     private byte @Nullable [] startKey;
@@ -38,8 +40,14 @@ public final class RowNumbering {
     private byte @Nullable [] skippedEndKey;
     private boolean isComplete;
 
-    /** The table must have the column. Batches run on {@code executor}. */
-    public RowNumbering(TransactionManager manager, Executor executor, TableDefinition table, long epoch) {
+    /** The table must have the column. Batches run on {@code executor}. {@code resumeKey} is a result of {@link #getResumeKey}, or null. */
+    public RowNumbering(
+            TransactionManager manager,
+            Executor executor,
+            TableDefinition table,
+            long epoch,
+            byte @Nullable [] resumeKey) {
+        startKey = resumeKey;
         this.manager = manager;
         this.executor = executor;
         this.table = new TableLayout(manager.store.getCatalog(), table);
@@ -49,6 +57,16 @@ public final class RowNumbering {
     /** Returns the next number that a row will get, as an unsigned value. Thread-safe. */
     public long getNextNumber() {
         return manager.store.getNextAutoIncrement(table.getDefinition().id());
+    }
+
+    /** Returns a primary key below which every row has a committed number, or null if none is known or needed. */
+    public byte @Nullable [] getResumeKey() {
+        return skippedStartKey != null ? skippedStartKey : startKey;
+    }
+
+    /** Returns how many rows this object has read. Thread-safe. */
+    public long getScannedRowCount() {
+        return scannedRowCount.get();
     }
 
     public boolean isComplete() {
@@ -82,6 +100,7 @@ public final class RowNumbering {
                 }
                 byte[] image = cursor.getValue();
                 scannedBytes += image.length;
+                scannedRowCount.incrementAndGet();
                 if (table.readRowNumber(image) == null) {
                     keys.add(cursor.getKey());
                     writtenBytes += image.length;

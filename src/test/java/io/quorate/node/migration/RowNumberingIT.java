@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.SqlAssertions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -59,6 +62,28 @@ class RowNumberingIT {
     }
 
     @Test
+    void resumesAtCheckpointAfterFailover() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        startSlowNumbering(table);
+        try (Connection connection = table.connectToPrimary()) {
+            SqlAssertions.executeSql(connection, "BEGIN", "SELECT id FROM items WHERE id > 1500 FOR UPDATE");
+            table.runControl("throttle", "--max-rows-per-second=0").assertExitCode(0);
+            ClusterFixture.waitUntil(
+                    "the locked rows are read repeatedly", () -> readProgress(table, "scanned_rows") > 20_000);
+            table.runControl("throttle", "--max-rows-per-second=1").assertExitCode(0);
+            table.failOver();
+        }
+
+        // At this rate a batch has one row, but passes any number of rows that have numbers.
+        ClusterFixture.waitUntil("the new primary numbers a row", () -> readProgress(table, "next_number") > 1501);
+        assertThat(readProgress(table, "scanned_rows")).isBetween(1L, 500L);
+        table.runControl("throttle", "--max-rows-per-second=0").assertExitCode(0);
+        table.runControl("complete", "--wait").assertExitCode(0);
+        assertThat(queryPrimary(table, "SELECT id FROM items WHERE number <> id"))
+                .isEmpty();
+    }
+
+    @Test
     void numbersLockedRowAfterItsTransactionRollsBack() throws SQLException {
         MigratingTable table = new MigratingTable(CLUSTER);
         startSlowNumbering(table);
@@ -96,6 +121,12 @@ class RowNumberingIT {
     private static void startSlowNumbering(MigratingTable table) {
         table.startMigration(CHANGE, "--postpone-cut-over", "--max-rows-per-second=10");
         waitForReason(table, "numbering the existing rows");
+    }
+
+    private static long readProgress(MigratingTable table, String name) {
+        Matcher value = Pattern.compile(name + "=(\\d+)")
+                .matcher(String.valueOf(table.showMigration(table.getId()).waitReason()));
+        return value.find() ? Long.parseLong(value.group(1)) : 0;
     }
 
     private static void waitForReason(MigratingTable table, String text) {

@@ -124,6 +124,11 @@ final class SimulatedStore implements MigrationEnvironment {
     public void saveMigration(Migration migration) {}
 
     @Override
+    public void saveNumberingKey(String id, byte[] nextKey) {
+        throw new AssertionError("simulated migrations number no rows");
+    }
+
+    @Override
     public void deleteMigration(String id) {}
 
     @Override
