@@ -200,6 +200,21 @@ public final class LocalBuilds implements AutoCloseable {
         }
     }
 
+    /** Deletes every build, a ready one too, unless the tables have reached {@code logBaseIndex} by a snapshot. */
+    void discardBuildsBelow(long logBaseIndex) {
+        for (LocalBuild build : builds.values()) {
+            if (store.getAppliedIndex() < logBaseIndex && build.findBuilder().isPresent()) {
+                var _ = applyExecutor.submit(batch -> {
+                    boolean isObsolete = store.getAppliedIndex() < logBaseIndex && builds.containsValue(build);
+                    if (isObsolete) {
+                        endBuilder(build, builder -> builder.discard(batch));
+                    }
+                    return isObsolete;
+                });
+            }
+        }
+    }
+
     private void restartBuildsWithin(List<LocalBuild> suspendedBuilds, long availableBytes) {
         long unclaimedBytes = availableBytes;
         for (LocalBuild build : suspendedBuilds) {

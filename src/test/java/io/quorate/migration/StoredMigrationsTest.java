@@ -208,6 +208,23 @@ class StoredMigrationsTest implements ApplyExecutor {
         assertThat(fixture.readRows()).hasSize(51).contains("[99, 0, missed]");
     }
 
+    @Test
+    void discardsReadyBuildOnceTheLogNoLongerContinuesTheTables() {
+        submitRewrite("m1", new Controls(false, 0, false));
+        DiskSpace space = new DiskSpace();
+        space.setLogBaseIndex(fixture.getStore().getAppliedIndex());
+        runTasksUntil("the build is ready", () -> {
+            space.adaptBuilds(builds);
+            return builds.listReports().getFirst().isReady();
+        });
+
+        space.setLogBaseIndex(fixture.getStore().getAppliedIndex() + 1);
+        space.adaptBuilds(builds);
+
+        waitUntilSpaceIsReclaimed();
+        assertThat(builds.listReports().getFirst().isReady()).isFalse();
+    }
+
     @Override
     public <T> CompletableFuture<T> submit(Function<Batch, T> task) {
         return CompletableFuture.supplyAsync(

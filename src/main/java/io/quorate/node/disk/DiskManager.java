@@ -41,7 +41,7 @@ public final class DiskManager implements AutoCloseable {
     /** The users of disk space besides the log and client writes.  */
     public record Consumers(DiskSpace diskSpace, SnapshotServer snapshots, SnapshotInstaller installer) {}
 
-    private record Measurement(DiskUsage usage, DiskDecision decision) {}
+    private record Measurement(DiskUsage usage, DiskDecision decision, long incomingBytes) {}
 
     private final DiskMeter meter;
     private final Store store;
@@ -62,7 +62,7 @@ public final class DiskManager implements AutoCloseable {
         compactor = new TombstoneCompactor(store);
         consumers
                 .diskSpace()
-                .setAvailableBytes(meter.measureUsage(driver.getRetainedLog(), 0, false)
+                .setAvailableBytes(meter.measureUsage(driver.getRetainedLog(), false)
                         .getTableBytesAbove(Threshold.BUILD_PROGRESS));
         driver.getStorageMessenger()
                 .setMessageHandler((sender, message) -> receivedReports.put(sender, StorageReport.decode(message)));
@@ -85,14 +85,14 @@ public final class DiskManager implements AutoCloseable {
         long admittedBytes = driver.getWriteAdmission().getAdmittedBytes();
         policy.setAdmittedBytes(admittedBytes);
         boolean hasReports = store.getGroupVersion().isAtLeast(GroupVersion.V2);
-        DiskUsage usage = meter.measureUsage(
-                driver.getRetainedLog(), consumers.installer().getRemainingBytes(), hasReports);
+        DiskUsage usage = meter.measureUsage(driver.getRetainedLog(), hasReports);
         DiskDecision decision = policy.makeDecision(status, usage, nowMillis);
 
         driver.getWriteAdmission().setLimits(decision, admittedBytes);
         driver.followDiskDecision(decision);
         consumers.installer().setAvailableBytes(decision.snapshotBytes());
         consumers.diskSpace().setAvailableBytes(decision.buildBytes());
+        consumers.diskSpace().setLogBaseIndex(status.baseIndex());
         for (Member peer : status.membership()
                 .withoutMember(driver.getReplica().getNodeId())
                 .members()) {
@@ -102,7 +102,8 @@ public final class DiskManager implements AutoCloseable {
                         .sendMessage(peer.id(), decision.report().encode());
             }
         }
-        publishMeasurement(new Measurement(usage, decision));
+        publishMeasurement(
+                new Measurement(usage, decision, consumers.installer().getRemainingBytes()));
         if (decision.participation() != DiskDecision.Participation.NORMAL
                 && status.roleState().role() == Role.PRIMARY) {
             var _ = driver.getReplica().requestSwitchover(status.roleState().epoch(), null);
@@ -153,10 +154,10 @@ public final class DiskManager implements AutoCloseable {
 
     private static Optional<String> describeEffect(Measurement measurement) {
         DiskDecision decision = measurement.decision();
-        if (measurement.usage().incomingBytes() > Math.max(0, decision.snapshotBytes())) {
+        if (measurement.incomingBytes() > Math.max(0, decision.snapshotBytes())) {
             return Optional.of(
                     "a snapshot of %d MiB does not fit beside the tables; enlarge the disk, or restart the node with an empty one"
-                            .formatted(measurement.usage().incomingBytes() >> 20));
+                            .formatted(measurement.incomingBytes() >> 20));
         }
         if (!measurement.usage().findFullest(Threshold.BUILD_PROGRESS).isBelow(Threshold.BUILD_PROGRESS)) {
             return Optional.empty();

@@ -44,7 +44,7 @@ public final class DiskMeter {
     }
 
     /** @param hasReports whether every member reports what it needs, without which a large budget would stay full */
-    DiskUsage measureUsage(RetainedLog log, long incomingBytes, boolean hasReports) {
+    DiskUsage measureUsage(RetainedLog log, boolean hasReports) {
         long defaultBytes = Math.max(
                 settings.retentionBytes(),
                 hasReports && settings.scalesWithDisk() ? logDirectory.getTotalSpace() / DEFAULT_RETENTION_DIVISOR : 0);
@@ -52,7 +52,6 @@ public final class DiskMeter {
         return new DiskUsage(
                 measureSpace(tablesDirectory),
                 isLogSeparate ? measureSpace(logDirectory) : null,
-                incomingBytes,
                 log,
                 settings.replayBytes(),
                 injectedRetentionBytes > 0 ? injectedRetentionBytes : configuredBytes);

@@ -21,6 +21,9 @@ public final class DiskPolicy {
     /** Released files and the input of a compaction take this long to become free space. */
     private static final long RELEASE_DELAY_MILLIS = 5000;
 
+    /** The build that a snapshot brings is kept for this long, while the replaced tables are deleted. */
+    private static final long REPLACEMENT_DELAY_MILLIS = 60_000;
+
     private record ReceivedReport(StorageReport report, long admittedBytes, long receiveMillis) {}
 
     private final NodeId id;
@@ -65,7 +68,10 @@ public final class DiskPolicy {
                 : Participation.NORMAL;
         // A node that could also catch up by finishing its build gives up nothing for a snapshot, which may never fit.
         boolean requiresSnapshot = status.appliedIndex() < status.baseIndex();
-        long claimedBytes = requiresSnapshot ? usage.incomingBytes() : 0;
+        long buildBytes = usage.getTableBytesAbove(Threshold.BUILD_PROGRESS);
+        if (requiresSnapshot) {
+            buildDeletionMillis = nowMillis + REPLACEMENT_DELAY_MILLIS;
+        }
         long growthBytes = Math.min(headroomBytes, majorityBytes);
         return new DiskDecision(
                 report,
@@ -73,8 +79,8 @@ public final class DiskPolicy {
                 usage.getTableBytesAbove(Threshold.RETENTION) < 0,
                 participation == Participation.NORMAL && growthBytes < space.reserveBytes() / 4,
                 usage.getTableBytesAbove(requiresSnapshot ? Threshold.REPLICATION : Threshold.BUILD_PROGRESS),
-                usage.getTableBytesAbove(Threshold.BUILD_PROGRESS) - claimedBytes,
-                pollBuildDeletion(usage, claimedBytes, nowMillis),
+                requiresSnapshot ? Math.min(0, buildBytes) : buildBytes,
+                pollBuildDeletion(usage, nowMillis),
                 growthBytes,
                 deletionBytes,
                 isDispensable ? replicationBytes : Long.MAX_VALUE,
@@ -127,9 +133,8 @@ public final class DiskPolicy {
         return majorityBytes > space.reserveBytes() ? Participation.REPLICA_ONLY : Participation.NORMAL;
     }
 
-    private boolean pollBuildDeletion(DiskUsage usage, long claimedBytes, long nowMillis) {
-        if (!usage.tableSpace().isBelow(Threshold.BUILD_FILES)
-                && claimedBytes <= usage.getTableBytesAbove(Threshold.BUILD_FILES)) {
+    private boolean pollBuildDeletion(DiskUsage usage, long nowMillis) {
+        if (!usage.tableSpace().isBelow(Threshold.BUILD_FILES)) {
             buildDeletionMillis = Long.MAX_VALUE;
             return false;
         }

@@ -6,14 +6,13 @@ import org.jspecify.annotations.Nullable;
  * A node's measurement of its storage.
  *
  * @param separateLogSpace null if the log is on the file system of the tables
- * @param incomingBytes the part of a snapshot that the node has yet to receive
  * @param minLogBytes the log that is kept although no member needs it, while space allows
  * @param maxLogBytes the limit of the log that is kept for other members
  */
 public record DiskUsage(
         FileSystemSpace tableSpace,
         @Nullable FileSystemSpace separateLogSpace,
-        long incomingBytes,
+
         RetainedLog log,
         long minLogBytes,
         long maxLogBytes) {

@@ -27,7 +27,6 @@ class DiskPolicyTest {
     private long baseIndex;
     private long maxLogBytes = 10_000;
     private long nowMillis;
-    private long incomingBytes;
     private long appliedIndex = LAST_INDEX;
     private FileSystemSpace separateLogSpace;
 
@@ -63,17 +62,18 @@ class DiskPolicyTest {
     }
 
     @Test
-    void givesTheSpaceOfBuildsOnlyToARequiredSnapshot() {
+    void givesTheReserveOnlyToARequiredSnapshotAndKeepsTheBuildThatItBrings() {
         baseIndex = LAST_INDEX;
-        incomingBytes = 9000;
         assertThat(makeDecision(10_000))
-                .matches(decision -> decision.buildBytes() > 0 && decision.snapshotBytes() < incomingBytes);
+                .matches(decision -> decision.buildBytes() == 8500 && decision.snapshotBytes() == 8500);
 
         appliedIndex = 0;
         assertThat(makeDecision(10_000))
-                .matches(decision -> decision.buildBytes() < 0 && decision.snapshotBytes() > incomingBytes);
-        nowMillis += 5000;
-        assertThat(makeDecision(10_000).deletesBuild()).isTrue();
+                .matches(decision -> decision.buildBytes() == 0 && decision.snapshotBytes() == 9500);
+        makeDecision(600);
+        appliedIndex = LAST_INDEX;
+        nowMillis += 30_000;
+        assertThat(makeDecision(600).deletesBuild()).isFalse();
     }
 
     @Test
@@ -159,7 +159,6 @@ class DiskPolicyTest {
         DiskUsage usage = new DiskUsage(
                 new FileSystemSpace(freeBytes, RESERVE_BYTES),
                 separateLogSpace,
-                incomingBytes,
                 new UnitEntryLog(baseIndex, LAST_INDEX),
                 MIN_LOG_BYTES,
                 maxLogBytes);

@@ -29,7 +29,7 @@ final class SimulatedDisk {
         ReplicationStatus status = process.protocol.getStatus();
         RetainedLog log =
                 new UnitEntryLog(status.baseIndex(), status.lastPosition().index());
-        DiskUsage usage = new DiskUsage(SPACE, null, 0, log, group.minRetainedEntryCount, group.retainedEntryCount);
+        DiskUsage usage = new DiskUsage(SPACE, null, log, group.minRetainedEntryCount, group.retainedEntryCount);
         return policy.makeDecision(status, usage, group.scheduler.getNowMillis());
     }
 
