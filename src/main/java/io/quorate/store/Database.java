@@ -154,7 +154,7 @@ final class Database extends ReferenceCounted {
     /** Reads every file and throws if a block is damaged. */
     void verifyChecksums() {
         try {
-            rocksDb.verifyChecksum();
+            TableFileVerifier.verifyLiveFiles(rocksDb);
         } catch (RocksDBException e) {
             throw new StoreException("cannot verify " + this, e);
         }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /**
  * Writes one or more entries, in key order, as a table file that RocksDB can ingest. Of equal keys it keeps the first.
@@ -136,6 +137,8 @@ public final class SstWriter implements Closeable {
     private SortedMap<String, byte[]> listProperties(long dataBytes, long indexBytes) {
         SortedMap<String, byte[]> properties = new TreeMap<>();
         properties.put(SstFormat.INDEX_TYPE_PROPERTY, new byte[Integer.BYTES]);
+        // A resumed snapshot recognizes an unchanged file by its properties.
+        properties.put("quorate.file.id", UUID.randomUUID().toString().getBytes(UTF_8));
         properties.put("rocksdb.comparator", "leveldb.BytewiseComparator".getBytes(UTF_8));
         properties.put("rocksdb.compression", "LZ4".getBytes(UTF_8));
         properties.put("rocksdb.external_sst_file.version", new byte[] {2, 0, 0, 0});

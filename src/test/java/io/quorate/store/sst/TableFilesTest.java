@@ -123,6 +123,17 @@ class TableFilesTest {
     }
 
     @Test
+    void acceptsSnapshotWhoseIngestedFilesHaveIndexesAtNearlyEqualOffsets() throws IOException, RocksDBException {
+        for (int key = 0; key < 8; key++) {
+            ingestChanges(Map.of("0" + key, "0123456789abcdef".substring(2 * key)));
+        }
+        Path checkpoint =
+                store.createCheckpoint(directory.resolve("checkpoint")).directory();
+
+        assertThat(store.prepareSnapshotWithBuilds(checkpoint).getDirectory()).isEqualTo(checkpoint);
+    }
+
+    @Test
     void refusesKeysOutOfOrder() throws IOException {
         try (SstWriter writer =
                 new SstWriter(new Throttle(new Pacer(1)).startTask().createFile(directory.resolve("unordered.sst")))) {
@@ -170,10 +181,14 @@ class TableFilesTest {
     }
 
     private void ingestChanges() throws IOException, RocksDBException {
+        ingestChanges(generateChanges());
+    }
+
+    private void ingestChanges(Map<String, String> changes) throws IOException, RocksDBException {
         Path path = directory.resolve("changes.sst");
         try (SstWriter writer =
                 new SstWriter(new Throttle(new Pacer(1)).startTask().createFile(path))) {
-            for (Map.Entry<String, String> change : generateChanges().entrySet()) {
+            for (Map.Entry<String, String> change : changes.entrySet()) {
                 int keyLength = change.getKey().length() / 2;
                 if (change.getValue() == null) {
                     writer.addTombstone(HEX.parseHex(change.getKey()), 0, keyLength);
