@@ -1,5 +1,7 @@
 # The shadow table build
 
+This is the design of release 0.1.0. range-pipeline.md describes what replaced its phases.
+
 ## Problem
 
 A node must build the new layout while it applies 30,000 writes/s, and lose only seconds of work in a restart. RocksDB

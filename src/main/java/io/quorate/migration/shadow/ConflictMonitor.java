@@ -6,6 +6,7 @@ import io.quorate.store.ReadView;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConflictMonitor implements AutoCloseable {
     private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
-    private static final int SUSPECTS_PER_STEP = 256;
+    private static final int SUSPECTS_PER_JOB = 128;
     private static final int CONFLICTS_PER_STEP = 25;
 
     private final BuildEnvironment environment;
     private final Capture capture;
-    private final SuspectChecker checker;
+    private final BuildContext context;
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("conflict-check").daemon().factory());
     private volatile @Nullable RuntimeException failure;
@@ -28,7 +29,7 @@ final class ConflictMonitor implements AutoCloseable {
     ConflictMonitor(BuildContext context) {
         environment = context.environment();
         capture = context.capture();
-        checker = new SuspectChecker(context.layout(), context.keyspaces());
+        this.context = context;
         executor.execute(this::runUntilClosed);
     }
 
@@ -71,17 +72,37 @@ final class ConflictMonitor implements AutoCloseable {
     /** Returns whether more suspects may be waiting. */
     private boolean screenSuspects(SuspectQueue queue) {
         List<SuspectQueue.Element> elements;
-        List<SuspectQueue.Element> remaining;
+
         try (ReadView view = environment.store().openReadView()) {
-            elements = queue.listOldest(view, SUSPECTS_PER_STEP);
-            remaining = elements.stream()
-                    .filter(element -> checker.mayHold(element.suspect(), view))
-                    .toList();
+            elements = queue.listOldest(view, Capture.MAX_CHECKS_PER_STEP);
         }
         if (!elements.isEmpty()) {
+            List<SuspectQueue.Element> remaining = elements.size() < Capture.MAX_CHECKS_PER_STEP
+                    ? filterSuspects(elements)
+                    : filterInParallel(elements);
             environment.runOnApplyThread(batch ->
                     capture.checkQueued(queue, remaining, elements.getLast().position() + 1, batch));
         }
-        return elements.size() == SUSPECTS_PER_STEP;
+        return elements.size() == Capture.MAX_CHECKS_PER_STEP;
+    }
+
+    /** Lets the seeks of a backlog overlap, which one thread cannot clear if they go to the disk. */
+    private List<SuspectQueue.Element> filterInParallel(List<SuspectQueue.Element> elements) {
+        return context.workers()
+                .awaitConcatenation(context.workers()
+                        .submitAll(
+                                elements.stream()
+                                        .gather(Gatherers.windowFixed(SUSPECTS_PER_JOB))
+                                        .toList(),
+                                (_, group) -> filterSuspects(group)));
+    }
+
+    private List<SuspectQueue.Element> filterSuspects(List<SuspectQueue.Element> elements) {
+        SuspectChecker checker = new SuspectChecker(context.layout(), context.keyspaces());
+        try (ReadView view = context.openReadView()) {
+            return elements.stream()
+                    .filter(element -> checker.mayHold(element.suspect(), view))
+                    .toList();
+        }
     }
 }

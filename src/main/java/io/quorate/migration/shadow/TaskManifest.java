@@ -59,8 +59,9 @@ final class TaskManifest implements StepRunner, Closeable {
             // A torn record belongs to a task that did not complete. Verification detects the effects of other damage.
             channel.truncate(channel.position());
         }
-        // A process that was killed can have left records in the page cache.
+        // A process that was killed can have left records and deletions in the page cache.
         channel.force(false);
+        syncDirectory(directory);
     }
 
     /**
@@ -143,7 +144,10 @@ final class TaskManifest implements StepRunner, Closeable {
         fileLock.lock();
         try {
             FileIngester.ingestFiles(keyspace, files);
-            // A file that reappeared after a power loss would be ingested again, and hide the direct writes.
+            // A file that remained would be ingested again after a restart, and hide the direct writes.
+            for (Path file : files) {
+                Files.deleteIfExists(file);
+            }
             syncDirectory(directory);
         } finally {
             fileLock.unlock();

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** Adds finished table files to a keyspace. */
 public final class FileIngester {
@@ -27,6 +28,9 @@ public final class FileIngester {
                 .setAllowBlockingFlush(false)) {
             keyspace.getRocksDb().ingestExternalFile(keyspace.getHandle(), remaining, options);
         } catch (RocksDBException e) {
+            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.InvalidArgument) {
+                throw new IllegalStateException("%s refuses the files %s".formatted(keyspace, remaining), e);
+            }
             throw new StoreException("cannot ingest files into " + keyspace, e);
         }
     }
