@@ -24,7 +24,21 @@ were the last 4 to 12 of each build.
 
 In the second run of the pipeline, one second shortly after the cut-over had a p99 of 190 ms. Its cause was not examined.
 
-**Decision: the pipeline.** It was no slower, and only it meets the goal. With bounded steps the phases still capture every row
+`BuildBenchmark` on an idle machine: one store, 30,000 writes/s, four unpaced workers, a heap of 1 GiB, three alternating runs. The
+figures are those of each JVM's second build; the first costs two to four times the CPU, with pauses of 19 to 43 ms in both designs. CPU
+time includes flushes and compactions, but not apply.
+
+| Design | Rows | Rows/s (thousands) | CPU (µs a row) | Written (bytes a row) | Longest pause of apply (ms) | Resident (MiB) |
+|---|---|---|---|---|---|---|
+| Phases | 1 million | 750; 1,003; 650 | 6.3; 4.0; 5.6 | 458; 358; 336 | 12; 6; 14 | 1,756 to 1,761 |
+| Pipeline | 1 million | 917; 1,209; 1,062 | 3.7; 3.0; 2.9 | 298; 303; 287 | 5; 11; 4 | 1,715 to 1,784 |
+| Phases | 10 million | 1,445; 1,807; 1,723 | 3.0; 2.7; 2.5 | 313; 313; 315 | 10; 8; 9 | 3,498 to 3,538 |
+| Pipeline | 10 million | 1,701; 1,442; 1,397 | 2.3; 2.6; 2.6 | 284; 284; 284 | 11; 9; 17 | 3,420 to 3,471 |
+
+Resident memory is not flat here, probably because the load fills a row cache of 2 GiB. Restart time was not measured.
+
+**Decision: the pipeline.** It was faster in the main job, slower by a sixth in the median of the unpaced 10 million rows, and only it
+meets the goal. With bounded steps the phases still capture every row
 that changes for hours, rewrite the table once more to compact that delta, pin a checkpoint for a third of the time, and read the
 source from disk twice.
 
@@ -77,4 +91,7 @@ needed all of the old code, so such a build starts again.
 ## A left-out node that keeps applying
 
 Not built. After the cut-over the source no longer changes, so a write in the new layout can take the path of a converted one:
-`ChangeRecorder` for every key, with a backlog for copied indexes too, and always counted in the expected digests.
+`ChangeRecorder` for every key, with a backlog for copied indexes too, and always counted in the expected digests. The rest lies
+outside the build. The store must keep the old keyspaces and route the table's writes to the hook alone. The node needs a second,
+lower applied index for reads, promotions, backups and checks, and must block at later DDL on the table. And a failed verification can
+no longer be answered by a rebuild, only by a snapshot.

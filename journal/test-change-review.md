@@ -103,3 +103,5 @@ verification on a snapshot, which only small tables use, starts again after each
 and 389 abandoned verifications. The test first gave the node more steps after every 50 crashes. That was undone,
 because it changed the crash schedule. Instead, only the first verification of a build now uses a snapshot; later ones use a checkpoint
 and resume. The default seeds and six others pass with the original schedule. The long fault runs precede this change.
+The numbers of the two seeds had not been recorded. Instead, 250 runs (seeds 5 to 1,250) passed at 537cb37. Verification now resumes
+range by range in every mode (range-pipeline.md).

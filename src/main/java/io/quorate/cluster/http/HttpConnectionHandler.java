@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.net.InetSocketAddress;
@@ -42,12 +43,15 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<FullHttpRe
                 uri.path(),
                 uri.parameters(),
                 message.headers().get(HttpHeaderNames.AUTHORIZATION, ""),
-                ByteBufUtil.getBytes(message.content()));
+                ByteBufUtil.getBytes(message.content()),
+                context.channel()::isActive);
         boolean confidential = context.pipeline().get(SslHandler.class) != null
                 || ((InetSocketAddress) context.channel().remoteAddress())
                         .getAddress()
                         .isLoopbackAddress();
         context.channel().config().setAutoRead(false);
+        // This read notices a disconnect. A further request stays in the flow control handler.
+        context.pipeline().context(FlowControlHandler.class).read();
         handlerThreads.execute(() -> {
             var _ = context.writeAndFlush(encodeResponse(routes.handleRequest(request, confidential)))
                     .addListener(_ -> context.channel().config().setAutoRead(true));

@@ -19,6 +19,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,6 +57,11 @@ public final class HttpRoutes {
 
     /** Adds an operation that needs the admin token. */
     public <Q, R> void addEndpoint(Endpoint<Q, R> endpoint, Function<Q, R> handler) {
+        addLongEndpoint(endpoint, (request, _) -> handler.apply(request));
+    }
+
+    /** Like {@link #addEndpoint}, for a handler that polls {@link WebRequest#isClientConnected} to end early. */
+    public <Q, R> void addLongEndpoint(Endpoint<Q, R> endpoint, BiFunction<Q, BooleanSupplier, R> handler) {
         routes.put(
                 endpoint.path(),
                 new Route(
@@ -62,7 +69,9 @@ public final class HttpRoutes {
                         this::listBearerHeaders,
                         request -> WebResponse.ofJson(
                                 200,
-                                handler.apply(RequestDecoder.decodeBody(request.body(), endpoint.requestType())))));
+                                handler.apply(
+                                        RequestDecoder.decodeBody(request.body(), endpoint.requestType()),
+                                        request.isClientConnected()))));
     }
 
     /** Adds an operation that needs the admin token and has no result. */

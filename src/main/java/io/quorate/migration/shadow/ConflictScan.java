@@ -1,7 +1,5 @@
 package io.quorate.migration.shadow;
 
-import static java.util.Objects.requireNonNull;
-
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
@@ -12,10 +10,14 @@ import io.quorate.migration.sort.SortBuffer;
 import io.quorate.migration.sort.SortedRun;
 import io.quorate.migration.sort.StepRunner;
 import io.quorate.platform.Directories;
+import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowConverter;
 import io.quorate.schema.codec.ValueChange;
+import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.bulk.KeyspaceView;
@@ -27,20 +29,33 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the rows of one snapshot that would not fit a target layout, without building a shadow table. */
-public final class ConflictScan {
+/**
+ * Finds the rows that would not fit a target layout, without building a shadow table. Each key range is read at a
+ * snapshot of its own. Every reported conflict has existed, and one that exists throughout the scan is found. One thread
+ * at a time may use it.
+ */
+public final class ConflictScan implements AutoCloseable {
     /** The runs of a unique index that can have duplicates. Each entry maps the unique columns to a source key. */
     private record UniqueKeys(Part part, Collection<SortedRun> runs) {}
 
     private final ShadowLayout layout;
-    private final ReadView view;
-    private final KeyspaceView source;
+    private final Store store;
+    private final long layoutVersion;
     private final Throttle throttle;
     private final BuildLimits limits;
     private final Path directory;
@@ -48,66 +63,135 @@ public final class ConflictScan {
     private final Consumer<ValueChange> changeListener;
     private final List<UniqueKeys> uniqueKeys;
     private final List<Conflict> conflicts = new ArrayList<>();
+    private final Map<String, byte[]> stepResults = new ConcurrentHashMap<>();
+    private Frontier scanned = Frontier.NO_KEYS;
     private volatile boolean isLimitReached;
 
-    private ConflictScan(
-            ReadView view,
-            Pacer pacer,
-            Path directory,
-            ShadowPlan plan,
-            int limit,
-            Consumer<ValueChange> changeListener) {
-        this.changeListener = changeListener;
-        this.view = view;
-        this.directory = directory;
-        this.limit = limit;
-        layout = ShadowLayout.fromPlan(plan);
-        source = KeyspaceView.of(
-                view, view.getKeyspace(plan.source().primaryKey().keyspaceId()));
-        throttle = new Throttle(pacer);
-        limits = BuildLimits.createDefault(pacer.getWorkerCount());
-        uniqueKeys = layout.parts().stream()
-                .filter(Part::mayHaveDuplicates)
-                .map(part -> new UniqueKeys(part, new ConcurrentLinkedQueue<>()))
-                .toList();
-    }
-
-    /** Returns up to {@code limit} conflicts, and passes each value that would change to {@code changeListener}. Blocks; {@code temporaryDirectory} is created and deleted. */
-    public static List<Conflict> findConflicts(
+    /** Looks for up to {@code limit} conflicts, and passes each value that would change to {@code changeListener}. */
+    public ConflictScan(
             Store store,
             Pacer pacer,
             Path temporaryDirectory,
             ShadowPlan plan,
             int limit,
             Consumer<ValueChange> changeListener) {
-        try (ReadView view = store.openReadView();
-                WorkerPool workers = new WorkerPool(pacer.getWorkerCount())) {
-            return new ConflictScan(
-                            view, pacer, Files.createDirectories(temporaryDirectory), plan, limit, changeListener)
-                    .scanTable(workers);
+        this(
+                store,
+                pacer,
+                temporaryDirectory,
+                plan,
+                limit,
+                changeListener,
+                BuildLimits.createDefault(pacer.getWorkerCount()));
+    }
+
+    ConflictScan(
+            Store store,
+            Pacer pacer,
+            Path directory,
+            ShadowPlan plan,
+            int limit,
+            Consumer<ValueChange> changeListener,
+            BuildLimits limits) {
+        this.store = store;
+        this.directory = directory;
+        this.limit = limit;
+        this.changeListener = changeListener;
+        this.limits = limits;
+        layout = ShadowLayout.fromPlan(plan);
+        layoutVersion = store.getCatalog().getLayoutVersion(plan.source().id());
+        throttle = new Throttle(pacer);
+        uniqueKeys = layout.parts().stream()
+                .filter(Part::mayHaveDuplicates)
+                .map(part -> new UniqueKeys(part, new ConcurrentLinkedQueue<>()))
+                .toList();
+    }
+
+    /**
+     * Blocks until the scan ends, and returns its conflicts. Returns nothing soon after {@code shouldContinue} has
+     * returned false; another call then continues without repeating any work.
+     */
+    public Optional<List<Conflict>> continueScan(BooleanSupplier shouldContinue) {
+        try (WorkerPool workers = throttle.createWorkerPool()) {
+            Files.createDirectories(directory);
+            workers.runForEach(
+                    Collections.nCopies(throttle.getWorkerCount(), shouldContinue), this::scanRemainingRanges);
+            mergeUniqueKeys(workers, (name, step) -> runStepOnce(name, step, shouldContinue));
+            return Optional.of(List.copyOf(conflicts));
+        } catch (CancellationException e) {
+            return Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        } finally {
-            Directories.deleteRecursively(temporaryDirectory);
         }
     }
 
-    private List<Conflict> scanTable(WorkerPool workers) throws IOException {
-        workers.runForEach(RangeSplitter.splitKeyspace(source, null, limits::getTaskBytes), this::scanRange);
-        RunMerger merger = new RunMerger(directory, throttle, workers, StepRunner.UNRECORDED);
+    /** Deletes the temporary directory. */
+    @Override
+    public void close() {
+        Directories.deleteRecursively(directory);
+    }
+
+    private void scanRemainingRanges(BooleanSupplier shouldContinue) throws IOException {
+        for (KeyRange range = takeNextRange(shouldContinue); range != null; range = takeNextRange(shouldContinue)) {
+            scanRange(range);
+        }
+    }
+
+    private synchronized @Nullable KeyRange takeNextRange(BooleanSupplier shouldContinue) throws IOException {
+        if (isLimitReached || scanned.coversAllKeys()) {
+            return null;
+        }
+        checkNotStopped(shouldContinue);
+        Frontier previous = scanned;
+        try (ReadView view = store.openReadView()) {
+            Keyspace source = getSource(view);
+            scanned = new Frontier(RangeSplitter.findLastRangeStart(
+                    KeyspaceView.of(view, source),
+                    Frontier.ALL_KEYS.getRangeFrom(previous),
+                    limits.getTaskBytes(source.estimateBytes())));
+        }
+        return scanned.getRangeFrom(previous);
+    }
+
+    private Keyspace getSource(ReadView view) {
+        TableDefinition table = layout.plan().source();
+        if (view.getCatalog().getLayoutVersion(table.id()) != layoutVersion || !view.canRead(table)) {
+            throw new SqlException(
+                    ErrorCode.DEADLOCK,
+                    "Table '%s' was altered or dropped during the dry run; repeat it"
+                            .formatted(table.getQualifiedName()));
+        }
+        return view.getKeyspace(table.primaryKey().keyspaceId());
+    }
+
+    private void mergeUniqueKeys(WorkerPool workers, StepRunner steps) throws IOException {
+        RunMerger merger = new RunMerger(directory, throttle, workers, steps);
         for (UniqueKeys keys : uniqueKeys) {
             if (!isLimitReached) {
                 workers.awaitAll(merger.submitMerge(
                         "merge-" + keys.part().number(),
                         List.copyOf(keys.runs()),
                         limits.getMergeLimits(limits.maxFileBytes()),
-                        partition -> {
-                            findDuplicates(keys.part(), partition);
-                            return partition.name();
-                        }));
+                        partition -> steps.runStep(partition.name(), _ -> findDuplicates(keys.part(), partition))));
             }
         }
-        return List.copyOf(conflicts);
+    }
+
+    private ByteReader runStepOnce(String name, StepRunner.Step step, BooleanSupplier shouldContinue)
+            throws IOException {
+        byte[] result = stepResults.get(name);
+        if (result == null) {
+            checkNotStopped(shouldContinue);
+            result = StepRunner.UNRECORDED.runStep(name, step).array();
+            stepResults.put(name, result);
+        }
+        return new ByteReader(result);
+    }
+
+    private static void checkNotStopped(BooleanSupplier shouldContinue) {
+        if (!shouldContinue.getAsBoolean()) {
+            throw new CancellationException("the scan was stopped");
+        }
     }
 
     private void scanRange(KeyRange range) throws IOException {
@@ -119,7 +203,8 @@ public final class ConflictScan {
         ByteWriter entry = new ByteWriter();
         long bufferedBytes = 0;
         try (WorkMeter meter = throttle.startTask();
-                EntryCursor cursor = source.openCursor(range)) {
+                ReadView view = store.openReadView();
+                EntryCursor cursor = KeyspaceView.of(view, getSource(view)).openCursor(range)) {
             while (!isLimitReached && cursor.advance()) {
                 meter.recordEntry(cursor.getValueLength());
                 SqlException error = entries.convertRow(cursor);
@@ -165,24 +250,41 @@ public final class ConflictScan {
 
     private void findDuplicates(Part part, RunMerger.Partition partition) throws IOException {
         DuplicateDetector detector = new DuplicateDetector(layout, part);
+        // The source key of an earlier entry with the current unique key, preferably of a row that still has it.
+        ByteWriter holder = new ByteWriter();
         try (WorkMeter meter = throttle.startTask();
                 EntryCursor cursor = partition.cursorFactory().get()) {
             while (!isLimitReached && cursor.advance()) {
                 meter.recordEntry(cursor.getKeyLength());
-                if (detector.addKey(cursor.getArray(), cursor.getKeyLength())) {
-                    addConflict(describeDuplicate(part, cursor.copyValue()));
+                if (!detector.addKey(cursor.getArray(), cursor.getKeyLength())
+                        || !checkRows(part, detector.copyPrefix(), holder.toByteArray(), cursor.copyValue())) {
+                    holder.reset();
+                    holder.writeBytes(cursor.getArray(), cursor.getKeyLength(), cursor.getValueLength());
                 }
             }
         }
     }
 
-    private Conflict describeDuplicate(Part part, byte[] sourceKey) {
+    /** Reports a conflict if both rows have {@code uniqueKey} now, and returns whether the first one has. */
+    private boolean checkRows(Part part, byte[] uniqueKey, byte[] firstSourceKey, byte[] secondSourceKey) {
         ShadowPlan plan = layout.plan();
-        byte[] row = requireNonNull(view.get(plan.source().primaryKey().keyspaceId(), sourceKey));
         RowEntries entries = new RowEntries(layout);
-        entries.convertRow(sourceKey, row);
-        return Conflict.forDuplicate(
-                plan, part, Conflict.describeSourceRow(plan, row), entries.describeKey(part.indexNumber()));
+        try (ReadView view = store.openReadView()) {
+            Function<byte[], Optional<byte[]>> findRow =
+                    sourceKey -> Optional.ofNullable(view.get(getSource(view), sourceKey))
+                            .filter(row -> entries.convertRow(sourceKey, row) == null
+                                    && Arrays.equals(entries.copyUniquePrefix(part.number()), uniqueKey));
+            if (findRow.apply(firstSourceKey).isEmpty()) {
+                return false;
+            }
+            findRow.apply(secondSourceKey)
+                    .ifPresent(row -> addConflict(Conflict.forDuplicate(
+                            plan,
+                            part,
+                            Conflict.describeSourceRow(plan, row),
+                            entries.describeKey(part.indexNumber()))));
+            return true;
+        }
     }
 
     private Path createRunPath() {

@@ -1,5 +1,7 @@
 package io.quorate.node.migration;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.migration.DryRunReport;
@@ -9,27 +11,50 @@ import io.quorate.migration.BuildSpeed;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.ValueChangeCounter;
+import io.quorate.migration.shadow.Conflict;
 import io.quorate.migration.shadow.ConflictScan;
 import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.sql.metadata.DefinitionFormatter;
+import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reports what a migration would do, from the primary's data, and changes nothing. Thread-safe. */
 final class DryRunner {
+
+    /** How long the scan of a client that has disconnected can be continued. Its findings grow stale meanwhile. */
+    private static final Duration SCAN_RETENTION = Duration.ofMinutes(10);
+
+    /** Covers the time in which the scan of a client that has just disconnected ends its open tasks. */
+    private static final Duration SCAN_PERMIT_TIMEOUT = Duration.ofSeconds(10);
+
+    private record ScanId(
+            long tableId,
+            long layoutVersion,
+            String statement,
+            @Nullable String revertedId) {}
+
+    private record Scan(ScanId id, ConflictScan conflicts, ValueChangeCounter changes) {}
+
+    private record Findings(List<Conflict> conflicts, List<ValueChangeCounter.ColumnCount> changes) {}
 
     private final String group;
     private final MigrationService.LocalResources local;
     private final MigrationPlanner planner;
     private final BuildSpeed speed;
     private final Runnable scanListener;
-    // A scan outlives a client that times out, so repeated requests must not accumulate.
     private final Semaphore scanPermit = new Semaphore(1);
+
+    // Only the holder of the permit uses these.
+    private @Nullable Scan unfinishedScan;
+    private CompletableFuture<?> expiry = new CompletableFuture<>();
 
     DryRunner(
             String group,
@@ -48,16 +73,18 @@ final class DryRunner {
         return scanPermit.availablePermits() == 0;
     }
 
-    /** Blocks for a scan of the table, unless the change is metadata-only or would be refused. */
-    DryRunReport createReport(MigrationSpec spec, long maxRowsPerSecond) {
+    /** Blocks for a scan of the table, unless the change is metadata-only or would be refused. If the client
+     * disconnects, the scan stops, and the same request continues it. */
+    DryRunReport createReport(MigrationSpec spec, long maxRowsPerSecond, BooleanSupplier isClientConnected) {
         MigrationPlan plan = planner.planChange(spec, Instant.now());
         MigrationPlan.Method method = plan.getMethod();
         BuildEstimate estimate = planner.estimateBuild(plan, spec, maxRowsPerSecond);
         // The limit can be raised at any time, so only a build that does not fit at full speed is refused.
         Optional<String> refusal = planner.findDiskShortage(planner.estimateBuild(plan, spec, 0));
         boolean builds = method != MigrationPlan.Method.METADATA;
-        ValueChangeCounter changes = new ValueChangeCounter();
-        List<String> conflicts = builds && refusal.isEmpty() ? scanForConflicts(plan, spec.zone(), changes) : List.of();
+        Findings findings = builds && refusal.isEmpty()
+                ? scanTable(spec, plan, isClientConnected)
+                : new Findings(List.of(), List.of());
         return new DryRunReport(
                 group,
                 plan.source().getQualifiedName(),
@@ -66,8 +93,10 @@ final class DryRunner {
                 estimate.rowCount(),
                 estimate.getRequiredBytes(),
                 estimateTime(plan, estimate).computeSeconds(maxRowsPerSecond),
-                conflicts,
-                changes.listCounts().stream()
+                findings.conflicts().stream()
+                        .map(MigrationDriver::describeConflict)
+                        .toList(),
+                findings.changes().stream()
                         .map(column -> new DryRunReport.ChangedValues(
                                 column.example().target().name(),
                                 column.count(),
@@ -90,31 +119,94 @@ final class DryRunner {
                         speed.estimateTime(estimate, local.processorCount()).toMillis() / 1000.0);
     }
 
-    private List<String> scanForConflicts(MigrationPlan plan, ZoneId zone, ValueChangeCounter changes) {
-        if (!scanPermit.tryAcquire()) {
-            throw OperationException.ofRefusal(
-                    "cannot start a dry run in group " + group + ": another one is still scanning");
-        }
+    private Findings scanTable(MigrationSpec spec, MigrationPlan plan, BooleanSupplier isClientConnected) {
+        acquireScanPermit();
+        boolean isResumable = false;
         try {
             scanListener.run();
-            ShadowPlan shadowPlan = new ShadowPlan(
-                    0,
-                    plan.usesRowNumbers() ? RowNumberColumn.addWithPlaceholder(plan.source()) : plan.source(),
-                    plan.target(),
-                    zone,
-                    plan.hasRule(MigrationPlan.Rule.EXACT_VALUES));
-            return ConflictScan.findConflicts(
-                            local.store(),
-                            local.pacer(),
-                            local.directory().resolve("dry-run"),
-                            shadowPlan,
-                            MigrationDriver.MAX_LISTED_CONFLICTS,
-                            changes)
-                    .stream()
-                    .map(MigrationDriver::describeConflict)
-                    .toList();
+            Scan scan = openScan(spec, plan);
+            Optional<List<Conflict>> conflicts = scan.conflicts()
+                    .continueScan(() -> isClientConnected.getAsBoolean()
+                            && local.diskSpace().getAvailableBytes() >= 0);
+            isResumable = conflicts.isEmpty() && !isClientConnected.getAsBoolean();
+            return new Findings(
+                    conflicts.orElseThrow(
+                            () -> createRefusal("its client has disconnected, or the primary's disk is almost full")),
+                    scan.changes().listCounts());
         } finally {
-            scanPermit.release();
+            try {
+                if (isResumable) {
+                    scheduleExpiry();
+                } else {
+                    deleteScan();
+                }
+            } finally {
+                scanPermit.release();
+            }
         }
+    }
+
+    private void acquireScanPermit() {
+        try {
+            if (scanPermit.tryAcquire(SCAN_PERMIT_TIMEOUT.toMillis(), MILLISECONDS)) {
+                return;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        throw createRefusal("another one is still scanning");
+    }
+
+    private Scan openScan(MigrationSpec spec, MigrationPlan plan) {
+        expiry.cancel(false);
+        ScanId id = new ScanId(spec.tableId(), plan.layoutVersion(), spec.statement(), spec.revertedId());
+        if (unfinishedScan != null && unfinishedScan.id().equals(id)) {
+            return unfinishedScan;
+        }
+        deleteScan();
+        ShadowPlan shadowPlan = new ShadowPlan(
+                0,
+                plan.usesRowNumbers() ? RowNumberColumn.addWithPlaceholder(plan.source()) : plan.source(),
+                plan.target(),
+                spec.zone(),
+                plan.hasRule(MigrationPlan.Rule.EXACT_VALUES));
+        ValueChangeCounter changes = new ValueChangeCounter();
+        unfinishedScan = new Scan(
+                id,
+                new ConflictScan(
+                        local.store(),
+                        local.pacer(),
+                        local.directory().resolve("dry-run"),
+                        shadowPlan,
+                        MigrationDriver.MAX_LISTED_CONFLICTS,
+                        changes),
+                changes);
+        return unfinishedScan;
+    }
+
+    private void scheduleExpiry() {
+        expiry = CompletableFuture.runAsync(
+                () -> {
+                    if (scanPermit.tryAcquire()) {
+                        try {
+                            deleteScan();
+                        } finally {
+                            scanPermit.release();
+                        }
+                    }
+                },
+                CompletableFuture.delayedExecutor(SCAN_RETENTION.toMillis(), MILLISECONDS));
+    }
+
+    private void deleteScan() {
+        Scan scan = unfinishedScan;
+        unfinishedScan = null;
+        if (scan != null) {
+            scan.conflicts().close();
+        }
+    }
+
+    private OperationException createRefusal(String reason) {
+        return OperationException.ofRefusal("cannot complete a dry run in group " + group + ": " + reason);
     }
 }

@@ -50,14 +50,16 @@ final class MigrationEndpoints {
     void registerEndpoints(HttpRoutes routes, DryRunner dryRunner) {
         routes.addEndpoint(MigrationApi.START, request -> runOnPrimary(epoch -> startMigration(epoch, request)));
         routes.addEndpoint(MigrationApi.CONTROL, request -> runOnPrimary(epoch -> controlMigration(epoch, request)));
-        routes.addEndpoint(
+        routes.addLongEndpoint(
                 MigrationApi.DRY_RUN,
-                request -> runOnPrimary(_ -> dryRunner.createReport(createSpec(request), request.maxRowsPerSecond())));
-        routes.addEndpoint(
+                (request, isClientConnected) -> runOnPrimary(_ ->
+                        dryRunner.createReport(createSpec(request), request.maxRowsPerSecond(), isClientConnected)));
+        routes.addLongEndpoint(
                 MigrationApi.DRY_RUN_REVERT,
-                request -> runOnPrimary(_ -> dryRunner.createReport(
+                (request, isClientConnected) -> runOnPrimary(_ -> dryRunner.createReport(
                         createInverse(request.id()),
-                        createRevertControls(request).maxRowsPerSecond())));
+                        createRevertControls(request).maxRowsPerSecond(),
+                        isClientConnected)));
         routes.addEndpoint(
                 MigrationApi.ESTIMATE,
                 request -> runOnPrimary(_ -> dryRunner.estimateMigration(

@@ -18,6 +18,9 @@ import org.rocksdb.ReadTier;
  */
 public final class RangeSplitter {
     private static final int MAX_DEPTH = 96;
+
+    /** Enough to bisect an integer key. Longer keys need a seek to skip their common prefix. */
+    private static final int ESTIMATES_PER_SEEK = 64;
     /** Ranges are assembled from subranges of at most this fraction of their size. */
     private static final int SUBRANGES_PER_RANGE = 4;
 
@@ -49,7 +52,7 @@ public final class RangeSplitter {
 
     /** Returns the start of the last range within {@code bounds} that has about {@code maxBytes} or less. */
     public static byte[] findLastRangeStart(KeyspaceView view, KeyRange bounds, long maxBytes) throws IOException {
-        return runSearch(view, bounds, splitter -> splitter.bisectLastRange(maxBytes))
+        return runSearch(view, bounds, splitter -> splitter.bisectLastRange(bounds.start(), maxBytes))
                 .orElse(bounds.start());
     }
 
@@ -84,33 +87,42 @@ public final class RangeSplitter {
     }
 
     /** Returns nothing if all keys fit in the range. */
-    private Optional<byte[]> bisectLastRange(long maxBytes) throws IOException {
-        iterator.seekToFirst();
+    private Optional<byte[]> bisectLastRange(byte[] lowerBound, long maxBytes) throws IOException {
+        iterator.seekToLast();
         if (!KeyspaceCursor.hasEntry(iterator)) {
             return Optional.empty();
         }
-        byte[] low = readKey();
-        iterator.seekToLast();
         byte[] lastKey = readKey();
-        if (estimateBytes(low, lastKey) <= maxBytes) {
+        if (estimateBytes(lowerBound, lastKey) <= maxBytes) {
             return Optional.empty();
         }
         // Invariant: the range from low is too large, and start is the first key above high, or lastKey.
+        byte[] low = lowerBound;
         byte[] high = lastKey;
         byte[] start = lastKey;
+        int estimateCount = 0;
         while (Arrays.compareUnsigned(low, high) < 0) {
-            iterator.seekTo(computeMidpoint(low, high));
-            byte[] middle = readKey();
+            byte[] middle = computeMidpoint(low, high);
             long byteCount = estimateBytes(middle, lastKey);
             if (byteCount > maxBytes + maxBytes / SUBRANGES_PER_RANGE) {
+                // A seek outside the range could pass any number of tombstones, again for every range.
                 low = middle;
-            } else if (byteCount >= maxBytes - maxBytes / SUBRANGES_PER_RANGE) {
-                return Optional.of(middle);
-            } else {
-                start = middle;
-                iterator.moveToPrevious();
-                high = readKey();
+                if (++estimateCount % ESTIMATES_PER_SEEK == 0) {
+                    iterator.seekTo(middle);
+                    low = readKey();
+                }
+                continue;
             }
+            iterator.seekTo(middle);
+            start = readKey();
+            if (byteCount >= maxBytes - maxBytes / SUBRANGES_PER_RANGE) {
+                break;
+            }
+            iterator.moveToPrevious();
+            if (!KeyspaceCursor.hasEntry(iterator)) {
+                break;
+            }
+            high = readKey();
         }
         return Optional.of(start);
     }

@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,6 +98,22 @@ class HttpServerTest {
     }
 
     @Test
+    void tellsALongHandlerThatItsClientHasTimedOut() {
+        CompletableFuture<Boolean> hasSeenDisconnect = new CompletableFuture<>();
+        client.call(address, ECHO, new Greeting("opens the connection"), TIMEOUT);
+        routes.addLongEndpoint(ECHO, (greeting, isClientConnected) -> {
+            hasSeenDisconnect.complete(
+                    Deadline.after(TIMEOUT).waitUntil(() -> !isClientConnected.getAsBoolean(), Duration.ofMillis(5)));
+            return greeting;
+        });
+
+        assertThatThrownBy(() -> client.call(address, ECHO, new Greeting("waits"), Duration.ofSeconds(2)))
+                .isInstanceOf(OperationException.class);
+
+        assertThat(hasSeenDisconnect).succeedsWithin(TIMEOUT).isEqualTo(true);
+    }
+
+    @Test
     void servesOnlyHealthAndMetricsWithoutCredentials() throws Exception {
         for (String path : List.of("/health", "/metrics")) {
             assertThat(sendRequest("GET", path, "none", "").statusCode()).isEqualTo(200);
@@ -119,8 +136,8 @@ class HttpServerTest {
 
     @Test
     void refusesValidTokenOnUnencryptedRemoteConnection() {
-        WebRequest request =
-                new WebRequest("GET", "/v1/process", Map.of(), "Bearer " + credentials.adminToken(), new byte[0]);
+        WebRequest request = new WebRequest(
+                "GET", "/v1/process", Map.of(), "Bearer " + credentials.adminToken(), new byte[0], () -> true);
 
         assertThat(routes.handleRequest(request, true).status()).isEqualTo(200);
         assertThat(routes.handleRequest(request, false).status()).isEqualTo(401);

@@ -142,9 +142,10 @@ class ShadowBuilderPropertyTest {
     private void resolveConflictsAndCompare() throws IOException {
         TestNode node = scenario.node;
         var conflictingRows = scenario.findConflictingRows();
-        List<Conflict> dryRun = ConflictScan.findConflicts(
-                node.getStore(), new Pacer(2), directory.resolve("scan"), scenario.plan, 5, _ -> {});
-        assertThat(dryRun.isEmpty()).isEqualTo(conflictingRows.isEmpty());
+        try (ConflictScan dryRun =
+                new ConflictScan(node.getStore(), new Pacer(2), directory.resolve("scan"), scenario.plan, 5, _ -> {})) {
+            assertThat(dryRun.continueScan(() -> true).orElseThrow().isEmpty()).isEqualTo(conflictingRows.isEmpty());
+        }
         if (!conflictingRows.isEmpty()) {
             // Leave one conflict, which the build must find even if its conflict set overflowed.
             var lastConflict = conflictingRows.remove(random.nextInt(conflictingRows.size()));

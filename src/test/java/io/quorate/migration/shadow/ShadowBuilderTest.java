@@ -31,6 +31,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -117,6 +118,37 @@ class ShadowBuilderTest {
 
         scenario.waitUntil(() -> getPhase().compareTo(Phase.BLOCKED) >= 0);
         assertThat(findConflicts()).extracting(Conflict::row).containsExactly("5000");
+    }
+
+    @Test
+    void continuesADryRunAfterEveryTaskAndReportsOnlyConflictsThatHaveExisted(@TempDir Path directory) {
+        writeChange(encodeRow(500, 500), new ModelTable(node.getSource()).encodeRow(Map.of(0, "500")));
+        writeChange(encodeRow(900, 900), encodeRow(900, 100));
+        node.getStore().flush();
+        BuildLimits limits = new BuildLimits(1 << 10, 1 << 10, 1 << 10, 2, 1, 1, 1);
+        Optional<List<Conflict>> conflicts = Optional.empty();
+        int callCount = 0;
+
+        try (ConflictScan scan = new ConflictScan(
+                node.getStore(), new Pacer(2), directory.resolve("scan"), scenario.plan, 10, _ -> {}, limits)) {
+            while (conflicts.isEmpty()) {
+                AtomicBoolean isFirstTask = new AtomicBoolean(true);
+                conflicts = scan.continueScan(() -> isFirstTask.getAndSet(false));
+                if (callCount++ == 0) {
+                    // The scan sees this value in both rows.
+                    writeChange(encodeRow(999, 999), null);
+                    writeChange(encodeRow(0, 0), encodeRow(0, 999));
+                }
+            }
+        }
+
+        assertThat(callCount).isGreaterThan(10);
+        assertThat(conflicts.orElseThrow())
+                .extracting(Conflict::message)
+                .satisfiesExactly(
+                        message -> assertThat(message).contains("'value'"),
+                        message -> assertThat(message).contains("Duplicate entry '100'"));
+        assertThat(directory).isEmptyDirectory();
     }
 
     @Test
