@@ -69,6 +69,14 @@ replayed writes it has already seen.
 **A queue of suspects on disk.** A full conflict set used to drop suspects and repeat the whole verification. Now they wait in a
 keyspace, and the build waits with them. A background thread makes the seeks for a new unique index.
 
+**The load on apply.** On five 8-core machines the first version was 10% slower than 0.1.0 (one run), and with faults the primary
+fell behind its writes near the end. On one store, apply's time for a write doubled during the build, as each keyspace began to take
+direct writes; the build's own steps on that thread took 3% of the time. Sorting the recent deletions took 9% of its CPU time, and moved
+to the readers. Copied indexes now come last. These two changes were not timed.
+
+**Dry runs** read each range at its own snapshot too, and confirm a duplicate on current rows. Their progress is in the primary's
+memory, because the client continues on another node after a crash anyway.
+
 **Builds of 0.1.0.** A complete shadow table is kept, and stays ready if it was verified. Continuing an earlier phase would have
 needed all of the old code, so such a build starts again.
 

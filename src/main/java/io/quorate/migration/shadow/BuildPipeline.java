@@ -70,11 +70,13 @@ final class BuildPipeline {
         environment.runOnApplyThread(capture::markCurrent);
     }
 
-    /** A duplicate in an index is described by its row, which the key owners locate if there are any. */
+    /** A duplicate in an index is described by its row, which the key owners locate if there are any. Copied indexes
+     * come last, because they cost apply nothing until they start. */
     private List<Part> listLoadOrder() {
         return context.layout().parts().stream()
                 .filter(part -> !part.inSourceOrder())
-                .sorted(Comparator.comparing(part -> part.kind() != ShadowLayout.Kind.KEY_OWNERS))
+                .sorted(Comparator.comparing((Part part) -> part.kind() != ShadowLayout.Kind.KEY_OWNERS)
+                        .thenComparing(part -> !part.needsSort()))
                 .toList();
     }
 

@@ -5,7 +5,9 @@ import io.quorate.store.WriteTracker;
 import io.quorate.store.entry.KeyRange;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +20,14 @@ final class RecentDeletions implements WriteTracker {
     private static final int ENTRY_OVERHEAD_BYTES = 80;
     private static final long MAX_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 128, 16 << 20);
 
+    private record Deletion(byte[] key, long logIndex) {}
+
     /** The keys with the log index of their last deletion. Deletions up to {@code missingIndex} may be absent. */
     private static final class KeySet {
-        final ConcurrentSkipListMap<byte[], Long> indexesByKey = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+        /** A reader sorts these, so that apply does not pay for it. */
+        final Queue<Deletion> unsorted = new ConcurrentLinkedQueue<>();
+
+        final TreeMap<byte[], Long> indexesByKey = new TreeMap<>(Arrays::compareUnsigned);
         final AtomicLong byteCount = new AtomicLong();
         final boolean isInitial;
         volatile long missingIndex;
@@ -28,6 +35,10 @@ final class RecentDeletions implements WriteTracker {
         KeySet(long missingIndex, boolean isInitial) {
             this.isInitial = isInitial;
             this.missingIndex = missingIndex;
+        }
+
+        void releaseKey(byte[] key) {
+            byteCount.addAndGet(-key.length - ENTRY_OVERHEAD_BYTES);
         }
     }
 
@@ -54,10 +65,9 @@ final class RecentDeletions implements WriteTracker {
     public void recordDeletion(byte[] array, int keyOffset, int keyLength) {
         changeCount++;
         KeySet current = keys;
-        if (current.indexesByKey.put(
-                                Arrays.copyOfRange(array, keyOffset, keyOffset + keyLength), applier.getCurrentIndex())
-                        == null
-                && current.byteCount.addAndGet(keyLength + ENTRY_OVERHEAD_BYTES) > MAX_BYTES) {
+        current.unsorted.add(
+                new Deletion(Arrays.copyOfRange(array, keyOffset, keyOffset + keyLength), applier.getCurrentIndex()));
+        if (current.byteCount.addAndGet(keyLength + ENTRY_OVERHEAD_BYTES) > MAX_BYTES) {
             keys = new KeySet(applier.getCurrentIndex(), false);
         }
     }
@@ -82,10 +92,15 @@ final class RecentDeletions implements WriteTracker {
         fullyFlushedIndex = lastFlushedIndex;
         lastFlushedIndex = flushedIndex;
         KeySet current = keys;
-        current.indexesByKey.forEach((key, index) -> {
-            if (index <= fullyFlushedIndex && current.indexesByKey.remove(key, index)) {
-                current.byteCount.addAndGet(-key.length - ENTRY_OVERHEAD_BYTES);
+        while (!current.unsorted.isEmpty() && current.unsorted.element().logIndex() <= fullyFlushedIndex) {
+            current.releaseKey(current.unsorted.remove().key());
+        }
+        current.indexesByKey.entrySet().removeIf(entry -> {
+            boolean isFlushed = entry.getValue() <= fullyFlushedIndex;
+            if (isFlushed) {
+                current.releaseKey(entry.getKey());
             }
+            return isFlushed;
         });
     }
 
@@ -93,6 +108,11 @@ final class RecentDeletions implements WriteTracker {
     @Nullable
     List<byte[]> listKeys(KeyRange range) {
         KeySet current = keys;
+        for (Deletion deletion = current.unsorted.poll(); deletion != null; deletion = current.unsorted.poll()) {
+            if (current.indexesByKey.put(deletion.key(), deletion.logIndex()) != null) {
+                current.releaseKey(deletion.key());
+            }
+        }
         return current.missingIndex > fullyFlushedIndex
                 ? null
                 : current.indexesByKey.tailMap(range.start()).keySet().stream()
