@@ -6,6 +6,7 @@ import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.NodeMemory;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.local.LaunchOptions;
 import io.quorate.cluster.local.LocalCluster;
@@ -70,7 +71,13 @@ public final class ClassArchiveTraining {
     }
 
     private static Node startNode(LocalCluster cluster, NodeConfig node) {
-        return Node.start(new NodeOptions(node, cluster.getCredentials(), MemoryProfile.SMALL, null, false));
+        return Node.start(new NodeOptions(
+                node,
+                cluster.getCredentials(),
+                MemoryProfile.SMALL,
+                new NodeMemory(NodeMemory.MIN_BUDGET_BYTES),
+                null,
+                false));
     }
 
     private static void runCommand(LocalCluster cluster, String command) {

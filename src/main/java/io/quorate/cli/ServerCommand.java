@@ -30,7 +30,7 @@ public abstract class ServerCommand<P extends ProcessConfig> extends ClusterComm
     protected final void runCommand() throws Exception {
         P process = selectProcess(getCluster());
         if (printJvmOptions) {
-            JvmOptions.listOptions(process, getCluster().memoryProfile()).forEach(getOut()::println);
+            JvmOptions.listOptions(process, getCluster()).forEach(getOut()::println);
             JvmOptions.listEnvironment(process, getCluster()).entrySet().forEach(getOut()::println);
             return;
         }

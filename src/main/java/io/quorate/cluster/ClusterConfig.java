@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The validated content of a cluster file. All paths are absolute.
  *
+ * @param nodeMemory the memory budget of each node, or null to derive it from the machine
  * @param logRetention the most log that a node keeps for absent members, or null for the default
  * @param coordinatorGroup the group whose tables hold the coordinators' state
  */
@@ -17,6 +18,7 @@ public record ClusterConfig(
         Path file,
         Path credentialsDirectory,
         MemoryProfile memoryProfile,
+        @Nullable ByteSize nodeMemory,
         @Nullable ByteSize logRetention,
         String coordinatorGroup,
         List<GroupConfig> groups,
@@ -33,6 +35,7 @@ public record ClusterConfig(
                 file,
                 credentialsDirectory,
                 memoryProfile,
+                nodeMemory,
                 logRetention,
                 coordinatorGroup,
                 newGroups,

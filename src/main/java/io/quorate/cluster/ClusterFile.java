@@ -56,6 +56,9 @@ public final class ClusterFile {
             root.put("credentials_directory", config.credentialsDirectory().toString());
         }
         root.put("memory_profile", Names.formatConstant(config.memoryProfile()));
+        if (config.nodeMemory() != null) {
+            root.put("node_memory", config.nodeMemory().toString());
+        }
         if (config.logRetention() != null) {
             root.put("log_retention", config.logRetention().toString());
         }

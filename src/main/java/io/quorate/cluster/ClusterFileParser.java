@@ -14,6 +14,7 @@ final class ClusterFileParser {
             "version",
             "credentials_directory",
             "memory_profile",
+            "node_memory",
             "log_retention",
             "coordinator_group",
             "groups",
@@ -56,12 +57,15 @@ final class ClusterFileParser {
             throw root.createError(
                     "coordinator_group", "coordinator_group '" + coordinatorGroup + "' is not under 'groups'");
         }
+        MemoryProfile profile = root.findValue("memory_profile", ClusterFileParser::parseMemoryProfile)
+                .orElse(MemoryProfile.STANDARD);
         return new ClusterConfig(
                 file,
                 root.findValue("credentials_directory", this::resolvePath)
                         .orElse(ClusterFile.getDefaultCredentialsDirectory(file)),
-                root.findValue("memory_profile", ClusterFileParser::parseMemoryProfile)
-                        .orElse(MemoryProfile.STANDARD),
+                profile,
+                root.findValue("node_memory", text -> parseNodeMemory(text, profile))
+                        .orElse(null),
                 root.findValue("log_retention", ByteSize::parse).orElse(null),
                 coordinatorGroup,
                 groups,
@@ -159,6 +163,19 @@ final class ClusterFileParser {
                     "'~' is not expanded in '" + text + "', expected an absolute or relative path");
         }
         return file.resolveSibling(text).normalize();
+    }
+
+    private static ByteSize parseNodeMemory(String text, MemoryProfile profile) {
+        if (profile == MemoryProfile.SMALL) {
+            throw new IllegalArgumentException(
+                    "'" + text + "', expected none, because memory_profile 'small' has fixed sizes");
+        }
+        ByteSize size = ByteSize.parse(text);
+        if (size.byteCount() < NodeMemory.MIN_BUDGET_BYTES) {
+            throw new IllegalArgumentException(
+                    "'" + text + "', expected at least " + new ByteSize(NodeMemory.MIN_BUDGET_BYTES));
+        }
+        return size;
     }
 
     private static MemoryProfile parseMemoryProfile(String text) {

@@ -37,6 +37,7 @@ import io.quorate.node.sql.SqlListener;
 import io.quorate.node.version.GroupUpgrader;
 import io.quorate.node.warmup.WarmUpTask;
 import io.quorate.platform.BackgroundScheduler;
+import io.quorate.platform.ResidentMemory;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.budget.TransferPacer;
@@ -94,6 +95,10 @@ public final class Node implements AutoCloseable {
                     "schedule threads",
                     BackgroundScheduler.ADJUSTMENT_INTERVAL,
                     new BackgroundScheduler()::adjustThreads));
+            long budgetBytes = options.memory().budgetBytes();
+            LOG.info("memory_budget={} MiB", budgetBytes >> 20);
+            resources.register(PeriodicTask.start(
+                    "trim memory", ResidentMemory.TRIM_INTERVAL, () -> ResidentMemory.trimToBudget(budgetBytes)));
         }
 
         drainMarker = new DrainMarker(options.config().dataDirectory());
@@ -101,7 +106,8 @@ public final class Node implements AutoCloseable {
         DataDirectory directory = options.getDataDirectory();
         Path witnessDirectory =
                 WitnessDirectory.getNodeDirectory(options.credentials().clusterId(), config.id());
-        storage = resources.register(new NodeStorage(directory, witnessDirectory, options.memoryProfile()));
+        storage = resources.register(
+                new NodeStorage(directory, witnessDirectory, options.memoryProfile(), options.getStoreOptions()));
         store = storage.getStore();
         diskMeter = new DiskMeter(
                 directory.getTablesDirectory(),

@@ -3,7 +3,9 @@ package io.quorate.node;
 import io.quorate.cluster.ByteSize;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.NodeMemory;
 import io.quorate.cluster.security.Credentials;
+import io.quorate.store.StoreOptions;
 import org.jspecify.annotations.Nullable;
 
 /** What a node is started with. */
@@ -11,6 +13,7 @@ public record NodeOptions(
         NodeConfig config,
         Credentials credentials,
         MemoryProfile memoryProfile,
+        NodeMemory memory,
         @Nullable ByteSize logRetention,
         boolean faultInjectionEnabled) {
     private static final int LOCAL_GROUP_SIZE = 5;
@@ -29,6 +32,12 @@ public record NodeOptions(
     double getProcessorCount() {
         return (double) Runtime.getRuntime().availableProcessors()
                 / (config.peerAddress().isLoopback() ? LOCAL_GROUP_SIZE : 1);
+    }
+
+    StoreOptions getStoreOptions() {
+        return memoryProfile == MemoryProfile.SMALL
+                ? StoreOptions.SMALL
+                : StoreOptions.forMemory(memory.getStoreBytes());
     }
 
     DataDirectory getDataDirectory() {

@@ -30,13 +30,12 @@ public final class NodeStorage implements AutoCloseable {
     private final LogFiles logFiles;
     private final Store store;
 
-    public NodeStorage(DataDirectory directory, Path witnessDirectory, MemoryProfile profile) throws IOException {
+    public NodeStorage(DataDirectory directory, Path witnessDirectory, MemoryProfile profile, StoreOptions storeOptions)
+            throws IOException {
         this.directory = directory;
         lockFile = directory.acquireLock();
         Path witnessPath = DiskWitness.preparePath(witnessDirectory);
         boolean small = profile == MemoryProfile.SMALL;
-        StoreOptions storeOptions =
-                small ? StoreOptions.SMALL : StoreOptions.forMemory(NativeMemory.getMachineBytes() / 8);
         LogFiles.Location location = new LogFiles.Location(
                 directory.getLogDirectory(),
                 witnessPath,

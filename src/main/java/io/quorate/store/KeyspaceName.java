@@ -14,9 +14,6 @@ public sealed interface KeyspaceName {
      * Node-local data of {@code ownerId}, such as a shadow table build. A snapshot never carries it to another node.
      */
     record Local(long ownerId, String label) implements KeyspaceName {
-        /** Selects an unsorted memtable, which makes writes cheap, and reads expensive until the next flush. */
-        public static final String WRITE_OPTIMIZED_LABEL = "write-optimized";
-
         @Override
         public String toString() {
             return "local/" + ownerId + "/" + label;

@@ -17,7 +17,6 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
-import org.rocksdb.VectorMemTableConfig;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
@@ -44,7 +43,6 @@ final class RocksOptions implements AutoCloseable {
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions keyspaceOptions;
     private final ColumnFamilyOptions filteredKeyspaceOptions;
-    private final ColumnFamilyOptions writeOptimizedOptions;
 
     RocksOptions(StoreOptions options, Cache cache, int tableFileCount) {
         writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
@@ -54,11 +52,6 @@ final class RocksOptions implements AutoCloseable {
                 .setSstFileManager(fileManager);
         keyspaceOptions = createKeyspaceOptions(options)
                 .setTableFormatConfig(createTableConfig(cache).setFilterPolicy(bloomFilter));
-        writeOptimizedOptions = new ColumnFamilyOptions(keyspaceOptions)
-                .setMemTableConfig(new VectorMemTableConfig())
-                .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION))
-                .setTableFormatConfig(createTableConfig(cache))
-                .setLevel0FileNumCompactionTrigger(16);
         // About 8 bits for each row of 200 bytes.
         filteredKeyspaceOptions = new ColumnFamilyOptions(keyspaceOptions)
                 .setMemtableWholeKeyFiltering(true)
@@ -145,18 +138,11 @@ final class RocksOptions implements AutoCloseable {
     }
 
     ColumnFamilyDescriptor createDescriptor(KeyspaceName name, int openKeyspaceCount) {
-        return new ColumnFamilyDescriptor(name.toString().getBytes(UTF_8), getKeyspaceOptions(name, openKeyspaceCount));
+        return new ColumnFamilyDescriptor(name.toString().getBytes(UTF_8), getKeyspaceOptions(openKeyspaceCount));
     }
 
     boolean opensFilesLazily() {
         return databaseOptions.maxOpenFiles() > 0;
-    }
-
-    private ColumnFamilyOptions getKeyspaceOptions(KeyspaceName name, int openKeyspaceCount) {
-        return name instanceof KeyspaceName.Local local
-                        && local.label().equals(KeyspaceName.Local.WRITE_OPTIMIZED_LABEL)
-                ? writeOptimizedOptions
-                : getKeyspaceOptions(openKeyspaceCount);
     }
 
     /** A compaction holds its input and its output, and must fit in the reserve of a small file system. */
@@ -173,7 +159,6 @@ final class RocksOptions implements AutoCloseable {
 
     @Override
     public void close() {
-        writeOptimizedOptions.close();
         filteredKeyspaceOptions.close();
         keyspaceOptions.close();
         databaseOptions.close();

@@ -57,6 +57,7 @@ class RouterConnectionResetIT {
                 original.file().resolveSibling("proxied.yaml"),
                 original.credentialsDirectory(),
                 original.memoryProfile(),
+                original.nodeMemory(),
                 original.logRetention(),
                 original.coordinatorGroup(),
                 List.of(new GroupConfig(RouterClient.GROUP, proxy.listProxiedNodes())),

@@ -2,6 +2,7 @@ package io.quorate.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.ByteSize;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.Deadline;
@@ -55,6 +56,7 @@ public final class ClusterFixture
     private int coordinatorCount;
     private int nodesPerGroup = LocalTopology.NODES_PER_GROUP;
     private boolean automaticStart = true;
+    private ByteSize nodeMemory;
     private boolean sharedByClass;
     private PortReservation ports;
     private LocalCluster cluster;
@@ -75,6 +77,12 @@ public final class ClusterFixture
 
     public ClusterFixture withNodesPerGroup(int count) {
         nodesPerGroup = count;
+        return this;
+    }
+
+    /** Selects the standard memory profile with this {@code node_memory}. */
+    public ClusterFixture withNodeMemory(ByteSize budget) {
+        nodeMemory = budget;
         return this;
     }
 
@@ -253,6 +261,11 @@ public final class ClusterFixture
         ClusterFile.write(config.withGroups(config.groups().stream()
                 .map(group -> new GroupConfig(group.name(), group.nodes().subList(0, nodesPerGroup)))
                 .toList()));
+        if (nodeMemory != null) {
+            Files.writeString(
+                    config.file(),
+                    Files.readString(config.file()).replace("memory_profile: small", "node_memory: " + nodeMemory));
+        }
         cluster = LocalCluster.open(directory, LaunchOptions.forTemporaryCluster());
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }

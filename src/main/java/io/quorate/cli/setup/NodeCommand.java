@@ -7,6 +7,7 @@ import io.quorate.cli.recovery.RemoveNodeCommand;
 import io.quorate.cli.recovery.ReplaceNodeCommand;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.NodeMemory;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.security.Credentials;
@@ -47,7 +48,12 @@ public final class NodeCommand {
         @Override
         protected AutoCloseable startServer(ClusterConfig cluster, Credentials credentials, NodeConfig node) {
             return Node.start(new NodeOptions(
-                    node, credentials, cluster.memoryProfile(), cluster.logRetention(), faultInjectionEnabled));
+                    node,
+                    credentials,
+                    cluster.memoryProfile(),
+                    NodeMemory.forNode(node, cluster),
+                    cluster.logRetention(),
+                    faultInjectionEnabled));
         }
     }
 

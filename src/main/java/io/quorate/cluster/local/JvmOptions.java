@@ -4,9 +4,9 @@ import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.NodeMemory;
 import io.quorate.cluster.ProcessConfig;
 import io.quorate.cluster.RouterConfig;
-import io.quorate.platform.NativeMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,10 +33,7 @@ public final class JvmOptions {
      */
     private static final List<String> STANDARD_NODE = List.of(
             "-XX:+UseG1GC",
-            "-Xms640m",
             "-XX:+AlwaysPreTouch",
-            "-Xmx1g",
-            "-Xmn320m",
             "-XX:MaxTenuringThreshold=1",
             "-XX:MetaspaceSize=128m",
             "-XX:ParallelGCThreads=4",
@@ -54,10 +51,12 @@ public final class JvmOptions {
     private static final String STANDARD_NODE_MALLOC =
             "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.tcache_count=64:glibc.malloc.mmap_threshold=33554432";
 
-    /** Each arena keeps its own peak size, but threads that share one wait for each other. */
-    private static final String FEW_ARENAS = "glibc.malloc.arena_max=2";
+    /** Each arena keeps up to this much free memory, but threads that share one wait for each other. */
+    private static final long SLACK_BYTES_PER_ARENA = 64L << 20;
 
-    private static final long MIN_NODE_BYTES_FOR_MANY_ARENAS = 5L << 30;
+    private static final int MIN_ARENA_COUNT = 2;
+    private static final int MAX_ARENA_COUNT = 64;
+    private static final String ARENA_LIMIT = "glibc.malloc.arena_max=";
 
     /**
      * The serial collector would need less memory, but on a busy host its full collections exceed the primary timeout
@@ -93,20 +92,26 @@ public final class JvmOptions {
         }
         return Map.of(
                 MALLOC_VARIABLE,
-                cluster.memoryProfile() == MemoryProfile.SMALL ? FEW_ARENAS : selectStandardMalloc(node, cluster));
+                cluster.memoryProfile() == MemoryProfile.SMALL
+                        ? ARENA_LIMIT + MIN_ARENA_COUNT
+                        : selectStandardMalloc(node, cluster));
     }
 
     private static String selectStandardMalloc(NodeConfig node, ClusterConfig cluster) {
-        long hostNodeCount = cluster.listNodes().stream()
-                .filter(other ->
-                        other.peerAddress().host().equals(node.peerAddress().host()))
-                .count();
-        return NativeMemory.getMachineBytes() < hostNodeCount * MIN_NODE_BYTES_FOR_MANY_ARENAS
-                ? STANDARD_NODE_MALLOC + ":" + FEW_ARENAS
-                : STANDARD_NODE_MALLOC;
+        long arenaCount = NodeMemory.forNode(node, cluster).getAllocatorSlackBytes() / SLACK_BYTES_PER_ARENA;
+        return STANDARD_NODE_MALLOC + ":" + ARENA_LIMIT + Math.clamp(arenaCount, MIN_ARENA_COUNT, MAX_ARENA_COUNT);
     }
 
-    public static List<String> listOptions(ProcessConfig process, MemoryProfile profile) {
+    private static List<String> listStandardNodeOptions(NodeMemory memory) {
+        long heapMib = memory.getHeapBytes() >> 20;
+        List<String> options = new ArrayList<>(STANDARD_NODE);
+        options.addAll(
+                List.of("-Xmx" + heapMib + "m", "-Xms" + heapMib * 5 / 8 + "m", "-Xmn" + heapMib * 5 / 16 + "m"));
+        return options;
+    }
+
+    public static List<String> listOptions(ProcessConfig process, ClusterConfig cluster) {
+        MemoryProfile profile = cluster.memoryProfile();
         List<String> options = new ArrayList<>(COMMON);
         Installation.findClassArchive()
                 .ifPresent(archive -> options.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds=off")));
@@ -116,7 +121,10 @@ public final class JvmOptions {
         }
         options.addAll(
                 switch (process) {
-                    case NodeConfig _ -> profile == MemoryProfile.SMALL ? SMALL_NODE : STANDARD_NODE;
+                    case NodeConfig node ->
+                        profile == MemoryProfile.SMALL
+                                ? SMALL_NODE
+                                : listStandardNodeOptions(NodeMemory.forNode(node, cluster));
                     case RouterConfig _ -> ROUTER;
                     case CoordinatorConfig _ -> COORDINATOR;
                 });

@@ -158,7 +158,7 @@ public final class LocalProcess {
     }
 
     private List<String> buildCommand() {
-        List<String> jvmOptions = new ArrayList<>(JvmOptions.listOptions(config, cluster.memoryProfile()));
+        List<String> jvmOptions = new ArrayList<>(JvmOptions.listOptions(config, cluster));
         jvmOptions.addFirst(getIdentifyingOption());
         List<String> arguments = new ArrayList<>(List.of(
                 config.getKind(),

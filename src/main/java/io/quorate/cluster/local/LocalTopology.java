@@ -32,6 +32,7 @@ public record LocalTopology(
                 ClusterFile.getDefaultCredentialsDirectory(file),
                 memoryProfile,
                 null,
+                null,
                 groups.getFirst().name(),
                 groups,
                 IntStream.range(0, routerCount).mapToObj(this::createRouter).toList(),

@@ -15,6 +15,7 @@ import io.quorate.replication.NodeId;
 import io.quorate.replication.Succession;
 import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.StoreCheckpoint;
+import io.quorate.store.StoreOptions;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,8 +44,8 @@ public final class Backups {
         requireEmptyDirectory(node.dataDirectory(), "stop node " + node.id() + " and move its data directory away");
         // A backup with a damaged index still holds the rows.
         BackupManifest manifest = verifyFiles(directory);
-        try (NodeStorage storage =
-                new NodeStorage(new DataDirectory(node.dataDirectory()), witnessDirectory, profile)) {
+        try (NodeStorage storage = new NodeStorage(
+                new DataDirectory(node.dataDirectory()), witnessDirectory, profile, StoreOptions.SMALL)) {
             Path copy = Files.createDirectory(node.dataDirectory().resolve("restore"));
             for (BackupManifest.TableFile file : manifest.files()) {
                 Files.copy(

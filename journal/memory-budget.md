@@ -1,0 +1,47 @@
+# One memory budget for each node
+
+## Problem
+
+After a migration of 20 million rows, a primary held 8.6 GiB with a heap and caches of 2.5 GiB. Each cache was sized from the
+whole machine, however many nodes it had. The block cache ended at 256 MiB on any machine, while indexes and filters were outside
+it and were all read at each start. The allocator could create eight arenas for each core, each with 64 MiB of padding.
+
+## The budget
+
+`NodeMemory` divides one number among the heap, the JVM, the allocator's free memory and the store. The number of arenas follows
+the allocator's part, and a node above its budget calls `malloc_trim`. Trimming at a fixed interval was rejected earlier for its
+latency ([large-tables.md](large-tables.md)). The two measures were not measured separately.
+
+One run each, on a loaded 32-core machine:
+
+| Budget | Load | Peak resident memory |
+|---|---|---|
+| 1 GiB, five nodes | The main job on 1.2 million rows, at 5,000 writes/s and reads/s | 706 to 733 MiB |
+| The same nodes | Then loading and deleting 60,000 rows with long keys and 24 indexes | 1,034 to 1,068 MiB |
+| 1 GiB, one node | `MemoryBudgetIT`: 16 clients write and scan 0.6 GiB | 933 MiB |
+| 4 GiB, one node | The same with 2.4 GiB | 3,937 MiB |
+
+## Indexes and filters
+
+| Option | Verdict |
+|---|---|
+| Outside the cache, as before | Memory grows by 0.55% of the data. |
+| Partitioned, in the cache | Point reads were 12% and 45% slower in [store.md](store.md), and the builds of 0.1.0 could not read a snapshot of such files during an upgrade. |
+| **Whole, in the cache at high priority, and pinned in level 0** | Chosen. Once they exceed the cache, a miss reads a whole index; partitions would then be better. |
+
+`ApplyBenchmark DIRECTORY 2000000 1000000 5`, alternately on the loaded machine. The row cache serves most of its point reads.
+
+| Indexes | Point read (µs) | Range read (µs) |
+|---|---|---|
+| Outside the cache | 1.18, 1.17, 1.59 | 19.9, 18.3, 24.5 |
+| In the cache | 1.23, 1.46, 1.64 | 22.8, 25.3, 26.0 |
+
+A store of 256 files or more opens only a few dozen at its start. RocksDB's key count then extrapolates by the number of files
+from the small ones that it has opened, so `KeyCountEstimator` extrapolates by size.
+
+## Compaction debt
+
+RocksDB's limits on level 0 and on pending compactions delay or stop every column family, and its delayed rate can fall to
+16 KB/s. They are off. `WriteThrottle` instead charges apply only for the bytes that it writes to a column family with 40 or more
+files in level 0: 32 MiB/s at first, halved for every 8 more files, and never below 1 MiB/s. These rates are not tuned. Writes
+still stop when eight memtables wait for a flush, which is what bounds their memory.
