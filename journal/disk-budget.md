@@ -39,3 +39,20 @@ docs/disk-space.md lists its thresholds.
 
 If another program leaves no space at all after the log has been trimmed, the flush that must precede a drop cannot run, and
 an operator has to free a few megabytes.
+
+## Replay
+
+One run, standard profile, on a shared machine with a load average above 60, so only CPU times are meaningful. A replica was
+away for 85 s at 10,000 writes/s. Each of its peers kept 326 MiB of log, and was back at 161 MiB, spare files included, after it
+had caught up without a snapshot. Until it served reads, it applied about 1.2 million entries, and again the initial load of
+500,000 rows, with these CPU times:
+
+| Thread | Seconds |
+|---|---|
+| Apply | 4.9 |
+| Its three writers together | 8.3 |
+| Replication | 4.4 |
+| Log reader, on the replica and on the primary | 0.8 and 0.7 |
+
+Apply is the limit, at an estimated 150,000 entries/s. That is just the rate at which catching up at 30,000 writes/s takes a
+quarter of the absence. The run took 18 s, or 65,000 entries/s; it has not been repeated on an idle machine.
