@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +17,16 @@ final class GroupState {
     static final int SILENCE_TIMEOUT_TICKS = 10;
     static final int MAX_LAG_TICKS = 10;
 
+    /** A replica that returns has cold code and caches, so its share of the sessions grows over this period. */
+    static final int SLOW_START_TICKS = 100;
+
     /** Covers the restart of a process. */
     static final int NO_MAJORITY_TIMEOUT_TICKS = 50;
 
     private static final int NO_PRIMARY_TIMEOUT_TICKS = (int) RouterSession.HOLD_TIMEOUT.dividedBy(NodeState.INTERVAL);
 
-    /** {@code currentFromTick} keeps a replica out until it has stayed within the lag bound for a while. */
-    private record Report(Route route, NodeState state, long receivedTick, long currentFromTick) {}
+    /** {@code currentFromTick} keeps a replica out until it has stayed within the lag bound for a while. {@code slowStartTick} is the last tick in which it was unreachable or served no reads. */
+    private record Report(Route route, NodeState state, long receivedTick, long currentFromTick, long slowStartTick) {}
 
     private final Map<String, Report> reports = new TreeMap<>();
     private final long[] committedIndexHistory = new long[MAX_LAG_TICKS];
@@ -37,7 +41,17 @@ final class GroupState {
                 || state.appliedIndex() < committedIndexHistory[getHistoryIndex()];
         Report previous = reports.get(route.nodeId());
         long currentFromTick = previous == null ? tick : previous.currentFromTick();
-        reports.put(route.nodeId(), new Report(route, state, tick, lagging ? tick + MAX_LAG_TICKS : currentFromTick));
+        // A node that answers from the start of the monitoring has not been away.
+        long slowStartTick =
+                previous != null ? previous.slowStartTick() : tick < SILENCE_TIMEOUT_TICKS ? -SLOW_START_TICKS : tick;
+        reports.put(
+                route.nodeId(),
+                new Report(
+                        route,
+                        state,
+                        tick,
+                        lagging ? tick + MAX_LAG_TICKS : currentFromTick,
+                        state.servingReads() ? slowStartTick : tick));
         committedIndex = Math.max(committedIndex, state.appliedIndex());
         highestEpoch = Math.max(highestEpoch, state.writableEpoch());
     }
@@ -83,10 +97,19 @@ final class GroupState {
         return new RoutingTable(
                 primary,
                 replicas,
+                computeSlowStartShares(),
                 Set.copyOf(reports.keySet()),
                 committedIndex,
                 primary == null ? findRefusal(memberCount) : null,
                 new CompletableFuture<>());
+    }
+
+    private Map<String, Double> computeSlowStartShares() {
+        return reports.values().stream()
+                .filter(report -> tick - report.slowStartTick() < SLOW_START_TICKS)
+                .collect(Collectors.toMap(
+                        report -> report.route().nodeId(),
+                        report -> Math.pow((double) (tick - report.slowStartTick()) / SLOW_START_TICKS, 2)));
     }
 
     /** Returns the index of the oldest element of {@code committedIndexHistory}. */

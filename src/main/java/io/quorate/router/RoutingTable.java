@@ -2,6 +2,7 @@ package io.quorate.router;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The router's view of one group at one time.
  *
  * @param replicas the reachable replicas within the lag bound
+ * @param slowStartShares the fraction of its sessions that each recently returned node takes, by node id
  * @param committedIndex a log index that is known to be committed
  * @param refusal why writes are refused without being held, or null
  * @param superseded completes when the next table is published
@@ -17,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 record RoutingTable(
         @Nullable Route primary,
         List<Route> replicas,
+        Map<String, Double> slowStartShares,
         Set<String> reachableNodeIds,
         long committedIndex,
         @Nullable String refusal,
         CompletableFuture<@Nullable Void> superseded) {
+    private static final Double FULL_SHARE = 1.0;
+
     static RoutingTable createEmpty() {
-        return new RoutingTable(null, List.of(), Set.of(), 0, null, new CompletableFuture<>());
+        return new RoutingTable(null, List.of(), Map.of(), Set.of(), 0, null, new CompletableFuture<>());
     }
 
     /** Returns the primary, unless there is none or it is in {@code failedRoutes}. */
@@ -33,7 +38,7 @@ record RoutingTable(
 
     /**
      * Returns a replica, in {@code zone} if possible, or else the primary. Rendezvous hashing spreads sessions evenly
-     * and moves only those whose own replica has left or returned.
+     * and moves only those whose own replica has left or returned. A replica in its slow start takes further sessions only if no other can.
      */
     @Nullable
     Route selectReadRoute(long sessionId, @Nullable String zone, Set<Route> failedRoutes) {
@@ -42,7 +47,11 @@ record RoutingTable(
         for (Route replica : replicas) {
             long hash = Hashing.komihash5_0()
                     .hashLongLongToLong(sessionId, replica.nodeId().hashCode());
-            long score = (replica.zone().equals(zone) ? 1L << Integer.SIZE : 0) + (hash >>> Integer.SIZE);
+            boolean admitted = Integer.toUnsignedLong((int) hash)
+                    < 0x1p32 * slowStartShares.getOrDefault(replica.nodeId(), FULL_SHARE);
+            long score = (admitted ? 2L << Integer.SIZE : 0)
+                    + (replica.zone().equals(zone) ? 1L << Integer.SIZE : 0)
+                    + (hash >>> Integer.SIZE);
             if (score > bestScore && !failedRoutes.contains(replica)) {
                 best = replica;
                 bestScore = score;

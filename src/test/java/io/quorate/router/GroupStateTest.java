@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.mysql.relay.RelayMessage;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -90,6 +91,26 @@ class GroupStateTest {
         assertThat(runTicks(1, sendReports).refusal()).isEqualTo("no majority, reachable=2/5");
         sendReport("c1", 3, 0);
         assertThat(state.createTable(MEMBER_COUNT).refusal()).isNull();
+    }
+
+    @Test
+    void movesSessionsToReturnedReplicaGradually() {
+        Route other = sendReport("b1", 0, 0);
+        runTicks(GroupState.SILENCE_TIMEOUT_TICKS, () -> sendReport("b1", 0, 0));
+        Route returned = sendReport("a1", 0, 0);
+        assertThat(state.createTable(MEMBER_COUNT).selectReadRoute(1, "a", Set.of(other)))
+                .isEqualTo(returned);
+
+        List<Long> sessionCounts = new ArrayList<>();
+        for (int tickCount : List.of(0, GroupState.SLOW_START_TICKS / 2, GroupState.SLOW_START_TICKS / 2)) {
+            RoutingTable table = runTicks(tickCount, () -> List.of("a1", "b1").forEach(id -> sendReport(id, 0, 0)));
+            sessionCounts.add(LongStream.range(0, 1000)
+                    .filter(id -> returned.equals(table.selectReadRoute(id, "a", Set.of())))
+                    .count());
+        }
+
+        assertThat(sessionCounts).startsWith(0L).endsWith(1000L);
+        assertThat(sessionCounts.get(1)).isBetween(200L, 300L);
     }
 
     @Test
