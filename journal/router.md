@@ -40,9 +40,43 @@ router had the new primary 8, 1 and 1 ms after its promotion.
 
 ## Named locks
 
-Replicating them would make `GET_LOCK` a commit, and would need leases to free the locks of dead routers. They stay in the
-primary's memory instead. Routers restore them at once, and a new primary grants no other lock for 2 s. A session that
-cannot restore its lock is closed. No replicated data depends on that timer.
+Replicating them would need leases to free the locks of dead routers. They stay in the primary's memory instead. Routers
+restore them at once, and a new primary grants no other lock for 2 s.
+
+At first that timer was the only protection: a router that was paused for longer restored a lock that another session had
+taken and released. The options were:
+
+| Option | Why not |
+|---|---|
+| Close every holder at a change of primary | Ends each Flyway run at a switchover |
+| Each primary remembers its grants | Misses a grant by an earlier primary, also by the one that had dropped the disconnected holder |
+| One logged marker before an epoch's first grant | Misses the second case, and closes the late holders of unrelated locks |
+
+We chose to log every grant, as a session result under a hash of the name, with the connection id. That needs no new kind of
+entry and is bounded like all session results. It turns the majority round trip of `GET_LOCK` into a commit. Only the last
+grantee can restore a lock. The primary writes the record of a held lock again after its eviction; without a record the
+session is closed. The timer now only makes that rare.
+
+## Requests that kill their nodes
+
+One `SELECT` that exhausted the heap killed all five nodes, because the router repeated it on each. A plain limit of two
+lost attempts would keep a majority, but would also fail a waiting `ALTER TABLE` at its second ordinary failover. The node
+therefore tells the router when a statement passes 1 MiB, and only such a statement has the limit of two. Any other is
+stopped once three nodes that ran it are down together, which ordinary failovers with a majority never cause.
+
+## Slow start of a replica
+
+A rolling restart through a router was reported to have a read p99 of 1.9 s. We repeated the runbook's loop with release
+0.1.0 on one shared machine, at 5,000 reads/s and 2,000 writes/s, timing each read from its scheduled start. Each row is one run.
+
+| Cores of a restarted node | Read p99 | Longest read | Reads over 100 ms |
+|---|---|---|---|
+| 2 | 7 ms | 171 ms | 343 of 275,000 |
+| 1 | 760 ms | 1,093 ms | 11,897 of 325,000 |
+
+The longest reads followed each `undrain`, mostly while writes stayed fast. The router moved a quarter of its sessions to
+the new process at once, where they waited for a password hash and for interpreted code. A returning replica's share now
+grows with the square of the time, over 10 s.
 
 ## Session state of a recovered response
 

@@ -8,6 +8,7 @@ import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.relay.RelayMessage.Request;
+import io.quorate.mysql.server.MemoryPool;
 import io.quorate.mysql.statement.StatementScanner;
 import io.quorate.schema.SqlException;
 import java.nio.ByteBuffer;
@@ -28,6 +29,7 @@ final class PendingRequest {
     private static final int HIGH_MEMORY_USAGE_BYTES = 1 << 20;
     private static final byte[] EMPTY = new byte[0];
 
+    private final MemoryPool responseMemory;
     private final Packet command;
     private final int statementOffset;
     private final long sequence;
@@ -40,7 +42,8 @@ final class PendingRequest {
     private boolean highMemoryUsage;
     private @Nullable ReplayLimit replayLimit;
 
-    PendingRequest(Packet command, int statementOffset, long sequence) {
+    PendingRequest(Packet command, int statementOffset, long sequence, MemoryPool responseMemory) {
+        this.responseMemory = responseMemory;
         this.command = command;
         this.statementOffset = statementOffset;
         this.sequence = sequence;
@@ -48,7 +51,10 @@ final class PendingRequest {
 
     PendingRequest createContinuation(RelayMessage.Response response, long nextSequence) {
         return new PendingRequest(
-                new Packet(command.payload(), response.nextSequenceId()), response.nextStatementOffset(), nextSequence);
+                new Packet(command.payload(), response.nextSequenceId()),
+                response.nextStatementOffset(),
+                nextSequence,
+                responseMemory);
     }
 
     /** Returns the message of the next attempt. A node keeps the text of a query between its statements. */
@@ -56,7 +62,7 @@ final class PendingRequest {
         boolean executable = attemptCount < MAX_ATTEMPTS
                 && (replayLimit == null || !replayLimit.isExceeded(table.reachableNodeIds()::contains));
         running = true;
-        bufferedResponse = EMPTY;
+        discardBufferedParts();
         boolean isFirst = attemptCount++ == 0;
         if (isFirst) {
             indexBeforeFirstAttempt = table.committedIndex();
@@ -104,9 +110,16 @@ final class PendingRequest {
     byte[] addResponsePart(byte[] packets) {
         highMemoryUsage |= packets.length == 0;
         byte[] received = prependBufferedParts(packets);
-        streaming |= received.length > MAX_BUFFERED_BYTES;
+        discardBufferedParts();
+        streaming =
+                streaming || received.length > MAX_BUFFERED_BYTES || !responseMemory.tryReserveMemory(received.length);
         bufferedResponse = streaming ? EMPTY : received;
         return streaming ? received : EMPTY;
+    }
+
+    void discardBufferedParts() {
+        responseMemory.releaseMemory(bufferedResponse.length);
+        bufferedResponse = EMPTY;
     }
 
     byte[] prependBufferedParts(byte[] packets) {

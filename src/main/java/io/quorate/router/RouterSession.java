@@ -106,7 +106,11 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     @Override
     public void handleCommand(Packet command) {
         router.metrics().commands().inc();
-        request = new PendingRequest(command, 0, lastSequence += Request.SEQUENCE_STEP);
+        request = new PendingRequest(
+                command,
+                0,
+                lastSequence += Request.SEQUENCE_STEP,
+                router.limits().getResponseMemory());
         routeRequest();
     }
 
@@ -232,6 +236,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         state.applyUpdate(response.update());
         releasePrimaryReadPermit();
         byte[] packets = answered.prependBufferedParts(response.packets());
+        answered.discardBufferedParts();
         if (response.nextStatementOffset() == 0) {
             finishRequest(packets);
         } else {
@@ -337,6 +342,9 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     }
 
     private void closeNodeStream() {
+        if (request != null) {
+            request.discardBufferedParts();
+        }
         if (node != null) {
             node.close();
             node = null;

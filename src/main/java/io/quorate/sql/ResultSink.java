@@ -24,6 +24,11 @@ public interface ResultSink {
         return CompletableFuture.completedFuture(true);
     }
 
+    /** Returns a number that rises while the client reads. Thread-safe. */
+    default long getSendProgress() {
+        return 0;
+    }
+
     /** Says that the statement is about to use much memory. */
     default void reportHighMemoryUsage() {}
 

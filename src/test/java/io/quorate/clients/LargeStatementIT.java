@@ -26,7 +26,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Runs generated large statements through a router during migrations. The system properties {@code large.seed},
- * {@code large.rounds} and {@code large.clients} select other and longer runs.
+ * {@code large.rounds}, {@code large.kinds} (a regular expression) and {@code large.clients} select other and longer runs.
  */
 class LargeStatementIT {
     @RegisterExtension
@@ -89,6 +89,7 @@ class LargeStatementIT {
         Random random = new Random(seed);
         LargeStatementGenerator generator = new LargeStatementGenerator(random.nextLong());
         List<Kind> kinds = new ArrayList<>(List.of(Kind.values()));
+        kinds.removeIf(kind -> !kind.name().matches(System.getProperty("large.kinds", ".*")));
         try (Connection connection = connectToRouter()) {
             executeSql(connection, "SET max_execution_time = 3000, group_concat_max_len = 16000000");
             for (int round = 0; round < ROUND_COUNT; round++) {

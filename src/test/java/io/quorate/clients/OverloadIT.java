@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -222,6 +223,32 @@ class OverloadIT {
             executeSql(idle, "BEGIN", "INSERT INTO items VALUES (1)", "SET wait_timeout = 1");
             executeSql(other, "INSERT INTO items VALUES (1)");
             assertThatThrownBy(() -> executeSql(idle, "COMMIT")).isInstanceOf(SQLException.class);
+        }
+    }
+
+    /** The stalled statement holds most of a statement's limit, and would keep it until the write timeout of 60 s. */
+    @Test
+    void disconnectsClientThatStopsReadingWhileOthersWaitForItsMemory() throws Exception {
+        String password = CLUSTER.getCluster().getCredentials().adminPassword();
+        int port = ClientTarget.ROUTER.getAddress(CLUSTER).port();
+        try (SocketClient stalled = new SocketClient(port, Credentials.ADMIN_USER, password, ClientTarget.DATABASE);
+                Connection other = ClientTarget.ROUTER.connectAsAdmin(CLUSTER, "")) {
+            executeSql(
+                    other,
+                    "INSERT INTO items VALUES (1), (2), (3), (4), (5), (6), (7), (8)",
+                    "SET max_execution_time = 45000");
+            stalled.sendBytes(
+                    TestPackets.encodePacket(TestPackets.createQuery("SELECT REPEAT('x', 12000000) FROM items")
+                            .payload()));
+            String countStalled =
+                    "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'SELECT REPEAT%'";
+            ClusterFixture.waitUntil("the query runs", () -> queryLong(other, countStalled) == 1);
+
+            ClusterFixture.waitUntil("the client is disconnected", () -> {
+                assertThat(queryLong(other, "SELECT LENGTH(REPEAT('y', 12000000))"))
+                        .isEqualTo(12_000_000);
+                return queryLong(other, countStalled) == 0;
+            });
         }
     }
 

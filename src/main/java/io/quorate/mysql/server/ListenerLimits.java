@@ -41,7 +41,7 @@ public final class ListenerLimits {
         return requestMemory;
     }
 
-    MemoryPool getResponseMemory() {
+    public MemoryPool getResponseMemory() {
         return responseMemory;
     }
 

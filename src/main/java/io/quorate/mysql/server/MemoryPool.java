@@ -48,6 +48,13 @@ public final class MemoryPool {
         }
     }
 
+    /** Reserves {@code byteCount} bytes for a purpose that is optional, unless the pool is nearly exhausted. */
+    public synchronized boolean tryReserveMemory(int byteCount) {
+        boolean reserved = byteCount <= Math.max(0, availableBytes - headroomBytes);
+        availableBytes -= reserved ? byteCount : 0;
+        return reserved;
+    }
+
     public void releaseMemory(int byteCount) {
         if (byteCount > 0) {
             synchronized (this) {
@@ -82,11 +89,9 @@ public final class MemoryPool {
     }
 
     private void grantRequests() {
-        while (!requests.isEmpty() && requests.element().byteCount() <= availableBytes - headroomBytes) {
-            Request request = requests.remove();
-            availableBytes -= request.byteCount();
+        while (!requests.isEmpty() && tryReserveMemory(requests.element().byteCount())) {
             grantCount++;
-            request.granted().complete(null);
+            requests.remove().granted().complete(null);
         }
     }
 }

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class ResponseWriter {
     static final int PART_BYTES = 128 << 10;
 
     private final PacketWriter out = new PacketWriter();
+    private final AtomicLong partCount = new AtomicLong();
     private final Session session;
     private final int capabilities;
     private final Channel channel;
@@ -209,6 +211,11 @@ final class ResponseWriter {
         }
 
         @Override
+        public long getSendProgress() {
+            return partCount.get();
+        }
+
+        @Override
         public void endResultSet() {
             statistics.recordRead(System.nanoTime() - commandStartNanos, inline);
             sendEnd(findCursor() == null ? 0 : ServerStatus.CURSOR_EXISTS);
@@ -239,6 +246,7 @@ final class ResponseWriter {
 
         /** A large row waits in the memory of its statement, so that the unread responses hold one part of it. */
         private CompletableFuture<@Nullable Void> sendParts(ByteBuffer packets) {
+            partCount.incrementAndGet();
             boolean startsPacket = packets.position() == 0;
             byte[] part = new byte[packets.remaining() < 2 * PART_BYTES ? packets.remaining() : PART_BYTES];
             packets.get(part);

@@ -67,6 +67,10 @@ public final class MemoryAdmission {
         return maxStatementBytes;
     }
 
+    synchronized boolean hasWaiters() {
+        return !waiters.isEmpty();
+    }
+
     /** Returns a number that rises whenever a statement releases memory. */
     synchronized long getReleaseCount() {
         return releaseCount;

@@ -134,6 +134,11 @@ public final class StatementMemory {
         return true;
     }
 
+    /** Returns whether this statement has much memory while others wait for some. */
+    public boolean isDelayingOthers() {
+        return chunkCount >= HIGH_USAGE_CHUNKS && admission.hasWaiters();
+    }
+
     /** Returns the reserved memory that is not in use to the pool. */
     public void releaseWorkingBytes() {
         if (claim != null) {

@@ -9,6 +9,7 @@ import io.quorate.sql.runtime.StatementMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,11 @@ final class ResultBuffer {
     /** The packet of a row, and the conversion of its values to the character set of the results. */
     private static final int ENCODING_FACTOR = 2;
 
+    /** How long a client may stop reading while other statements wait for the memory of its statement. */
+    private static final long CONTENDED_READ_TIMEOUT_SECONDS = 5;
+
     private final ResultSink sink;
+    private final Runnable closeConnection;
     private final ExecutionControl control;
     private final StatementMemory memory;
     private final List<@Nullable Object[]> rows = new ArrayList<>();
@@ -29,7 +34,8 @@ final class ResultBuffer {
     private long rowCount;
     private boolean streaming;
 
-    ResultBuffer(ResultSink sink, ExecutionControl control, StatementMemory memory) {
+    ResultBuffer(ResultSink sink, ExecutionControl control, StatementMemory memory, Runnable closeConnection) {
+        this.closeConnection = closeConnection;
         this.memory = memory;
         this.sink = sink;
         this.control = control;
@@ -79,7 +85,17 @@ final class ResultBuffer {
 
     /** No error can interrupt a partly sent row, and its memory stays reserved until it has been sent. */
     private void awaitWritability() {
-        control.awaitUninterruptibly(sink.getWritability());
+        CompletableFuture<?> writability = sink.getWritability();
+        while (!writability.isDone()) {
+            long progress = sink.getSendProgress();
+            control.awaitUninterruptibly(writability
+                    .thenApply(_ -> true)
+                    .completeOnTimeout(false, CONTENDED_READ_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+            if (!writability.isDone() && progress == sink.getSendProgress() && memory.isDelayingOthers()) {
+                closeConnection.run();
+            }
+        }
+        ExecutionControl.joinFuture(writability);
         control.recordWork(1);
     }
 

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A prepared statement, which is parsed by the statement that first needs it. One thread at a time uses it. */
 final class SessionStatement implements PreparedStatement {
+    /** The response to COM_STMT_PREPARE has the count in two bytes. */
+    private static final int MAX_COLUMN_COUNT = 0xFFFF;
+
     private final StatementResolver resolver;
     private final Source source;
     private @Nullable CachedStatement statement;
@@ -50,6 +53,12 @@ final class SessionStatement implements PreparedStatement {
             if (execution.getPlan(syntax) instanceof QueryPlan query) {
                 columns = query.columns();
             }
+        }
+        if (columns.size() > MAX_COLUMN_COUNT) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES,
+                    "The prepared statement has too many result columns: column_count=%d, limit=%d"
+                            .formatted(columns.size(), MAX_COLUMN_COUNT));
         }
         return Outcome.OK;
     }

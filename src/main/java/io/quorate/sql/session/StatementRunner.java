@@ -60,7 +60,7 @@ final class StatementRunner {
         this.preparation = preparation;
         memory = new StatementMemory(
                 session.services.admission, control, session::holdsLocks, sink::reportHighMemoryUsage);
-        results = new ResultBuffer(sink, control, memory);
+        results = new ResultBuffer(sink, control, memory, session.options.closeConnection());
     }
 
     void kill() {
