@@ -38,6 +38,9 @@ public record Comparison(Domain domain, Collation collation, String operation) {
     }
 
     public static Comparison of(List<Expression> allOperands, String operation) {
+        if (areIntegers(allOperands)) {
+            return new Comparison(Domain.EXACT, Collation.BINARY, operation);
+        }
         List<Expression> operands =
                 allOperands.stream().filter(operand -> !operand.isNullLiteral()).toList();
         operands.forEach(operand -> Conversions.refuseJson(operand, "comparing JSON values"));
@@ -53,6 +56,18 @@ public record Comparison(Domain domain, Collation collation, String operation) {
                     .forEach(operand -> Conversions.toStringOf(operand, Collation.LATIN1_SWEDISH_CI));
         }
         return new Comparison(findDomain(operands, operation), Collation.BINARY, operation);
+    }
+
+    /** Decides the common case quickly, because planning a long IN list compares each of its values. */
+    private static boolean areIntegers(List<Expression> operands) {
+        for (Expression operand : operands) {
+            if (operand.isNullLiteral()
+                    || !operand.getKind().isInteger()
+                    || operand.getKind().isBitOrYear()) {
+                return false;
+            }
+        }
+        return !operands.isEmpty();
     }
 
     /** MySQL converts a string to TIME only if it is a constant that is compared with a column. */
