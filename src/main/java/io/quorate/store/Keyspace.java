@@ -228,24 +228,19 @@ public final class Keyspace extends ReferenceCounted {
         } else if (deleter == null) {
             columnFamily.release();
         } else {
-            deleter.execute(this::deleteSharedFiles);
+            deleter.execute(() -> {
+                try {
+                    SharedFileDeleter.deleteFiles(this);
+                } finally {
+                    columnFamily.release();
+                }
+            });
         }
     }
 
     /** Makes {@code executor} free the space of this dropped keyspace after its last reader, if it is shared. */
     void deleteFilesAfterUse(Executor executor) {
         fileDeleter = executor;
-    }
-
-    /** Deletes the files below level 0 that hold no other keyspace. Unlike a compaction, that needs no free space. */
-    private void deleteSharedFiles() {
-        try {
-            getRocksDb().deleteFilesInRanges(handle, List.of(prefix, requireNonNull(toStoredEnd(null))), false);
-        } catch (RocksDBException e) {
-            throw new StoreException("cannot delete the files of " + this, e);
-        } finally {
-            columnFamily.release();
-        }
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.quorate.store.payload.WriteEntryBuilder;
 import io.quorate.testing.ClusterFixture;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -125,12 +126,17 @@ class LargeEntryTest {
         Path manifest = files.directory()
                 .resolve(Files.readString(files.directory().resolve("CURRENT")).strip());
         try (FileChannel channel = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
-            while (files.readAppliedIndex() > 2) {
+            // A redo record of the last part would complete the entry without the file, so one more flush is undone.
+            while (files.readAppliedIndex() > 2 || holdsAppliedIndex(files.readMetadata(BatchWriter.REDO_KEY))) {
                 channel.truncate(channel.size() - 100);
             }
         }
         assertThat(files.readMetadata(SpilledBatch.REDO_FILE_KEY)).isNotNull();
         return image;
+    }
+
+    private static boolean holdsAppliedIndex(byte[] batch) {
+        return batch != null && new String(batch, StandardCharsets.ISO_8859_1).contains(Database.APPLIED_INDEX_KEY);
     }
 
     private byte[] buildEntry(boolean isUpdate) {

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 
 /** {@code shop.items} lies in the shared column family, between two tables that have rows with the same keys. */
@@ -111,8 +113,10 @@ class SharedKeyspaceTest {
         }
     }
 
-    @Test
-    void dropKeepsOpenViewsAndThenFreesTheSpace() throws RocksDBException {
+    /** Without the read, the view closes during the compaction that the drop starts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void dropKeepsOpenViewsAndThenFreesTheSpace(boolean readsView) throws RocksDBException {
         int rowCount = 100_000;
         insertRows(fixture.getTable(), rowCount, "");
         fixture.getStore().flush();
@@ -125,7 +129,10 @@ class SharedKeyspaceTest {
             ClusterFixture.waitUntil(
                     "the keyspaces are dropped",
                     () -> fixture.listUnreferencedKeyspaces().isEmpty());
-            assertThat(StoreFixture.readRows(view)).hasSize(rowCount);
+            fixture.getStore().flush();
+            if (readsView) {
+                assertThat(StoreFixture.readRows(view)).hasSize(rowCount);
+            }
         }
 
         assertThat(fixture.readRows()).isEmpty();
