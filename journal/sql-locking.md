@@ -17,9 +17,10 @@ built or timed.
 - **A released lock goes to the first request, not the longest waiter,** and a request spins for 30 µs before it moves
   to a worker. Handing the lock to a parked thread would cost each later writer of a hot row a thread wake-up (about
   45 µs each, see `sql-execution.md`). The price is that a waiter can be overtaken until its timeout.
-- **Scans do not merge pending images.** That would need a sorted, shared structure for every index, updated by every
+- **Scans did not merge pending images.** That would need a sorted, shared structure for every index, updated by every
   write. A scan locks the rows that it finds in applied data, and repeats if one has changed. The first version repeated
-  at the first changed row, which is quadratic under concurrent writes; it now locks all candidates first.
+  at the first changed row, which is quadratic under concurrent writes; the second locked all candidates first.
+  Both missed inserted rows, and [range locks](range-locks.md) replaced them.
 - **Step-down discards the epoch's lock table as a whole,** so no cleanup of individual transactions can be missed.
 - **The write gate counts a transaction from its first lock until its entry is applied.** No entry for an old layout
   can then follow a schema change, so apply never rejects an entry that later pending images depend on.
