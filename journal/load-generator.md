@@ -42,7 +42,7 @@ verification profile. `bin/quorate` now commits 2 GiB at start.
 
 With one connection for each 500 reads/s, a load of 3,000 reads/s had six, and fell behind on a busy machine. Below the
 peak, the count now falls with the square root of the rate. Across machines 2 ms apart, the default 100 readers reached
-22,000 reads/s and 600 reached 46,000, so such runs pass `--read-connections`.
+22,000 reads/s and 600 reached 46,000, so the count also grows with the measured round-trip time.
 
 After a failover all writers reconnect. Handshakes are limited to four at a time so that the first ones finish early, and
 a failed write wakes the role pollers. Neither change was measured by itself.
@@ -59,3 +59,28 @@ second and turn a large share of the updates into cheap no-ops.
 The first verifier compared each node with the model (3.3 µs a row) and selected `reference` from its index. That index
 holds only collation keys, so every entry cost a row lookup: 469 ms for 30,000 entries, against 36 ms for `id` alone.
 Now one node is compared with the model, checksums tie the others to it, and index scans select no text.
+
+## Several machines, one verdict
+
+One 8-core client machine held the peak load on some hosts and not on others, and faults could be injected only into local
+processes.
+
+| Way to share the load | Result |
+|---|---|
+| A table for each client | What 0.1.0 did. It measures several small migrations instead of one. |
+| Each client owns a part of the rows | Not built. Each needs its own final scan, and the hottest row gets only its owner's rate. |
+| One client writes, and all share the reads | Chosen. Reads are 62% of the requests, and the record of writes stays in one process. |
+
+A reader checks values by itself, because they are a function of the seed. It sends each missing row and failed read to the
+benchmark, which knows the deletes and the faults, and each latency, which joins the one schedule. So every window and exclusion
+is computed as before.
+
+Nodes are killed by a supervisor process and not by an endpoint of their own, which 0.1.0 would lack and which could not
+restart them.
+
+Loading 20 million rows took 168 and 185 s, and verifying them on five nodes 122 s, so one run takes about seven minutes. Reusing a
+loaded table was not built.
+
+The client machines matter. With 12 to 21% of their processor time stolen, read p99 before any migration was 16 to 25 ms,
+while sends were only 2.3 to 2.6 ms late at p99. The void check sees late sends, but not replies that the generator
+reads late.

@@ -11,6 +11,7 @@ import io.quorate.migration.BuildSpeed;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.ValueChangeCounter;
+import io.quorate.migration.cutover.MigrationController;
 import io.quorate.migration.shadow.Conflict;
 import io.quorate.migration.shadow.ConflictScan;
 import io.quorate.migration.shadow.ShadowPlan;
@@ -94,7 +95,7 @@ final class DryRunner {
                 estimate.getRequiredBytes(),
                 estimateTime(plan, estimate).computeSeconds(maxRowsPerSecond),
                 findings.conflicts().stream()
-                        .map(MigrationDriver::describeConflict)
+                        .map(MigrationController::describeConflict)
                         .toList(),
                 findings.changes().stream()
                         .map(column -> new DryRunReport.ChangedValues(
@@ -178,7 +179,7 @@ final class DryRunner {
                         local.pacer(),
                         local.directory().resolve("dry-run"),
                         shadowPlan,
-                        MigrationDriver.MAX_LISTED_CONFLICTS,
+                        MigrationController.MAX_LISTED_CONFLICTS,
                         changes),
                 changes);
         return unfinishedScan;

@@ -13,6 +13,7 @@ import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
 import io.quorate.migration.Stage;
+import io.quorate.migration.cutover.MigrationController;
 import io.quorate.migration.shadow.ShadowProgress;
 import io.quorate.node.migration.MigrationMessage.Report;
 import io.quorate.replication.Member;
@@ -63,7 +64,7 @@ final class MigrationDescriber {
         List<String> conflicts = drivers.findDriver(migration).stream()
                 .filter(_ -> !migration.isFinished())
                 .flatMap(driver -> driver.getConflicts().stream())
-                .map(MigrationDriver::describeConflict)
+                .map(MigrationController::describeConflict)
                 .toList();
         Status status = determineStatus(migration, nodes, !conflicts.isEmpty());
         RevertState revertState = determineRevertState(migration);

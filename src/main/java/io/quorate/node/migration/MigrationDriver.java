@@ -30,7 +30,6 @@ import org.slf4j.LoggerFactory;
 
 /** Executes the decisions of a {@link MigrationController}. Only the migration thread calls {@link #advanceMigration}. */
 final class MigrationDriver {
-    static final int MAX_LISTED_CONFLICTS = MigrationController.MAX_LISTED_CONFLICTS;
 
     private static final Logger LOG = LoggerFactory.getLogger(MigrationDriver.class);
 
@@ -168,10 +167,6 @@ final class MigrationDriver {
         return services.migrations().supportsNumberingCheckpoints()
                 ? commitEntry(new MigrationEntry.NumberingCheckpoint(migration.getId(), migration.attempt(), nextKey))
                 : CompletableFuture.completedFuture(null);
-    }
-
-    static String describeConflict(Conflict conflict) {
-        return MigrationController.describeConflict(conflict);
     }
 
     /**
