@@ -1,28 +1,49 @@
-# Parsing with Druid
+# One grammar instead of Druid
 
 ## Problem
 
-A statement must give MySQL's answer or error 1235. Druid parses many dialects with one grammar and is lenient. Probes
-showed that it reads `a = b IN (c)`, `a = b LIKE c` and `a = b BETWEEN c AND d` with the wrong precedence, stores
-`COLLATE` in three different ways, and rejects `FOR SHARE NOWAIT` and the row alias of `INSERT`.
+A statement must give MySQL's answer or error 1235. Release 0.1.0 tokenized a statement, gave Druid only supported keywords and
+placeholders, and translated its tree. That caught a dropped literal or name, but not a dropped keyword or a wrong precedence:
+`0 BETWEEN 1 AND 0 <=> 0` was 0, `CAST('A' AS CHAR BINARY)` lost its `BINARY`, and `DELETE nosuch.t FROM t` deleted.
+The differential test saw none of it, because it parenthesized every operator and used only common clauses.
 
 ## Options
 
-1. Pass the client's text to Druid and refuse unknown attributes of its tree. Every attribute that is overlooked is a
-   clause silently ignored, and binary literals would pass through a `String`.
-2. Tokenize first, which the statement cache needs anyway, and give Druid only supported keywords and placeholders.
-   Chosen: an unsupported clause cannot reach Druid, and a placeholder that the translation did not consume is an error.
+1. Pass the client's text to Druid and refuse unknown attributes of its tree. Every overlooked attribute is an ignored clause.
+2. Filter Druid's input and repair its output, as 0.1.0 did. Of about 12,000 mutated statements, it accepted 28 that MySQL
+   rejects. Druid's tree does not say which keywords it consumed, so no check could be complete.
+3. Recursive descent on the existing lexer. Chosen: a token is consumed only by code that acts on it, and Druid and
+   commons-lang3 are no longer needed. Its first run against MySQL, of 15,003 statements, had 41 differences, none in precedence.
 
-## Evidence
+The grammar never backtracks. The one ambiguity, `((SELECT 1) + 2)` against `((SELECT 1) UNION ...)`, is decided from a table of
+matching parentheses. A limit on recursion alone is not enough, because a loop builds `a + b + c ...` and the planner recurses
+over the result, so `NestingLimit` also tracks the height of the tree.
 
-The scripts in `src/test/resources/sql` hold MySQL's replies. In addition, two sets of about 12,000 statements, each a
-recorded statement with one or two tokens inserted, replaced or deleted, ran against MySQL 9.6 and the engine.
+The literal extraction for the statement cache had faults of the same kind: `ORDER BY t.limit, 1` lost its position, and
+`LIMIT '1'` was accepted because the parser saw a parameter.
 
-| | First set | Second set, after `TokenSequence` |
-|---|---|---|
-| Internal errors | 234 | 2, since fixed |
-| Rejected by MySQL, accepted here | 157 (includes spaces after function names, which the second set omits) | 28 |
-| Accepted by MySQL, an error other than 1235 here | 2 | 0 |
+A wrong guess: that MySQL reports every syntax error before any other error. It reports 1248 and 1426 while it parses, unless the
+very next token is invalid. The test counts those cases as `OTHER_FIRST_ERROR`.
 
-Malformed statements that are still accepted, such as `SELECT id, * FROM t` or `FORCE INDEX ()`, are read in the
-evident way. A seeded version of the mutation run, without MySQL, is part of `RecordedStatementTest`.
+## Fresh seeds
+
+The tests now use MySQL 8.4.2 and accept no differing row. Each run followed the fixes for the runs before it.
+
+| Test | Seeds | Queries a round | Statements | Differences |
+|---|---|---|---|---|
+| Statements, on 0.1.0 | 100,000 to 100,399 | 30 | 172,041 without refusals | 5 |
+| Statements | 110,000 to 110,149 | 300 | 383,100 | 22 |
+| Statements | 130,000 to 130,399 | 10 | 111,600 | 0 |
+| Grammar | 1 to 120 | | 90,003 | 14 |
+| Grammar | 500 to 599 | | 75,003 | 2 |
+
+Runs from seeds 120,000, 200,000 and 300,000 ended early, after 7, 1 and 1 differences. One of the last two grammar
+differences was a statement with two errors, of which each server reported another; the grammar now generates them separately.
+
+A five-node group compared under 1,000 statements a second on a loaded machine, too few for a fault in a million. A temporary
+harness therefore ran the same generators on the engine alone, mostly with nested expressions. Its runs of 1.2, 1.4, 0.7, 1.1 and
+0.5 million statements found 7, 28, 7, 5 and 4 differences, so longer runs will find more. A few were plain faults, such as
+`TIMESTAMPDIFF` at the end of a month. Most were cases in which MySQL returns damaged text or depends on the form of an operand,
+and are now error 1235: `IFNULL(CAST(n AS CHAR), TIME '511:37:19')` gives `-31:37:19` after a row with -3.
+
+The bound on `OTHER_ROW_ERROR` began as a guess of 0.1%. The run with 10 queries a round, and so more `ALTER`s, had 0.104%; it is now 0.2%.

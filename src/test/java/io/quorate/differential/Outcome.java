@@ -24,12 +24,12 @@ sealed interface Outcome {
 
     record Failure(int errorCode, String message) implements Outcome {
         /**
-         * The code for a result with the type code of ENUM, which MySQL sends by mistake and the driver cannot read.
+         * The code for a result with the type code of ENUM or SET, which MySQL sends by mistake and the driver cannot read.
          */
         static final int UNREADABLE_ENUM = 0;
 
         static Failure of(String sql, SQLException error) {
-            if (error.getErrorCode() == 0 && !error.getMessage().startsWith("Unknown type '247'")) {
+            if (error.getErrorCode() == 0 && !error.getMessage().matches("Unknown type '24[78]'.*")) {
                 throw new AssertionError("driver error in " + sql, error);
             }
             return new Failure(error.getErrorCode(), error.getMessage());

@@ -143,13 +143,14 @@ public final class Arithmetic {
                         onDecimals.apply(Numbers.toDecimal(first), Numbers.toDecimal(second)), type, name);
         Operation operation =
                 type.kind().isInteger() ? createIntegerOperation(onIntegers, type.unsigned(), general) : general;
-        // After a NULL dividend, only the decimal form of DIV skips its divisor and the errors in it.
-        boolean skipsDivisor = name.equals("DIV")
-                && !(left.getKind().isInteger() && right.getKind().isInteger());
+        // After a NULL, MySQL's decimal arithmetic skips the second operand and the errors in it.
+        boolean skipsSecond = type.kind() == TypeKind.DECIMAL
+                || (name.equals("DIV")
+                        && !(left.getKind().isInteger() && right.getKind().isInteger()));
         boolean divides = List.of("/", "DIV", "MOD").contains(name);
         return call.createResult(type, (row, context) -> {
                     Number first = (Number) left.evaluate(row, context);
-                    Number second = first == null && skipsDivisor ? null : (Number) right.evaluate(row, context);
+                    Number second = first == null && skipsSecond ? null : (Number) right.evaluate(row, context);
                     if (first == null || second == null) {
                         return null;
                     }
