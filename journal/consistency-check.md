@@ -29,3 +29,7 @@ Only the chosen options were built; the others were rejected by reasoning, witho
 **Backups.** Comparing the copy itself with other nodes would make a majority keep a checkpoint of one exact index for hours. The command instead
 runs a pass immediately before the copy, which misses only damage that arises between the two. A pass can be answered from the block cache while the file is
 corrupt, so a copy with a wrong block checksum makes the source verify its files.
+
+**Cost.** One million rows of 150 bytes with one index, small profile, one run each on a loaded machine. A replica's process used 4.8 s of CPU time for a pass
+with sampled lookups, and 28 s for one with all. At the sampled rate, a background pass over 3 billion such rows takes one to two weeks. Lookups first opened an
+uncached cursor each, which checked 16,000 entries/s; point reads that skip the row cache check 37,000.

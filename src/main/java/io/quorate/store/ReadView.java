@@ -46,6 +46,11 @@ public final class ReadView implements AutoCloseable {
         return version.readValue(keyspace, key);
     }
 
+    /** Like {@link #get}, but neither reads nor fills the row cache. */
+    public byte @Nullable [] getStored(long keyspaceId, byte[] key) {
+        return version.readStoredValue(getKeyspace(keyspaceId), key);
+    }
+
     /** Opens a cursor over the keys from {@code start}, inclusive, to {@code end}, exclusive. Null is unbounded. */
     public Cursor openCursor(long keyspaceId, byte @Nullable [] start, byte @Nullable [] end, boolean descending) {
         return openCursor(getKeyspace(keyspaceId), start, end, descending);

@@ -66,7 +66,7 @@ final class StoreVersion extends ReferenceCounted {
         }
     }
 
-    private byte @Nullable [] readStoredValue(Keyspace keyspace, byte[] key) {
+    byte @Nullable [] readStoredValue(Keyspace keyspace, byte[] key) {
         try {
             return keyspace.getRocksDb().get(keyspace.getHandle(), readOptions, key);
         } catch (RocksDBException e) {

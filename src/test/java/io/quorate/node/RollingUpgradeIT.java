@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFile;
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.check.CheckReport;
+import io.quorate.cluster.admin.check.GroupCheck;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.local.LaunchOptions;
 import io.quorate.cluster.local.LocalCluster;
@@ -119,6 +122,14 @@ class RollingUpgradeIT {
         upgradeProcess("g1-n5");
         waitUntil("every node has group version 2", () -> listAppliedVersions().equals(List.of(2, 2, 2, 2, 2)));
         completeMigration("across-versions");
+        CheckReport report = new GroupCheck(
+                        cluster.getClient(),
+                        cluster.getConfig().getGroup("g1"),
+                        Deadline.after(ClusterFixture.TIMEOUT),
+                        System.err::println)
+                .runPass(true);
+        assertThat(report.findings()).isEmpty();
+        assertThat(report.isConfirmed("g1-n2")).isTrue();
     }
 
     private List<Integer> listAppliedVersions() {

@@ -92,7 +92,7 @@ final class CheckStep {
     private Optional<ScanPosition> advancePosition(ScanPosition position, TableIndex index, boolean exhaustive) {
         // A sample could miss an open finding, and says little about a small table.
         boolean looksUpAll =
-                exhaustive || position.startKey().isEmpty() || openFindings.hasFinding(position.keyspaceId());
+                exhaustive || position.startKey().isEmpty() || openFindings.hasIndexMismatch(position.keyspaceId());
         RangeQuery query =
                 new RangeQuery(index.table().id(), index.indexNumber(), position.startKey(), null, looksUpAll, false);
         SortedMap<String, RangeDigest> digests = fetchDigests(query);

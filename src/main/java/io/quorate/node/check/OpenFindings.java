@@ -33,8 +33,10 @@ record OpenFindings(List<Finding> findings) {
         return new OpenFindings(findings.stream().filter(condition.negate()).toList());
     }
 
-    boolean hasFinding(long keyspaceId) {
-        return findings.stream().anyMatch(finding -> finding.keyspaceId() == keyspaceId);
+    boolean hasIndexMismatch(long keyspaceId) {
+        return findings.stream()
+                .anyMatch(
+                        finding -> finding.keyspaceId() == keyspaceId && finding.kind() == Finding.Kind.INDEX_MISMATCH);
     }
 
     /** Returns whether {@code node} may hold the only copy of some rows, so that its tables must not be replaced. */

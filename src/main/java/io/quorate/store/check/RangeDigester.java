@@ -5,7 +5,6 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.IndexKeyEncoder;
 import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
-import io.quorate.store.entry.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -51,7 +50,8 @@ public final class RangeDigester {
         List<Long> keyHashes = new ArrayList<>();
         long mismatchCount = 0;
         byte[] endKey = query.endKey() == null ? null : hex.parseHex(query.endKey());
-        try (Cursor cursor = openCursor(query.indexNumber(), hex.parseHex(query.startKey()), endKey)) {
+        try (Cursor cursor =
+                view.openUncachedCursor(getKeyspaceId(query.indexNumber()), hex.parseHex(query.startKey()), endKey)) {
             for (int readCount = 0; cursor.next(); readCount++) {
                 byte[] key = cursor.getKey();
                 if (readCount == MAX_ENTRY_COUNT || byteCount >= MAX_BYTES || lookupCount >= MAX_LOOKUP_COUNT) {
@@ -106,15 +106,12 @@ public final class RangeDigester {
         return keyWriter.toByteArray();
     }
 
-    /** A point read would evict the clients' rows from the caches, and could hide the stored entry behind a cached one. */
     private byte @Nullable [] readValue(int indexNumber, byte[] key) {
         lookupCount++;
-        try (Cursor cursor = openCursor(indexNumber, key, KeyRange.getSuccessor(key))) {
-            return cursor.next() ? cursor.getValue() : null;
-        }
+        return view.getStored(getKeyspaceId(indexNumber), key);
     }
 
-    private Cursor openCursor(int indexNumber, byte[] start, byte @Nullable [] end) {
-        return view.openUncachedCursor(table.indexes().get(indexNumber).keyspaceId(), start, end);
+    private long getKeyspaceId(int indexNumber) {
+        return table.indexes().get(indexNumber).keyspaceId();
     }
 }

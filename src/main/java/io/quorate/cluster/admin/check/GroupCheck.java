@@ -144,11 +144,6 @@ public final class GroupCheck {
             } catch (OperationException e) {
                 primary = null;
                 retryDeadline = Objects.requireNonNullElse(retryDeadline, Deadline.after(PRIMARY_TIMEOUT));
-                if (e.getKind() == OperationException.Kind.NOT_FOUND) {
-                    throw OperationException.ofRefusal(
-                            "the primary of group %s has no consistency check; upgrade every node"
-                                    .formatted(group.name()));
-                }
                 boolean retryable = e.getKind() == OperationException.Kind.NOT_PRIMARY
                         || e.getKind() == OperationException.Kind.UNREACHABLE;
                 if (!retryable || retryDeadline.isExpired() || (deadline.isExpired() && rangeCount == 0)) {
@@ -158,7 +153,7 @@ public final class GroupCheck {
             }
         }
         throw new OperationException(
-                rangeCount == 0 ? OperationException.Kind.REFUSED : OperationException.Kind.OUTCOME_UNKNOWN,
+                findings.isEmpty() ? OperationException.Kind.OUTCOME_UNKNOWN : OperationException.Kind.FAILED,
                 "the check of group %s did not finish within --timeout: entries=%d, findings=%s"
                         .formatted(
                                 group.name(),
@@ -175,6 +170,12 @@ public final class GroupCheck {
             if (rangeCount == 0) {
                 expectedNodes.clear();
                 view.listStatuses().forEach(status -> expectedNodes.add(status.id()));
+            }
+            if (view.findPrimaryStatus()
+                    .filter(status -> status.groupVersion() == null)
+                    .isPresent()) {
+                throw OperationException.ofRefusal(
+                        "a consistency check needs group version 2; upgrade every node of group " + group.name());
             }
             primary = view.findPrimary()
                     .orElseThrow(() -> new OperationException(
