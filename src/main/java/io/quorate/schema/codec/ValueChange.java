@@ -8,10 +8,14 @@ import io.quorate.schema.value.ValueFormat;
 /** A stored value that the conversion of its column rounds, truncates or normalizes, so that it cannot be restored. */
 public record ValueChange(Column source, Column target, Object value, Object converted) {
     public String describeValues() {
-        return "'%s' would become '%s'"
-                .formatted(
-                        ValueFormat.describeValue(value, source.type().scale()),
-                        ValueFormat.describeValue(converted, target.type().scale()));
+        return "'%s' would become '%s'".formatted(describeValue(value, source), describeValue(converted, target));
+    }
+
+    /** Widens a {@code Float}, because its usual six digits can hide the change. */
+    private static String describeValue(Object value, Column column) {
+        return ValueFormat.describeValue(
+                value instanceof Float number ? number.doubleValue() : value,
+                column.type().scale());
     }
 
     /** Returns the reason why the row does not fit if values must stay exact. */

@@ -212,7 +212,8 @@ class AlterStatementIT {
             assertThat(CLUSTER.runCommand("migration", "revert", id, "--wait")
                             .assertExitCode(1)
                             .stderr())
-                    .contains("1265", "would become", "primary key 3");
+                    .contains("1265", "would become", "primary key 3")
+                    .doesNotContainPattern("('.*') would become \\1");
             assertThat(queryColumn(connection, "SELECT c FROM t")).isEqualTo(values);
 
             executeSql(connection, "DELETE FROM t WHERE id = 3");
