@@ -58,6 +58,28 @@ SELECT 'abc' LIKE 'A%', 'abc' LIKE '_b_', 'a%c' LIKE 'a\%c', 'abc' LIKE 'a\%c', 
 --> (1|1|1|0|1|1|1|1|1|NULL|1) [INT, INT, INT, INT, INT, INT, INT, INT, INT, INT, INT]
 SELECT 'abc' REGEXP '^A.c$', 'a1' RLIKE '[[:alpha:]][[:digit:]]', 'abc' NOT REGEXP 'x', REGEXP_LIKE('abc', 'b')
 --> (1|1|1|1) [INT, INT, INT, INT]
+SELECT '' REGEXP '((((){999}){999}){999}){999}'
+--> error 3699
+SELECT '' REGEXP CONCAT(REPEAT('(|)', 50), '(?!)')
+--> error 3699
+SELECT '' REGEXP CONCAT(REPEAT('^?', 60), '(?<=a)')
+--> error 3699
+SELECT 'aa' REGEXP 'a{1}{2}'
+--> error 3688
+SELECT 'a' REGEXP ''
+--> error 3685
+SELECT 'a b' REGEXP '[[:<:]]b'
+--> error 3685
+SELECT 'b' REGEXP '[[:^digit:]]', 'b' REGEXP '[[:ALPHA:]]', 'a--' REGEXP '[a-]--'
+--> (1|1|1) [INT, INT, INT]
+SELECT 'a' REGEXP '[a-z--a]'
+--> error 1235
+SELECT 'b' REGEXP '[[a-c]-[b]]'
+--> error 1235
+SELECT 'a' REGEXP '[[a-c]&[b]]'
+--> error 1235
+SELECT 'a' REGEXP '(?x) a'
+--> error 1235
 SELECT CASE 2 WHEN 1 THEN 'a' WHEN 2 THEN 'b' END, CASE WHEN 0 THEN 1 ELSE 2.50 END, CASE NULL WHEN NULL THEN 1 END, CASE WHEN 1 THEN CASE WHEN 0 THEN 1 ELSE 2 END END, CASE WHEN 1 THEN 1 END + 1
 --> (b|2.50|NULL|2|2) [TEXT, DECIMAL, INT, INT, INT]
 SELECT IF(0, 1, 2.5), IF(NULL, 'a', 2), IF('0.5', 1, 0), IFNULL(NULL, 3), IFNULL(1, 1e0), COALESCE(NULL, NULL, 'x'), NULLIF(1, 1), NULLIF('a', 'b'), ISNULL(1 / 0)

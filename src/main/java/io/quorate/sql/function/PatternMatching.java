@@ -23,10 +23,12 @@ final class PatternMatching {
     /** Compiling a literal of repeated characters takes the square of its length. */
     private static final int MAX_REGULAR_EXPRESSION_LENGTH = 32 << 10;
 
+    private static final Pattern POSIX_CLASS = Pattern.compile("\\[:(\\^?)([a-zA-Z]+):]");
+
     private static final long MAX_MATCH_STEPS = 2_000_000_000L;
     private static final int MAX_REGULAR_EXPRESSION_STEPS = 50_000_000;
 
-    /** Counts the characters that a regular expression reads, so that backtracking is bounded and can be killed. */
+    /** Counts the character reads and probes of a regular expression, so that backtracking is bounded and can be killed. */
     private static final class MeteredText implements CharSequence {
         private final String text;
         private final EvaluationContext context;
@@ -37,19 +39,24 @@ final class PatternMatching {
             this.context = context;
         }
 
-        @Override
-        public char charAt(int index) {
+        private void countStep() {
             if (++stepCount % SqlLimits.BYTES_PER_WORK_UNIT == 0) {
                 context.recordWork(1);
                 if (stepCount > MAX_REGULAR_EXPRESSION_STEPS) {
                     throw createComplexityError();
                 }
             }
+        }
+
+        @Override
+        public char charAt(int index) {
+            countStep();
             return text.charAt(index);
         }
 
         @Override
         public int length() {
+            countStep();
             return text.length();
         }
 
@@ -109,6 +116,7 @@ final class PatternMatching {
                 (pattern, subject, context) -> {
                     try {
                         return pattern.matcher(new MeteredText(subject, context))
+                                .useTransparentBounds(true)
                                 .find();
                     } catch (StackOverflowError e) {
                         throw createComplexityError();
@@ -120,9 +128,17 @@ final class PatternMatching {
         if (pattern.length() > MAX_REGULAR_EXPRESSION_LENGTH) {
             throw createComplexityError();
         }
+        if (pattern.isEmpty() || pattern.contains("[[:<:]]") || pattern.contains("[[:>:]]")) {
+            throw new SqlException(
+                    ErrorCode.REGULAR_EXPRESSION_ARGUMENT,
+                    "Illegal argument to a regular expression: "
+                            + (pattern.isEmpty() ? "the pattern is empty" : "write a word boundary as \\b"));
+        }
         try {
-            return Pattern.compile(
-                    pattern.replaceAll("\\[:([a-z]+):]", "\\\\p{Is$1}"),
+            return RegularExpressionProbes.compilePattern(
+                    POSIX_CLASS
+                            .matcher(pattern)
+                            .replaceAll(match -> match.group(1).isEmpty() ? "\\\\p{Is$2}" : "\\\\P{Is$2}"),
                     Pattern.UNICODE_CHARACTER_CLASS | (collation.isCaseInsensitive() ? Pattern.CASE_INSENSITIVE : 0));
         } catch (PatternSyntaxException e) {
             throw new SqlException(
