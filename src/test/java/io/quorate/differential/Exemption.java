@@ -8,8 +8,10 @@ enum Exemption {
     UNSUPPORTED_SYNTAX(0.15),
     /** Quorate answered a conversion between two random column types with error 1235. */
     UNSUPPORTED_CONVERSION(0.15),
-    /** MySQL rejects a value only as a parameter or only as a literal, so Quorate must give its answer for literals. */
+    /** MySQL rejects a value only as a parameter, so Quorate must give its answer for literals. */
     PARAMETER_AS_LITERAL(0.002),
+    /** MySQL rejects a value only as a literal, and Quorate also as a parameter. */
+    UNCHECKED_PARAMETER(0.0003),
     /** The driver cannot read MySQL's binary result, so the statement was compared as text. */
     UNREADABLE_BINARY_RESULT(0.001),
     /** Both servers rejected an ALTER TABLE for a row that does not fit, but with different codes. */

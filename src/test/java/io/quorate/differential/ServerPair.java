@@ -90,15 +90,14 @@ final class ServerPair {
                 () -> rejectedValue
                         ? executeAndRollBack(mysql, referenceSql, true)
                         : executeStatement(mysql, referenceSql, prepared));
+        boolean rejectedParameter = PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode);
         Exemption exemption = null;
-        if (prepared && expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) {
+        if (prepared && actual instanceof Outcome.Rows && expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) {
             exemption = Exemption.UNREADABLE_BINARY_RESULT;
             actual = Outcome.executeStatement(quorate, sql);
             expected = callReference(sql, () -> Outcome.executeStatement(mysql, referenceSql));
-        } else if (prepared
-                && !expected.matches(actual)
-                && (rejectedValue || PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode))) {
-            exemption = Exemption.PARAMETER_AS_LITERAL;
+        } else if (prepared && !expected.matches(actual) && (rejectedValue || rejectedParameter)) {
+            exemption = rejectedParameter ? Exemption.PARAMETER_AS_LITERAL : Exemption.UNCHECKED_PARAMETER;
             expected = callReference(sql, () -> new ParameterizedStatement(referenceSql, List.of()).executeOn(mysql));
         } else if (isAlteration(sql) && expected instanceof Outcome.Update) {
             // MySQL counts rows only because the reference copies the table. An online change affects none.
