@@ -145,7 +145,7 @@ class FaultBenchIT {
                     try { Thread.sleep(10); } catch (InterruptedException e) { throw new AssertionError(e); }
                 """);
         SeededDefect staleScan =
-                new SeededDefect("io.quorate.sql.access.LockingScan", "writes.awaitAcknowledgedWrites();", "");
+                new SeededDefect("io.quorate.sql.transaction.LockingCursor", "this::addWrittenKey", "_ -> false");
         SeededDefect staleRead = new SeededDefect(
                 "io.quorate.node.replica.CommitPipeline", "if (request.awaitsApply()) {", "if (false) {");
         assertDetected(
