@@ -105,3 +105,32 @@ because it changed the crash schedule. Instead, only the first verification of a
 and resume. The default seeds and six others pass with the original schedule. The long fault runs precede this change.
 The numbers of the two seeds had not been recorded. Instead, 250 runs (seeds 5 to 1,250) passed at 537cb37. Verification now resumes
 range by range in every mode (range-pipeline.md).
+
+## Changes between releases 0.1.0 and 0.2.0
+
+A model that wrote none of these changes read every difference from 537cb37 in the tests and in `workload`, and each later edit of a
+new test. Changes that only follow a signature or add an assertion are not listed. No seed or fault schedule was changed to make a test pass.
+
+| Change | Verdict |
+|---|---|
+| Differential: a parameter that only Quorate rejects shared a bound of 0.2% with another exemption | **Weaker** than 0.03%. Restored as `UNCHECKED_PARAMETER`; it occurs in none of the 8,920 statements of the default seeds. |
+| Differential: an unreadable MySQL result made both servers repeat the statement as text, whatever Quorate had answered | **Weaker**: it could hide an error of the prepared statement. Quorate must again have returned rows. |
+| `FaultBenchIT` was not changed when range locks removed the line that its stale-scan defect deleted | **Broken**: the defect could not be applied. It now makes `LockingCursor` ignore unapplied writes, and the same two promises are violated. |
+| Differential: MySQL 8.4 replaces 9.6 | Stricter. The exemptions for version changes, accepted conversions and error 3854 are gone, and all others are bounded. |
+| Differential: `OTHER_ROW_ERROR` rose from 0.1% to 0.2%; error 1235 is at most 5% of all statements, not of the compared ones | Accepted. The first was unbounded in 0.1.0 and is 0.04% on the default seeds; the second is 3.2%. |
+| Differential: rare syntax and random type conversions may each get error 1235 in 15% | Loose, but the first test is new (12.1%) and the second had no bound. |
+| `TestSession` accepts a smaller scale from `IF` and `CASE` | The product changed. The recorded values are still compared exactly. |
+| `SET` columns, `FOR UPDATE OF` and `auto_increment_increment` are no longer refused | The product changed. |
+| `SessionTest`, `TransactionTest`, `EarlyAcknowledgementTest`: a deposed primary refuses its sessions' reads, and a replica accepts only `READ LOCAL` | The product changed. The former assertions run on new sessions. |
+| `ShadowBuilderTest` corrupts the build before the read-back, in five ways instead of one; the property test drops the checkpoint mode and adds exports | Stricter. A range is now verified once, soon after its copy, so the test no longer covers damage between then and the end of the build. The consistency check finds that. |
+| `RemainingTimeEstimatorTest`: the rate limit covers the whole build | The product changed; the expected value is now exact. |
+| `CompactionDeferralTest` is deleted | So is its class. |
+| `ApplyLoopTest` loses its early acknowledgement case | `CommitRepliesTest` has it, with real payloads. |
+| Simulator: the production `DiskPolicy` trims, snapshots arrive file by file with their build, and `MigrationController` decides | As strict. The three retention sizes, the coverage floors and the 15 seeded defects are unchanged. |
+| `DiskFaultScenarioTest` bounds a refusal by 600 ms, not by two primary timeouts and 100 ms | Stricter. |
+| `BackupIT` resumes a restored migration, `OperatorCommandsIT` reverts with `--no-postpone-cut-over`, `ClientConnectionTest` refuses a request only after its wait | The product changed, and the new behavior is asserted. |
+| `CredentialsTest` lets `ca.jks` be public | It holds only certificates. |
+| `BackupIT`, `DefinitionCodecTest` and `StoreTest` use the next format version as the unknown one | As strict. |
+| `LargeEntryTest` undoes one more flush; `SharedKeyspaceTest` gains a case; `DiskPolicyTest` follows the deletion of builds before a snapshot | As strict. The first had sometimes set up a store that needed no redo file. |
+| Benchmark: the limits hold for 60 s after the cut-over instead of 3 s, every running node must have the new layout, and a late generator voids the run | Stricter. `FailureScenariosIT` keeps 3 s. |
+| Benchmark: missing rows and failed reads are judged by the process that writes | As strict on one machine. A remote reader's missing row is also excused by a delete that is sent before its report arrives. |
