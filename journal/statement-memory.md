@@ -40,3 +40,9 @@ Three kinds of statement ran for minutes without a check for `KILL` or a timeout
 Evaluations, planning and such searches now count as work, and preparing a statement moves to a worker like running one.
 
 `OverloadIT` has these cases, and `LargeStatementIT` generates more.
+
+## Generated runs
+
+Seeds 101 to 103 passed in the small profile, each with 624 statements and 109 to 127 migrations. Seed 204, with 8 clients
+and heaps of 1 GiB on a machine with a load average above 100, did not finish within 500 s. In a repetition it caused a
+promotion: the primary's build fell behind a ready majority, and the migration switched over by design. That is open.
