@@ -46,7 +46,7 @@ public record MigrationPlan(
         METADATA,
         /** The rows stay, and some secondary indexes are built. */
         INDEX_BUILD,
-        /** The rows and all indexes are built. */
+        /** The rows and the indexes that change are built. */
         REWRITE
     }
 

@@ -82,15 +82,18 @@ public record TableChange(TableDefinition source, TableDefinition target) {
 
     /**
      * Returns the target with the keyspace id of each source index whose entries stay valid, and
-     * {@link IndexDefinition#UNASSIGNED} for each index to build. An unassigned primary key means a rewrite, which
-     * builds every index.
+     * {@link IndexDefinition#UNASSIGNED} for each index to build. An unassigned primary key means a rewrite. That keeps
+     * only {@linkplain #findIdenticalIndex identical} indexes, and none if nothing but {@code forceRewrite} causes it.
      */
     public TableDefinition planTarget(boolean forceRewrite) {
+        boolean requiresRewrite = requiresRewrite();
         List<IndexDefinition> reusable =
-                new ArrayList<>(forceRewrite || requiresRewrite() ? List.of() : source.indexes());
+                new ArrayList<>(forceRewrite && !requiresRewrite ? List.of() : source.indexes());
         List<IndexDefinition> planned = new ArrayList<>();
         for (IndexDefinition index : target.indexes()) {
             Optional<IndexDefinition> match = reusable.stream()
+                    .filter(_ -> !requiresRewrite
+                            || (!index.isPrimary() && findIdenticalIndex(index).isPresent()))
                     .filter(candidate -> canReuseEntries(candidate, index))
                     .max(Comparator.comparing(candidate -> candidate.keyspaceId() == index.keyspaceId()));
             match.ifPresent(reusable::remove);

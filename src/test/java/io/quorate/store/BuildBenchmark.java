@@ -106,12 +106,7 @@ ADD COLUMN priority SMALLINT NOT NULL DEFAULT 0, ADD KEY by_status (status, crea
                 .planChange(source, Instant.EPOCH, ZoneOffset.UTC)
                 .target();
         return new ShadowPlan(
-                number,
-                source,
-                target.withIndexes(target.indexes().stream()
-                        .map(index -> index.withKeyspaceId(store.getApplier().allocateKeyspaceId()))
-                        .toList()),
-                ZoneOffset.UTC);
+                number, source, target.assignKeyspaceIds(store.getApplier()::allocateKeyspaceId), ZoneOffset.UTC);
     }
 
     private void applyWrites(long count, Supplier<byte[]> payloads) {

@@ -8,21 +8,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Records the converted change of a source row in the delta or the shadow table. Apply thread only. */
 final class ChangeRecorder {
-    private final ShadowLayout layout;
+    private final Part[] builtParts;
     private final ShadowKeyspaces keyspaces;
     private final BiConsumer<Suspect, Batch> suspectSink;
     private final ByteWriter deltaKey = new ByteWriter();
     private final ByteWriter deltaValue = new ByteWriter();
 
     ChangeRecorder(ShadowLayout layout, ShadowKeyspaces keyspaces, BiConsumer<Suspect, Batch> suspectSink) {
-        this.layout = layout;
+        builtParts = layout.parts().stream().filter(part -> !part.isKept()).toArray(Part[]::new);
         this.keyspaces = keyspaces;
         this.suspectSink = suspectSink;
     }
 
     /** An image that is absent, or does not fit, has null entries. */
     void recordChange(BuildState state, @Nullable RowEntries oldEntries, @Nullable RowEntries newEntries, Batch batch) {
-        for (Part part : layout.parts()) {
+        for (Part part : builtParts) {
             BuildState.PartState partState = state.parts().get(part.number());
             boolean keepsKey =
                     oldEntries != null && newEntries != null && oldEntries.hasSameKey(part.number(), newEntries);

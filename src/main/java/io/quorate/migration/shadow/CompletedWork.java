@@ -58,7 +58,10 @@ final class CompletedWork {
             boolean hasRows = part.kind() == ShadowLayout.Kind.ROWS;
             scanCost += (hasRows ? ROW_WRITE_COST : 0) + (part.needsSort() ? SORT_COST : 0);
             double loadCost = hasRows ? ROW_LOAD_COST : INDEX_LOAD_COST;
-            loads.add(new Pass(part.inSourceOrder() ? 0 : loadCost));
+            loads.add(new Pass(part.inSourceOrder() || part.isKept() ? 0 : loadCost));
+            if (part.isKept()) {
+                loads.getLast().advance(Frontier.ALL_KEYS, 0);
+            }
             readBacks.add(new Pass(hasRows ? ROW_READ_COST : INDEX_READ_COST));
             runs.add(new ArrayList<>());
             pendingFiles.add(new ArrayList<>());

@@ -37,6 +37,10 @@ final class ReadBack implements Pass {
 
     @Override
     public Frontier getLimit() {
+        if (part.isKept() && !context.work().getScannedFrontier().coversAllKeys()) {
+            // Progress and the row limit count only entries of scanned rows.
+            return Frontier.NO_KEYS;
+        }
         boolean mayHaveCollisions = requiresNoConflicts()
                 && (context.capture().getConflictCount() > 0
                         || !context.work()

@@ -46,13 +46,16 @@ record ShadowKeyspaces(
 
     /** Returns all keyspaces but those of the source table. */
     List<Keyspace> listWritten() {
-        return Stream.concat(Stream.of(delta, conflicts), parts.stream()).toList();
+        return Stream.concat(
+                        Stream.of(delta, conflicts),
+                        parts.stream().filter(keyspace -> !identicalIndexes.contains(keyspace)))
+                .toList();
     }
 
     @Override
     public void close() {
-        source.release();
-        identicalIndexes.forEach(keyspace -> keyspace.release());
-        listWritten().forEach(keyspace -> keyspace.release());
+        Stream.of(List.of(source, delta, conflicts), parts, identicalIndexes)
+                .flatMap(List::stream)
+                .forEach(keyspace -> keyspace.release());
     }
 }

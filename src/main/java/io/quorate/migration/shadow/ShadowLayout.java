@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The keyspaces that a plan builds. Every source row that fits has exactly one entry in each. */
+/** The keyspaces that a plan builds or verifies. Every source row that fits has exactly one entry in each. */
 record ShadowLayout(ShadowPlan plan, List<Part> parts) {
     enum Kind {
         /** The converted rows by their new primary key. */
@@ -28,7 +28,7 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
      * @param indexNumber the position in the target's indexes
      * @param inSourceOrder whether a scan of the source yields the entries in key order
      * @param mayHaveDuplicates whether it is unique and the source's constraints do not imply that
-     * @param identicalIndex a source index with the same entries, which is copied instead of sorting them
+     * @param identicalIndex a source index with the same entries, which is copied instead of sorting them, or kept
      */
     record Part(
             int number,
@@ -40,6 +40,11 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
             @Nullable KeyspaceName identicalIndex) {
         boolean needsSort() {
             return !inSourceOrder && identicalIndex == null;
+        }
+
+        /** Returns whether both layouts share the keyspace, so that the build only verifies it. */
+        boolean isKept() {
+            return keyspaceName.equals(identicalIndex);
         }
     }
 
@@ -70,11 +75,26 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
                                             .map(existing -> new KeyspaceName.Index(existing.keyspaceId()))
                                             .orElse(null)));
         }
+        if (!parts.isEmpty() && parts.getFirst().kind() == Kind.ROWS) {
+            addKeptIndexes(change, sourceKeyspaceIds, parts);
+        }
         if (keyEffect == KeyEffect.MAY_COLLIDE) {
             KeyspaceName name = new KeyspaceName.Local(plan.migrationId(), "key-owners");
             parts.add(new Part(parts.size(), Kind.KEY_OWNERS, 0, name, false, true, null));
         }
         return new ShadowLayout(plan, List.copyOf(parts));
+    }
+
+    /** They come last, so that the other parts have the same numbers as in release 0.1.0. */
+    private static void addKeptIndexes(TableChange change, List<Long> sourceKeyspaceIds, List<Part> parts) {
+        List<IndexDefinition> indexes = change.target().indexes();
+        for (int indexNumber = 0; indexNumber < indexes.size(); indexNumber++) {
+            KeyspaceName.Index name =
+                    new KeyspaceName.Index(indexes.get(indexNumber).keyspaceId());
+            if (sourceKeyspaceIds.contains(name.keyspaceId())) {
+                parts.add(new Part(parts.size(), Kind.INDEX, indexNumber, name, false, false, name));
+            }
+        }
     }
 
     private static boolean needsUniquenessCheck(TableChange change, IndexDefinition index) {

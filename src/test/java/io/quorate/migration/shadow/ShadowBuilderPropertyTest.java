@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
+import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
+import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
+import io.quorate.store.KeyspaceName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -86,6 +90,16 @@ class ShadowBuilderPropertyTest {
     @ParameterizedTest
     @MethodSource("generateFewSeeds")
     void matchesModelWhenAnIndexIsCopied(long seed) throws IOException {
+        runMigrationWithIdenticalIndex(seed, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateFewSeeds")
+    void matchesModelWhenAnIndexIsKept(long seed) throws IOException {
+        runMigrationWithIdenticalIndex(seed, true);
+    }
+
+    private void runMigrationWithIdenticalIndex(long seed, boolean keepsIndexes) throws IOException {
         random = new Random(~seed * 0x9E3779B97F4A7C15L);
         workerCount = 1;
         maxStepsPerCrash = 10;
@@ -103,8 +117,28 @@ class ShadowBuilderPropertyTest {
                                         .parts()
                                         .stream()
                                         .anyMatch(part -> part.identicalIndex() != null))
+                        .map(target -> assignIdenticalIndexes(source, target, keepsIndexes))
                         .findFirst()
                         .orElseThrow());
+    }
+
+    /** Gives each unchanged index of a rewrite the source's keyspace if {@code keepsIndexes}, and otherwise a new one. */
+    private static TableDefinition assignIdenticalIndexes(
+            TableDefinition source, TableDefinition target, boolean keepsIndexes) {
+        List<IndexDefinition> indexes = new ArrayList<>(target.indexes());
+        for (Part part : ShadowLayout.fromPlan(new ShadowPlan(1, source, target, ZoneOffset.UTC))
+                .parts()) {
+            if (part.identicalIndex() instanceof KeyspaceName.Index(long sourceId)
+                    && target.primaryKey().keyspaceId() != source.primaryKey().keyspaceId()) {
+                boolean isAvailable =
+                        part.isKept() || indexes.stream().noneMatch(index -> index.keyspaceId() == sourceId);
+                indexes.set(
+                        part.indexNumber(),
+                        indexes.get(part.indexNumber())
+                                .withKeyspaceId(keepsIndexes && isAvailable ? sourceId : 10_000L + part.number()));
+            }
+        }
+        return target.withIndexes(indexes);
     }
 
     private void runMigration(boolean queuesSuspectsEarly) throws IOException {

@@ -40,7 +40,7 @@ class AlterTableTest {
             ADD KEY by_state (state)                                    | by_state
             DROP amount                                                 | by_customer
             CONVERT TO CHARACTER SET utf8mb4                            | by_reference
-            MODIFY amount DECIMAL(14,4)                                 | PRIMARY by_reference by_customer
+            MODIFY amount DECIMAL(14,4)                                 | PRIMARY by_customer
             MODIFY amount DECIMAL(10,2) NOT NULL                        | PRIMARY by_reference by_customer
             MODIFY customer_id INT UNSIGNED NOT NULL                    | PRIMARY by_reference by_customer
             MODIFY state ENUM('paid', 'new')                            | PRIMARY by_reference by_customer
