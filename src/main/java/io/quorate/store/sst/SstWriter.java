@@ -9,6 +9,7 @@ import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,6 +22,8 @@ public final class SstWriter implements Closeable {
     private static final int FORMAT_VERSION = 5;
     private static final int BLOCK_BYTES = 4000;
     private static final int BUFFER_BYTES = 32 << 10;
+    private static final int SESSION_ID_LENGTH = 20;
+    private static final SecureRandom RANDOM = new SecureRandom();
 
     private final OutputFile file;
     private final ByteWriter buffer = new ByteWriter(2 * BUFFER_BYTES);
@@ -140,6 +143,10 @@ public final class SstWriter implements Closeable {
         // A resumed snapshot recognizes an unchanged file by its properties.
         properties.put("quorate.file.id", UUID.randomUUID().toString().getBytes(UTF_8));
         properties.put("rocksdb.comparator", "leveldb.BytewiseComparator".getBytes(UTF_8));
+        // RocksDB derives the cache keys of a file from its session and number.
+        properties.put("rocksdb.creating.session.identity", generateSessionId());
+        properties.put("rocksdb.creating.db.identity", "SST Writer".getBytes(UTF_8));
+        properties.put("rocksdb.original.file.number", new byte[] {1});
         properties.put("rocksdb.compression", "LZ4".getBytes(UTF_8));
         properties.put("rocksdb.external_sst_file.version", new byte[] {2, 0, 0, 0});
         properties.put("rocksdb.external_sst_file.global_seqno", new byte[Long.BYTES]);
@@ -168,6 +175,15 @@ public final class SstWriter implements Closeable {
             properties.put(name, value.toByteArray());
         });
         return properties;
+    }
+
+    private static byte[] generateSessionId() {
+        byte[] id = new byte[SESSION_ID_LENGTH];
+        for (int index = 0; index < id.length; index++) {
+            id[index] = (byte)
+                    Character.toUpperCase(Character.forDigit(RANDOM.nextInt(Character.MAX_RADIX), Character.MAX_RADIX));
+        }
+        return id;
     }
 
     private void appendFooter(BlockHandle metaIndex, BlockHandle indexHandle) {
