@@ -74,6 +74,12 @@ fell behind its writes near the end. On one store, apply's time for a write doub
 direct writes; the build's own steps on that thread took 3% of the time. Sorting the recent deletions took 9% of its CPU time, and moved
 to the readers. Copied indexes now come last. These two changes were not timed.
 
+**Keeping unchanged indexes.** A rewrite in which every value must fit now keeps such an index and only reads it back, so apply
+writes it once. The main job has one. In `BuildBenchmark` the fewest written bytes a row fell from 285 to 234. The gain in time is not
+measured: the one alternating series ran on an overloaded host, and no run got past loading. That series was also meant to time starting
+tasks before the manifest's fsync, which was therefore not adopted. A shortcut in the tournament tree was dropped too, because the tree
+takes under 2% of the workers' time. The profile is flat: decoding, conversion, key encoding and the two hashes take 5 to 15% each.
+
 **Dry runs** read each range at its own snapshot too, and confirm a duplicate on current rows. Their progress is in the primary's
 memory, because the client continues on another node after a crash anyway.
 
@@ -85,6 +91,7 @@ needed all of the old code, so such a build starts again.
 | Bug | Effect | Found by |
 |---|---|---|
 | Only direct writes were checked for duplicates. After a restart, replay puts writes into the delta of a range that was already read back. | Ready with a duplicate | 3 of 480 runs of `ShadowBuilderPropertyTest`, none of them a default seed; it now has its own test |
+| An old copy of the store beside a newer manifest lacked ingested files whose digests the manifest had | Ready without rows | Reading the code, after a fault run on old tables had caused a rebuild; see `IngestCheck` |
 | Entries that were restored after a collision of primary keys were not checked for duplicates, in 0.1.0 too | The same; not reproduced | Reading the code |
 
 ## What still grows

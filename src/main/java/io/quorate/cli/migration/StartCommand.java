@@ -52,7 +52,7 @@ final class StartCommand extends ReportingCommand {
     @Option(
             names = "--max-rows-per-second",
             paramLabel = "N",
-            description = "Limit the backfill rate on each node (default: 0, no limit).")
+            description = "Limit the build rate on each node (default: 0, no limit).")
     private long maxRowsPerSecond;
 
     @Option(

@@ -2,6 +2,7 @@ package io.quorate.migration.shadow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.Applier;
 import io.quorate.store.Batch;
@@ -29,6 +30,7 @@ final class Capture implements CaptureHook {
     static final int MAX_CHECKS_PER_STEP = 1024;
 
     private final BuildEnvironment environment;
+    private final ShadowKeyspaces keyspaces;
     private final Applier applier;
     private final ChangeRecorder recorder;
     private final ConflictSet conflicts;
@@ -53,6 +55,7 @@ final class Capture implements CaptureHook {
     /** Starts recording. The batch must hold no row changes. */
     Capture(BuildEnvironment environment, ShadowKeyspaces keyspaces, BuildState state) {
         this.environment = environment;
+        this.keyspaces = keyspaces;
         this.state = state;
         visibleState = state;
         Store store = environment.store();
@@ -145,6 +148,17 @@ final class Capture implements CaptureHook {
     List<TaskResult> restoreTasks(List<TaskResult> results, CompletedWork work, Batch batch) {
         List<TaskResult> unmerged = new ArrayList<>();
         runStep(batch, () -> {
+            try (ReadView view = environment.store().openReadView()) {
+                for (Part part : environment.layout().parts()) {
+                    IngestCheck.checkPart(
+                            part,
+                            keyspaces.getKeyspace(part),
+                            state.getDirectFrontier(part.number()),
+                            results,
+                            work.getDirectory(),
+                            view);
+                }
+            }
             unmerged.addAll(digests.restoreTasks(results, work));
             writeState(state.includeWork(work), batch);
         });

@@ -95,6 +95,10 @@ final class CompletedWork {
         peakRowEquivalent = Math.max(peakRowEquivalent, getRowEquivalent());
     }
 
+    Path getDirectory() {
+        return directory;
+    }
+
     int getTaskCount() {
         return taskCount;
     }

@@ -330,11 +330,15 @@ public final class ShadowBuilder implements AutoCloseable {
                 version1 == null ? BuildState.decode(storedState) : version1.convertState(environment.layout());
         Capture capture = openAttempt(state).capture();
         isStateDurable = true;
-        try (TaskManifest manifest = openManifest(state)) {
+        try {
             if (version1 != null) {
-                version1.convertManifest(manifest);
+                try (TaskManifest manifest = openManifest(state)) {
+                    version1.convertManifest(manifest);
+                }
             }
-            restoreTasks(manifest, capture, task -> task.apply(batch));
+            try (TaskManifest manifest = openManifest(state)) {
+                restoreTasks(manifest, capture, task -> task.apply(batch));
+            }
         } catch (IOException | UncheckedIOException e) {
             // Without the manifest, log replay cannot tell which changes to record.
             LOG.error("cannot resume the build in {}", directory, e);

@@ -152,6 +152,22 @@ class ShadowBuilderTest {
     }
 
     @Test
+    void rebuildsIfAnOldStoreLacksFilesThatTheManifestHasVerified(@TempDir Path directory) throws IOException {
+        throttle.setControls(true, 0, false);
+        openBuilder(() -> {});
+        scenario.waitUntil(() -> Files.exists(node.getBuildDirectory()));
+        node.getStore().createCheckpoint(directory.resolve("old"));
+        throttle.setControls(false, 0, false);
+        scenario.waitUntil(node::confirmReady);
+
+        node.replaceStore(directory.resolve("old"));
+        node.openBuilderAndReplayAtOnce(scenario.plan, new Throttle(new Pacer(2)));
+        scenario.waitUntil(node::confirmReady);
+
+        assertThat(countShadowRows()).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
     void namesRowAndColumnThatDoNotFit() {
         writeChange(encodeRow(42, 42), new ModelTable(node.getSource()).encodeRow(Map.of(0, "42")));
         openBuilder(() -> {});

@@ -123,13 +123,18 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
         Path checkpoint = directory.resolve("checkpoint");
         Path files = Files.createDirectory(directory.resolve("export"));
         builder.exportFiles(files, () -> store.createCheckpoint(checkpoint));
+        replaceStore(checkpoint);
+        Directories.deleteRecursively(Files.createDirectories(getBuildDirectory()));
+        Files.move(files, getBuildDirectory());
+    }
+
+    /** Restarts on {@code checkpoint}, and leaves the build's files as they are. */
+    void replaceStore(Path checkpoint) throws IOException {
         closeStore();
         Path generation = directory.resolve("store", "generation-1");
         assertThat(generation).exists();
         Directories.deleteRecursively(generation);
         Files.move(checkpoint, generation);
-        Directories.deleteRecursively(Files.createDirectories(getBuildDirectory()));
-        Files.move(files, getBuildDirectory());
         store = openStore();
     }
 
