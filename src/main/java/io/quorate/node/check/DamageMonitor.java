@@ -28,7 +28,7 @@ final class DamageMonitor {
 
     record Request(boolean requestsRepair) {}
 
-    record Response(boolean damaged, boolean repairPermitted) {}
+    record Response(boolean damaged, boolean repairing, boolean repairPermitted) {}
 
     private final CheckContext context;
     private final TableRepair repair;
@@ -90,7 +90,8 @@ final class DamageMonitor {
                 && repairStart.isExpired()
                 && (repair.isRunning() || repair.isAttemptDue())
                 && acquireLease()
-                && repair.isAttemptDue()) {
+                && repair.isAttemptDue()
+                && !isAnyNodeRepairing()) {
             preserveTables(current);
             repair.startRepair();
         }
@@ -156,6 +157,16 @@ final class DamageMonitor {
         return 2 * responses.size() > voters.size() && responses.stream().allMatch(Response::damaged);
     }
 
+    /** A new primary does not know the lease that its predecessor granted. */
+    private boolean isAnyNodeRepairing() {
+        return context.store().getGroupVersion().isAtLeast(GroupVersion.V2)
+                && service
+                        .callNodes(context.listMembers(Member::voter), new Request(false), RESPONSE_TIMEOUT)
+                        .values()
+                        .stream()
+                        .anyMatch(Response::repairing);
+    }
+
     private boolean acquireLease() {
         if (!context.store().getGroupVersion().isAtLeast(GroupVersion.V2)) {
             return true;
@@ -171,6 +182,6 @@ final class DamageMonitor {
                 && context.commits().getWritableEpoch() != CommitService.NO_EPOCH
                 && !CheckState.readState(context.store()).openFindings().isProtected(peer.name())
                 && lease.tryAcquire(peer, System.nanoTime());
-        return new Response(context.store().isDamaged(), permitted);
+        return new Response(context.store().isDamaged(), repair.isRunning(), permitted);
     }
 }
