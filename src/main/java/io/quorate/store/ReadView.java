@@ -48,7 +48,8 @@ public final class ReadView implements AutoCloseable {
 
     /** Like {@link #get}, but neither reads nor fills the row cache. */
     public byte @Nullable [] getStored(long keyspaceId, byte[] key) {
-        return version.readStoredValue(getKeyspace(keyspaceId), key);
+        Keyspace keyspace = getKeyspace(keyspaceId);
+        return version.readStoredValue(keyspace, keyspace.toStoredKey(key));
     }
 
     /** Opens a cursor over the keys from {@code start}, inclusive, to {@code end}, exclusive. Null is unbounded. */

@@ -66,9 +66,9 @@ final class StoreVersion extends ReferenceCounted {
         }
     }
 
-    byte @Nullable [] readStoredValue(Keyspace keyspace, byte[] key) {
+    byte @Nullable [] readStoredValue(Keyspace keyspace, byte[] storedKey) {
         try {
-            return keyspace.getRocksDb().get(keyspace.getHandle(), readOptions, key);
+            return keyspace.getRocksDb().get(keyspace.getHandle(), readOptions, storedKey);
         } catch (RocksDBException e) {
             throw keyspace.recordReadFailure(e);
         }

@@ -6,6 +6,7 @@ import io.quorate.cluster.NodeConfig;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.SqlAssertions;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A group whose tables have 2,000 keyspaces, nearly all of which lie in the shared column family. */
 class ManyTablesIT {
@@ -24,7 +26,7 @@ class ManyTablesIT {
     static final ClusterFixture CLUSTER = new ClusterFixture(1);
 
     @Test
-    void migratesATableAndFlushesFewFiles() throws Exception {
+    void migratesATableAndFlushesFewFiles(@TempDir Path directory) throws Exception {
         CLUSTER.executeSql(GROUP, "CREATE DATABASE shop");
         executeForEachTable(
                 "CREATE TABLE shop.t%d (id INT PRIMARY KEY, a INT, b INT, KEY by_a (a), KEY (b), KEY (a, b), UNIQUE (b, a))");
@@ -60,6 +62,10 @@ class ManyTablesIT {
                 }
             }
         }
+
+        String backup = directory.resolve("backup").toString();
+        CLUSTER.runCommand("group", "check", GROUP).assertExitCode(0);
+        CLUSTER.runCommand("backup", "create", GROUP, backup).assertExitCode(0);
     }
 
     private static void executeForEachTable(String statementFormat) throws SQLException {
