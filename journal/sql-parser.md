@@ -40,6 +40,16 @@ The tests now use MySQL 8.4.2 and accept no differing row. Each run followed the
 Runs from seeds 120,000, 200,000 and 300,000 ended early, after 7, 1 and 1 differences. One of the last two grammar
 differences was a statement with two errors, of which each server reported another; the grammar now generates them separately.
 
+A million statements in one run without a difference have not been shown. The last attempt, on seeds 400,000 to 400,211 with 600
+queries a round, reached the suite's test timeout on an overloaded machine. By then 108 seeds of about 5,000 statements each had
+no difference; it printed no counts. This command has room to finish:
+
+```sh
+bin/test -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false -Dit.test='StatementDifferentialIT#answers*' \
+  -Ddifferential.firstSeed=500000 -Ddifferential.seedCount=212 -Ddifferential.queriesPerRound=600 \
+  -Dquorate.test.timeout.seconds=7200
+```
+
 A five-node group compared under 1,000 statements a second on a loaded machine, too few for a fault in a million. A temporary
 harness therefore ran the same generators on the engine alone, mostly with nested expressions. Its runs of 1.2, 1.4, 0.7, 1.1 and
 0.5 million statements found 7, 28, 7, 5 and 4 differences, so longer runs will find more. A few were plain faults, such as
