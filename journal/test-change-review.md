@@ -122,7 +122,7 @@ new test. Changes that only follow a signature or add an assertion are not liste
 | `TestSession` accepts a smaller scale from `IF` and `CASE` | The product changed. The recorded values are still compared exactly. |
 | `SET` columns, `FOR UPDATE OF` and `auto_increment_increment` are no longer refused | The product changed. |
 | `SessionTest`, `TransactionTest`, `EarlyAcknowledgementTest`: a deposed primary refuses its sessions' reads, and a replica accepts only `READ LOCAL` | The product changed. The former assertions run on new sessions. |
-| `ShadowBuilderTest` corrupts the build before the read-back, in five ways instead of one; the property test drops the checkpoint mode and adds exports | Stricter. A range is now verified once, soon after its copy, so the test no longer covers damage between then and the end of the build. The consistency check finds that. |
+| `ShadowBuilderTest` corrupts the build before the read-back, in five ways instead of one; the property test drops the checkpoint mode and adds exports | More kinds of damage, but a shorter window, because the product changed: a range is verified once, soon after its copy. A wrong write to it after that is left to the consistency check and to `detectsDroppedTombstone`, which passes. |
 | `RemainingTimeEstimatorTest`: the rate limit covers the whole build | The product changed; the expected value is now exact. |
 | `CompactionDeferralTest` is deleted | So is its class. |
 | `ApplyLoopTest` loses its early acknowledgement case | `CommitRepliesTest` has it, with real payloads. |
@@ -134,3 +134,5 @@ new test. Changes that only follow a signature or add an assertion are not liste
 | `LargeEntryTest` undoes one more flush; `SharedKeyspaceTest` gains a case; `DiskPolicyTest` follows the deletion of builds before a snapshot | As strict. The first had sometimes set up a store that needed no redo file. |
 | Benchmark: the limits hold for 60 s after the cut-over instead of 3 s, every running node must have the new layout, and a late generator voids the run | Stricter. `FailureScenariosIT` keeps 3 s. |
 | Benchmark: missing rows and failed reads are judged by the process that writes | As strict on one machine. A remote reader's missing row is also excused by a delete that is sent before its report arrives. |
+| `AlterTableTest` expects a rewrite to keep an unchanged index | The product changed. The property test runs both a copied and a kept index. |
+| Differential: an unreadable `SET` result is treated as an unreadable `ENUM` result | As strict; it shares that bound. |
