@@ -3,6 +3,7 @@ package io.quorate.testing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -80,13 +81,18 @@ public final class TimeoutWatchdog implements TestExecutionListener {
     private static String dumpThreads(ProcessHandle process) {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         try {
+            // This JVM cannot drain a pipe while it is stopped for its own dump.
+            Path output = Files.createTempFile("quorate-threads-", ".txt");
+            output.toFile().deleteOnExit();
             Process dump = new ProcessBuilder(jcmd, Long.toString(process.pid()), "Thread.print", "-l")
                     .redirectErrorStream(true)
+                    .redirectOutput(output.toFile())
                     .start();
             // A paused process never answers.
             CompletableFuture.delayedExecutor(DUMP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                     .execute(dump::destroyForcibly);
-            return new String(dump.getInputStream().readAllBytes(), UTF_8);
+            dump.onExit().join();
+            return new String(Files.readAllBytes(output), UTF_8);
         } catch (IOException e) {
             return "cannot dump the threads of pid " + process.pid() + ": " + e;
         }
