@@ -47,6 +47,7 @@ public final class MigrationRun {
     private final GroupMonitor monitor;
     private final ObservedFaults faults;
     private final UsageSampler usage;
+    private final int earlierMigrationCount;
     private volatile long statementEndNanos = Timing.NEVER;
     private volatile @Nullable String migrationFailure;
 
@@ -57,6 +58,8 @@ public final class MigrationRun {
         this.workload = workload;
         this.monitor = workload.getMonitor();
         this.faults = new ObservedFaults(group, settings.log());
+        this.earlierMigrationCount =
+                group.findAdmin().map(GroupAdmin::countMigrations).orElse(0);
         this.usage = new UsageSampler(group);
     }
 
@@ -94,7 +97,7 @@ public final class MigrationRun {
             Timing.sleep(getBaselineLength());
             long submitNanos = Timing.getNanos();
             if (!plan.submitMigration(target)) {
-                tasks.start("alter-table", this::executeAlterTable);
+                tasks.start("alter-table", this::submitAlterTable);
             }
             tasks.start(
                     "progress", () -> ProgressLog.logProgress(group, traffic, settings.log(), tasks, this::detectEnd));
@@ -117,6 +120,19 @@ public final class MigrationRun {
                 migration.endNanos() + settings.coolDown().toNanos());
     }
 
+    /** Sends the statement again if a fault has lost it before it started a migration. */
+    private void submitAlterTable() {
+        do {
+            executeAlterTable();
+        } while (statementEndNanos == Timing.NEVER && migrationFailure == null && isSubmissionLost());
+    }
+
+    private boolean isSubmissionLost() {
+        return group.findAdmin()
+                .filter(admin -> admin.countMigrations() == earlierMigrationCount)
+                .isPresent();
+    }
+
     private void executeAlterTable() {
         try (Connection connection = monitor.waitForPrimary().getEndpoint().openConnection();
                 Statement statement = connection.createStatement()) {
@@ -124,7 +140,8 @@ public final class MigrationRun {
             statementEndNanos = Timing.getNanos();
         } catch (SQLException e) {
             // A migration outlives its primary and its client's connection; the monitor sees when it ends.
-            if (WriteOutcome.classifyFailure(e) == WriteOutcome.REFUSED) {
+            if (WriteOutcome.classifyFailure(e) == WriteOutcome.REFUSED
+                    && !(plan.killsPrimary() && WriteOutcome.isRetryable(e))) {
                 migrationFailure = SqlSession.describeFailure(e);
             }
         }

@@ -135,6 +135,12 @@ public record GroupAdmin(ClusterClient client, GroupConfig config) {
         return client.callPrimary(config, MigrationApi.CONTROL, request, TIMEOUT);
     }
 
+    public int countMigrations() {
+        return client.callPrimary(config, MigrationApi.LIST, Empty.INSTANCE, TIMEOUT)
+                .migrations()
+                .size();
+    }
+
     /** Returns the group's most recent migration, or nothing if there is none or no primary answers. */
     public Optional<GroupMigration> findLatestMigration() {
         try {
