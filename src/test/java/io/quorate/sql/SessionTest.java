@@ -220,6 +220,15 @@ class SessionTest extends EngineTestBase {
     }
 
     @Test
+    void appliesSelectTimeoutDuringPlanning() {
+        String statement = "SELECT " + "MAX(CONCAT(id, n)), ".repeat(10_000) + "missing FROM t";
+        assertThat(first.execute(statement)).isEqualTo("error 1054");
+
+        first.executeAll("SET max_execution_time = 1");
+        assertThat(first.execute(statement)).isEqualTo("error 3024");
+    }
+
+    @Test
     void refusesOversizedRowsTransactionsAndSorts() {
         first.executeAll(
                 "CREATE TABLE wide (id INT AUTO_INCREMENT PRIMARY KEY, a LONGBLOB, b LONGBLOB)",

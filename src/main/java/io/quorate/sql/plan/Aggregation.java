@@ -24,7 +24,7 @@ final class Aggregation {
     private final Scope scope;
     private final List<Node> groupBy;
     private final List<Expression> groupKeys;
-    private final List<Node.Aggregate> calls = new ArrayList<>();
+    private final SequencedMap<Node.Aggregate, Integer> indexesByCall = new LinkedHashMap<>();
     private final List<AggregateFunction> functions = new ArrayList<>();
     /** Whether an expression outside the aggregates may read the first input row of a group. */
     private boolean readsFirstRow;
@@ -127,7 +127,7 @@ final class Aggregation {
     }
 
     boolean isGrouped() {
-        return !groupBy.isEmpty() || !calls.isEmpty();
+        return !groupBy.isEmpty() || !indexesByCall.isEmpty();
     }
 
     List<Statement.OrderItem> listGroupOrder() {
@@ -138,14 +138,14 @@ final class Aggregation {
     List<Statement.OrderItem> listExtremumOrders() {
         boolean onlyExtrema = groupBy.isEmpty()
                 && !readsFirstRow
-                && calls.stream()
+                && indexesByCall.keySet().stream()
                         .allMatch(call -> List.of("MIN", "MAX").contains(call.name())
                                 && call.arguments().getFirst() instanceof Node.ColumnName column
                                 && !scope.bindColumn(scope.findPosition(column))
                                         .getKind()
                                         .isEnumOrSet());
         return onlyExtrema
-                ? calls.stream()
+                ? indexesByCall.keySet().stream()
                         .map(call -> new Statement.OrderItem(
                                 call.arguments().getFirst(), call.name().equals("MAX")))
                         .toList()
@@ -174,15 +174,17 @@ final class Aggregation {
     }
 
     private Expression bindAggregate(Node.Aggregate call, String clause) {
-        scope.getPlanning().binding().recordComparisons(calls.size());
-        if (!calls.contains(call)) {
+        // Calls with equal hash codes are all compared.
+        scope.getPlanning().binding().recordComparisons(indexesByCall.size());
+        Integer index = indexesByCall.get(call);
+        if (index == null) {
+            index = functions.size();
             functions.add(AggregateFunction.bindCall(
                     call,
                     scope.createBinder(clause),
                     scope.getPlanning().binding().getConnectionCollation()));
-            calls.add(call);
+            indexesByCall.put(call, index);
         }
-        int index = calls.indexOf(call);
         return Expression.ofColumn(
                 functions.get(index).type(),
                 !call.name().equals("COUNT"),

@@ -15,6 +15,7 @@ import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.write.WritePlan;
 import io.quorate.store.catalog.Catalog;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 record DataStatementExecutor(StatementRunner runner, Execution execution) {
     Outcome executeStatement(Statement.DataStatement statement) {
         SqlSession session = execution.session;
+        Duration selectTimeout = session.state.getSettings().getSelectTimeout();
+        if (statement instanceof Statement.Select && !selectTimeout.isZero()) {
+            execution.control.setTimeout(selectTimeout);
+        }
         if (session.transactions.locks.holdsTableLocks()) {
             checkTableLocks(statement);
         }
@@ -92,9 +97,6 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
 
     private void runQuery(Statement.Select select, QueryPlan plan) {
         SessionSettings settings = execution.session.state.getSettings();
-        if (!settings.getSelectTimeout().isZero()) {
-            execution.control.setTimeout(settings.getSelectTimeout());
-        }
         long maxRowCount = select.selection().limit() == null ? settings.getSelectLimit() : Long.MAX_VALUE;
         ResultBuffer results = runner.results;
         results.beginResultSet(plan.columns());
