@@ -33,6 +33,21 @@ A switchover closes client connections, and the primary is normally the last to 
 it has the most other work. It is therefore replaced only if its build failed, or it both stayed and
 remains 15 s behind.
 
+## Large writes and the switchover
+
+`LargeStatementIT` with seed 204, eight clients and a heap of 1 GiB caused such a switchover. The first guesses, the
+pacer's floor and nice 10, were wrong. In 19 of 30 thread dumps the primary's build waited for a drain step, and in 18 of
+those the apply thread was in a client's write. It ran one task for each write, so a build copied 512 entries while a
+statement added up to 100,000. Replicas that had finished before the statement were ready.
+
+| Change, cumulative | Seed 204, one run each on an overloaded host |
+|---|---|
+| The apply thread queues the next drain step itself, and after a write of 10 ms or more gives tasks as much time. The estimate must exceed the threshold for all of the 15 s, and an unknown one gets 2 minutes. | No switchover in 100 s, but one query with thousands of aggregates was planned in quadratic time, outside `max_execution_time`, while the others waited for memory or locks. |
+| Aggregates are found by hash. | A switchover after 18 s in the merge phase. Starting a task still waits for a whole write, several times for each index. |
+
+So an apply lag of 250 ms on the primary now restarts the 15 s. The cost: a primary that lags this often for another
+reason, such as a slow disk, keeps its role while its build progresses, and the migration takes longer.
+
 ## Planning a queued statement late
 
 A queued statement is stored as text and planned by the primary when its turn comes. Planning it at

@@ -29,6 +29,12 @@ public final class CutOverDecider {
      */
     static final Duration SWITCHOVER_THRESHOLD = Duration.ofSeconds(15);
 
+    /** The wait for a primary without an estimate. A build reports no progress while it copies a large statement's changes. */
+    static final Duration STALLED_PRIMARY_TIMEOUT = Duration.ofMinutes(2);
+
+    /** From this apply lag, the primary's build waits for large writes, which would delay a new primary as well. */
+    static final Duration BUSY_PRIMARY_APPLY_LAG = Duration.ofMillis(250);
+
     /** The least time for which failed builds wait for a silent voter. It covers the restart of a process. */
     static final Duration MIN_SILENT_VOTER_TIMEOUT = Duration.ofSeconds(5);
 
@@ -43,6 +49,8 @@ public final class CutOverDecider {
     private final Duration maxGracePeriod;
     private OptionalLong majorityReadyNanos = OptionalLong.empty();
     private OptionalLong silentVoterRequiredNanos = OptionalLong.empty();
+    private OptionalLong primaryFarBehindNanos = OptionalLong.empty();
+    private OptionalLong primaryDelayedNanos = OptionalLong.empty();
     private @Nullable Round round;
 
     /** {@code roundNumbers} gives increasing positive numbers; all deciders of one epoch share it. */
@@ -79,15 +87,20 @@ public final class CutOverDecider {
             majorityReadyNanos = OptionalLong.empty();
             return new Decision.Wait("%d of %d nodes are ready".formatted(ready.size(), voters.size()));
         }
-        majorityReadyNanos = OptionalLong.of(majorityReadyNanos.orElse(nowNanos));
+        if (majorityReadyNanos.isEmpty()) {
+            majorityReadyNanos = OptionalLong.of(nowNanos);
+            primaryFarBehindNanos = OptionalLong.empty();
+            primaryDelayedNanos = OptionalLong.empty();
+        }
         Duration waitedTime = Duration.ofNanos(nowNanos - majorityReadyNanos.orElseThrow());
         Duration gracePeriod = computeGracePeriod(elapsedTime);
         VoterState primary = voters.stream()
                 .filter(voter -> voter.node().equals(primaryNode))
                 .findAny()
                 .orElseThrow();
+        boolean staysBehind = trackPrimaryDelay(primary, gracePeriod, nowNanos);
         if (!primary.isReady()) {
-            return decideForUnreadyPrimary(primary, ready, waitedTime, gracePeriod);
+            return decideForUnreadyPrimary(primary, ready, staysBehind);
         }
         List<String> awaited = listNodes(voters, voter -> needsGrace(voter, gracePeriod.minus(waitedTime)));
         return awaited.isEmpty() ? null : new Decision.Wait("grace period for " + String.join(", ", awaited));
@@ -120,13 +133,25 @@ public final class CutOverDecider {
                                 .formatted(reason, timeout.toSeconds()));
     }
 
-    private Decision decideForUnreadyPrimary(
-            VoterState primary, List<VoterState> ready, Duration waitedTime, Duration gracePeriod) {
+    /** Updates the timers of the primary's delay, and returns whether one has expired. */
+    private boolean trackPrimaryDelay(VoterState primary, Duration gracePeriod, long nowNanos) {
         Duration threshold = Collections.max(List.of(SWITCHOVER_THRESHOLD, gracePeriod));
         Duration remainingTime = primary.getRemainingTime();
-        boolean farBehind = waitedTime.compareTo(SWITCHOVER_THRESHOLD) >= 0
-                && (remainingTime == null || remainingTime.compareTo(threshold) > 0);
-        if (!primary.isFailed() && !farBehind) {
+        boolean isFarBehind =
+                remainingTime == null ? primary.reportsNoCompletedWork() : remainingTime.compareTo(threshold) > 0;
+        boolean isSlow = isFarBehind && primary.applyLag().compareTo(BUSY_PRIMARY_APPLY_LAG) < 0;
+        primaryFarBehindNanos = updateTimer(primaryFarBehindNanos, isSlow, nowNanos);
+        primaryDelayedNanos = updateTimer(primaryDelayedNanos, isSlow || remainingTime == null, nowNanos);
+        return nowNanos - primaryFarBehindNanos.orElse(nowNanos) >= SWITCHOVER_THRESHOLD.toNanos()
+                || nowNanos - primaryDelayedNanos.orElse(nowNanos) >= STALLED_PRIMARY_TIMEOUT.toNanos();
+    }
+
+    private static OptionalLong updateTimer(OptionalLong startNanos, boolean isRunning, long nowNanos) {
+        return isRunning ? OptionalLong.of(startNanos.orElse(nowNanos)) : OptionalLong.empty();
+    }
+
+    private Decision decideForUnreadyPrimary(VoterState primary, List<VoterState> ready, boolean staysBehind) {
+        if (!primary.isFailed() && !staysBehind) {
             return new Decision.Wait("a majority is ready, but the primary " + primaryNode + " is not");
         }
         majorityReadyNanos = OptionalLong.empty();

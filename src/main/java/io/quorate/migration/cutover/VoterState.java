@@ -23,6 +23,11 @@ public record VoterState(String node, @Nullable BuildReport report, long confirm
         return report != null && report.isFailed();
     }
 
+    /** True for a build that has not started, or that is suspended for lack of disk space. */
+    boolean reportsNoCompletedWork() {
+        return report != null && report.progress().fraction() == 0;
+    }
+
     @Nullable
     Duration getRemainingTime() {
         return report == null ? null : report.remainingTime();

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The inputs and services that stay the same across the attempts of one build. */
 record BuildEnvironment(
@@ -55,6 +56,21 @@ record BuildEnvironment(
                 throw new CancellationException("the wait for the apply thread ended with " + e);
             }
         }
+    }
+
+    /** Runs {@code step} until it returns false, each time with its own batch. The apply thread queues the repetitions. */
+    void repeatOnApplyThread(Predicate<Batch> step) {
+        CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        submitRepetition(step, completion);
+        awaitResult(completion);
+    }
+
+    private void submitRepetition(Predicate<Batch> step, CompletableFuture<Boolean> completion) {
+        var _ = submitToApplyThread(batch -> {
+            batch.runAfterWrite(
+                    step.test(batch) ? () -> submitRepetition(step, completion) : () -> completion.complete(true));
+            return true;
+        });
     }
 
     void runOnApplyThread(Consumer<Batch> task) {

@@ -190,9 +190,10 @@ final class Capture implements CaptureHook {
         });
     }
 
-    /** {@code drainStep} completes more keys of a part in {@code batch}, and returns their frontier. */
-    void advanceDirectFrontier(int partNumber, Supplier<Frontier> drainStep, Batch batch) {
+    /** {@code drainStep} completes more keys of a part in {@code batch}, and returns their frontier. Returns whether a further step is possible and required to reach {@code limit}. */
+    boolean advanceDirectFrontier(int partNumber, Frontier limit, Supplier<Frontier> drainStep, Batch batch) {
         runStep(batch, () -> writeState(state.advanceDirectFrontier(partNumber, drainStep.get()), batch));
+        return failure == null && limit.isAheadOf(state.getDirectFrontier(partNumber));
     }
 
     /** Returns whether every part matches the source and had no conflict at some call. The batch must be written. */

@@ -60,8 +60,8 @@ final class CatchUp {
         while (ingested.isAheadOf(capture.getState().getDirectFrontier(part.number()))) {
             capture.checkNotFailed();
             context.environment()
-                    .runOnApplyThread(batch -> capture.advanceDirectFrontier(
-                            part.number(), () -> drainEntries(part, ingested, batch), batch));
+                    .repeatOnApplyThread(batch -> capture.advanceDirectFrontier(
+                            part.number(), ingested, () -> drainEntries(part, ingested, batch), batch));
         }
     }
 

@@ -33,6 +33,9 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     private static final int MAX_WRITE_BYTES = 256 << 10;
     private static final long BLOCKED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** One task follows a shorter write. After a longer one, tasks get as much time as it took, so that they do not starve. */
+    private static final long LONG_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private record Outcome(PendingCommit commit, @Nullable SqlException error) {}
 
     private record Task<T extends @Nullable Object>(Supplier<T> action, CompletableFuture<T> result) {
@@ -137,14 +140,12 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
 
     private void runLoop() {
         try {
+            long writeNanos = 0;
             while (!closed) {
-                // One task for each write, so that neither tasks nor entries starve.
-                Task<?> task = tasks.peek();
-                if (task != null) {
-                    task.run();
-                    tasks.remove();
-                }
+                runTasks(writeNanos < LONG_WRITE_NANOS ? 0 : writeNanos);
+                long startNanos = System.nanoTime();
                 long waitNanos = applyDueBatches();
+                writeNanos = System.nanoTime() - startNanos;
                 if (waitNanos > 0 && tasks.isEmpty()) {
                     waitForWork(waitNanos);
                 }
@@ -154,6 +155,18 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         } finally {
             termination.complete(true);
             cancelTasks();
+        }
+    }
+
+    /** Runs one queued task, and further ones until {@code budgetNanos} have elapsed. */
+    private void runTasks(long budgetNanos) {
+        long startNanos = System.nanoTime();
+        for (Task<?> task = tasks.peek(); task != null; task = tasks.peek()) {
+            task.run();
+            tasks.remove();
+            if (closed || System.nanoTime() - startNanos >= budgetNanos) {
+                return;
+            }
         }
     }
 

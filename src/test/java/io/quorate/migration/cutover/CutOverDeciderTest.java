@@ -94,6 +94,42 @@ class CutOverDeciderTest {
     }
 
     @Test
+    void keepsPrimaryWhoseProgressIsInterrupted() {
+        reportReady(0, "n2", "n3", "n4");
+        for (int cycle = 0; cycle < 5; cycle++) {
+            for (Duration remainingTime : new Duration[] {null, Duration.ofMinutes(10), Duration.ofSeconds(5)}) {
+                reportPrimaryProgress(0.5 + cycle / 10.0, remainingTime);
+                assertThat(decideAfter(2_000)).isInstanceOf(Decision.Wait.class);
+                assertThat(decideAfter(14_000)).isInstanceOf(Decision.Wait.class);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,15000", "0.5,120000"})
+    void switchesOverFromPrimaryWithoutEstimateAfterTimeout(double fraction, long timeoutMillis) {
+        reportReady(0, "n2", "n3", "n4");
+        reportPrimaryProgress(fraction, null);
+
+        assertThat(decideAfter(0)).isInstanceOf(Decision.Wait.class);
+        assertThat(decideAfter(timeoutMillis - 1)).isInstanceOf(Decision.Wait.class);
+        assertThat(decideAfter(1)).isEqualTo(new Decision.Switchover("n2"));
+    }
+
+    @Test
+    void keepsProgressingPrimaryWhileItAppliesLargeWrites() {
+        reportReady(0, "n2", "n3", "n4");
+        for (int cycle = 0; cycle < 30; cycle++) {
+            for (long lagMillis : new long[] {250, 0}) {
+                report("n1", Phase.MERGE, Duration.ofMinutes(10), 0, Duration.ofMillis(lagMillis));
+                assertThat(decideAfter(5_000)).isInstanceOf(Decision.Wait.class);
+            }
+        }
+
+        assertThat(decideAfter(15_000)).isEqualTo(new Decision.Switchover("n2"));
+    }
+
+    @Test
     void switchesOverFromFailedPrimaryAndRollsBackOnceAMajorityHasFailed() {
         reportReady(0, "n3", "n4", "n5");
         report("n1", Phase.FAILED, null, 0, Duration.ZERO);
@@ -140,6 +176,11 @@ class CutOverDeciderTest {
 
     private void expireReport(String node) {
         voters.put(node, new VoterState(node, null, 0, Duration.ZERO));
+    }
+
+    private void reportPrimaryProgress(double fraction, Duration remainingTime) {
+        ShadowProgress progress = new ShadowProgress(Phase.MERGE, 0, 0, fraction, null, 0, null);
+        voters.put("n1", new VoterState("n1", new BuildReport(1, progress, remainingTime), 0, Duration.ZERO));
     }
 
     private void reportReady(long round, String... nodes) {

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,29 @@ class ApplyLoopTest {
         applyLoop.setDelayNanos(0);
         waitUntil("the entries are applied", () -> store.getAppliedIndex() == 10);
         assertThat(feeder.measureApplyLag()).isZero();
+    }
+
+    @Test
+    void runsSeveralTasksAfterLongWrite() {
+        CompletableFuture<Long> indexAtThirdTask = new CompletableFuture<>();
+        replies.addCommit(1, System.nanoTime(), GroupVersion.V2.encodeEntry(), _ -> {
+            feeder.advanceCommitIndex(2);
+            feeder.queueEntries(0);
+            var _ = applyLoop.submit(_ -> true);
+            var _ = applyLoop.submit(_ -> true);
+            var _ = applyLoop.submit(_ -> indexAtThirdTask.complete(store.getAppliedIndex()));
+            new CompletableFuture<>()
+                    .completeOnTimeout(true, 2, TimeUnit.SECONDS)
+                    .join();
+        });
+        var _ = applyLoop.submit(_ -> {
+            feeder.advanceCommitIndex(1);
+            feeder.queueEntries(0);
+            return true;
+        });
+
+        assertThat(indexAtThirdTask.join()).isEqualTo(1);
+        waitUntil("the second entry is applied", () -> store.getAppliedIndex() == 2);
     }
 
     @Test
