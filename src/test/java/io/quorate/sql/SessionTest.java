@@ -229,6 +229,14 @@ class SessionTest extends EngineTestBase {
     }
 
     @Test
+    void refusesTextResultWithTooManyColumns() {
+        String selection = ", d.*".repeat(21_845) + " FROM (SELECT 1 a, 2 b, 3 c) d LIMIT 0";
+
+        assertThat(first.execute("SELECT" + selection.substring(1))).doesNotStartWith("error");
+        assertThat(first.execute("SELECT a" + selection)).isEqualTo("error 1041");
+    }
+
+    @Test
     void refusesOversizedRowsTransactionsAndSorts() {
         first.executeAll(
                 "CREATE TABLE wide (id INT AUTO_INCREMENT PRIMARY KEY, a LONGBLOB, b LONGBLOB)",

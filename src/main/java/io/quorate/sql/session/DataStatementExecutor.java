@@ -96,6 +96,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
     }
 
     private void runQuery(Statement.Select select, QueryPlan plan) {
+        SessionStatement.checkColumnCount(plan.columns());
         SessionSettings settings = execution.session.state.getSettings();
         long maxRowCount = select.selection().limit() == null ? settings.getSelectLimit() : Long.MAX_VALUE;
         ResultBuffer results = runner.results;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A prepared statement, which is parsed by the statement that first needs it. One thread at a time uses it. */
 final class SessionStatement implements PreparedStatement {
-    /** The response to COM_STMT_PREPARE has the count in two bytes. */
+    /** The response to COM_STMT_PREPARE has the count in two bytes, and drivers refuse wider text results too. */
     private static final int MAX_COLUMN_COUNT = 0xFFFF;
 
     private final StatementResolver resolver;
@@ -54,13 +54,17 @@ final class SessionStatement implements PreparedStatement {
                 columns = query.columns();
             }
         }
+        checkColumnCount(columns);
+        return Outcome.OK;
+    }
+
+    static void checkColumnCount(List<ResultColumn> columns) {
         if (columns.size() > MAX_COLUMN_COUNT) {
             throw new SqlException(
                     ErrorCode.OUT_OF_RESOURCES,
-                    "The prepared statement has too many result columns: column_count=%d, limit=%d"
+                    "The statement has too many result columns: column_count=%d, limit=%d"
                             .formatted(columns.size(), MAX_COLUMN_COUNT));
         }
-        return Outcome.OK;
     }
 
     @Override
