@@ -78,6 +78,12 @@ SELECT 'b' REGEXP '[[a-c]-[b]]'
 --> error 1235
 SELECT 'a' REGEXP '[[a-c]&[b]]'
 --> error 1235
+SELECT 'ß' REGEXP 'ss'
+--> error 1235
+SELECT 'STRASSE' REGEXP 'straße'
+--> error 1235
+SELECT 'Straße' REGEXP 'STRAßE', 'Straße' REGEXP '^str'
+--> (1|1) [INT, INT]
 SELECT 'a' REGEXP '(?x) a'
 --> error 1235
 SELECT CASE 2 WHEN 1 THEN 'a' WHEN 2 THEN 'b' END, CASE WHEN 0 THEN 1 ELSE 2.50 END, CASE NULL WHEN NULL THEN 1 END, CASE WHEN 1 THEN CASE WHEN 0 THEN 1 ELSE 2 END END, CASE WHEN 1 THEN 1 END + 1

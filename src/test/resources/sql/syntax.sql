@@ -96,6 +96,8 @@ CREATE TABLE u (id INT PRIMARY KEY, a VARCHAR(9), b VARCHAR(9) CHARSET utf8mb3, 
 --> ok 0
 SET NAMES utf8
 --> ok 0
+CREATE TABLE emoji (id INT PRIMARY KEY, a VARCHAR(4) DEFAULT '😀')
+--> error 1235
 INSERT INTO u (id, a) VALUES (1, 'a😀')
 --> error 1366
 INSERT INTO u (id, a) VALUES (1, 'a'), (2, 'a😀')

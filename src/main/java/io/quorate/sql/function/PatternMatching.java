@@ -114,6 +114,7 @@ final class PatternMatching {
                 Pattern.class,
                 pattern -> compileRegularExpression(pattern, collation),
                 (pattern, subject, context) -> {
+                    CaseFolding.checkSupported(pattern, subject);
                     try {
                         return pattern.matcher(new MeteredText(subject, context))
                                 .useTransparentBounds(true)

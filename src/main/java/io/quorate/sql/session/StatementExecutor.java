@@ -75,12 +75,12 @@ final class StatementExecutor {
         };
     }
 
-    /** MySQL converts literals to the connection's character set, and replaces the characters that do not survive. */
+    /** MySQL converts literals to the connection's character set, and replaces the characters that do not survive. DDL has no later check of its literals. */
     private void checkConvertible() {
         SessionSettings settings = session.state.getSettings();
         CharacterSet source = settings.getClientCharset();
         CharacterSet target = settings.getConnectionCollation().getCharacterSet();
-        if (source == target) {
+        if (source == target && !(execution.getStatement() instanceof Statement.Ddl)) {
             return;
         }
         CharacterSet narrower = source.containsAll(target) ? target : source;
