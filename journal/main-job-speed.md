@@ -133,3 +133,28 @@ The second run of 032c4b0 met every latency limit, but only because its p99 befo
 - The load generator takes 6.5 of the 32 vCPUs, as much as all builds, and its threads wait in run queues like the servers'.
 - Each gain in steady latency tightens the limit: at 4 ms before the migration, it allows 2 ms more, which is half a scheduler tick.
 - On some hosts the disk becomes slow after tens of gigabytes, with fsyncs of 20 to 100 ms.
+
+## The runs of release 0.1.0
+
+![Throughput and p99 latency across a migration of 20 million rows with faults](../docs/images/main-job.png)
+
+| 3 million rows, commit 2826f1f | With faults | Without |
+|---|---|---|
+| Rows/s | 305,000 (302,000) | 299,000 (275,000) |
+| Write p99 before the migration, ms | 4.0 (5.9) | 4.4 (4.6) |
+| Write p99 during it, ms | 14.0 (17.6) | 11.0 (18.5) |
+| Ratio of the two; the limit is 1.5 | 3.3 (3.9) | 3.2 (4.2) |
+| Write p99 of the worst 10 s, ms; the limit is 25 | 14.1 (just over 25) | 14.0 (19.2) |
+| Read p99, ms | 7.6 (8.8) | 3.9 (4.6) |
+| Write gap at the cut-over, ms | 12 (13) | 11 (13) |
+
+With 20 million rows the host decides the result, because five nodes write about 1 GB/s to a shared disk. These are all verified
+runs; the plot shows the third. A fifth was stopped while other tenants took a third of the processor time and the load was not held.
+A run needs about 65 GB of disk.
+
+| Commit | With faults: rows/s | Write p99 before → during, ms | Without: rows/s | Write p99, ms | Note |
+|---|---|---|---|---|---|
+| acbf92f | 197,000 | 6.4 → 371 | 406,000 | 487 → 1,921 | |
+| acbf92f | 556,000 | 8.6 → 13.0 | | | `--t0 49s`, from the run above. Only the ratio failed, at 1.51 |
+| d1d54b7 | 388,000 | 8.4 → 13.4 | 350,000 | 12.3 → 102 | With faults only the ratio failed |
+| d1d54b7 | 362,000 | 10.2 → 37 | 232,000 | 24 → 832 | It ended before the primary's kill was due. The run without faults had a promotion |
