@@ -103,9 +103,24 @@ public final class Conversions {
                             .setScale(Evaluator.Product.MAX_SCALE, RoundingMode.DOWN)
                             .doubleValue());
         }
+        if (operand.getKind().isTemporal() && number.getKind() == TypeKind.DECIMAL) {
+            return number.mapValue(ColumnType.DOUBLE, (value, _) -> convertTemporalNumber((BigDecimal) value));
+        }
         return number.getKind() == TypeKind.DOUBLE
                 ? number
                 : number.mapValue(ColumnType.DOUBLE, (value, _) -> ((Number) value).doubleValue());
+    }
+
+    /** MySQL rounds the fraction of a column separately, and that of a function's result together with the seconds. */
+    private static double convertTemporalNumber(BigDecimal number) {
+        double result = number.doubleValue();
+        if (result
+                != (double) number.longValue()
+                        + number.remainder(BigDecimal.ONE).doubleValue()) {
+            throw SqlException.unsupported(
+                    "converting the date or time " + number.toPlainString() + " to DOUBLE; CAST it to DECIMAL");
+        }
+        return result;
     }
 
     public static Expression toDecimal(Expression operand) {

@@ -36,11 +36,15 @@ public final class Arithmetic {
     private Arithmetic() {}
 
     static void registerAll(FunctionRegistry registry) {
-        registry.define("+", 2, call -> bindOperator(call, Math::addExact, BigDecimal::add, Double::sum));
+        registry.define("+", 2, call -> bindOperator(call, Math::addExact, Arithmetic::addDecimals, Double::sum));
         registry.define(
                 "-",
                 2,
-                call -> bindOperator(call, Math::subtractExact, BigDecimal::subtract, (left, right) -> left - right));
+                call -> bindOperator(
+                        call,
+                        Math::subtractExact,
+                        (left, right) -> addDecimals(left, right.negate()),
+                        (left, right) -> left - right));
         registry.define("*", 2, Arithmetic::bindProduct);
         registry.define(
                 "MOD",
@@ -94,6 +98,17 @@ public final class Arithmetic {
         return product;
     }
 
+    /** MySQL discards the fractional digits of a sum that exceed its buffer. */
+    private static BigDecimal addDecimals(BigDecimal left, BigDecimal right) {
+        BigDecimal sum = left.add(right);
+        if (sum.scale() > Types.DIGIT_GROUP_SIZE
+                && countDigitGroups(left.abs().add(right.abs())) > MAX_DIGIT_GROUP_COUNT) {
+            throw SqlException.unsupported(
+                    "a sum of decimals with " + left.precision() + " and " + right.precision() + " digits");
+        }
+        return sum;
+    }
+
     /** MySQL discards digits of the factors if their digit groups exceed its buffer. */
     private static BigDecimal multiplyDecimals(BigDecimal left, BigDecimal right) {
         BigDecimal product = left.multiply(right);
@@ -133,7 +148,10 @@ public final class Arithmetic {
         FunctionCall numbers = call.mapArguments(approximate ? Conversions::toNumber : Arithmetic::convertOperand);
         ColumnType type = findResultType(
                 name, numbers.getArgument(0).type(), numbers.getArgument(1).type());
-        FunctionCall operands = type.kind() == TypeKind.DOUBLE ? numbers.mapArguments(Conversions::toDouble) : numbers;
+        FunctionCall operands = type.kind() == TypeKind.DOUBLE
+                ? call.mapArguments(operand -> Conversions.toDouble(
+                        approximate || operand.getKind().isTemporal() ? operand : convertOperand(operand)))
+                : numbers;
         Expression left = operands.getArgument(0);
         Expression right = operands.getArgument(1);
         Operation general = type.kind() == TypeKind.DOUBLE
