@@ -100,6 +100,56 @@ estimate and one JVM option of the small profile; these runs do not cover them. 
 The new checks failed as they should on four temporary defects: no uniqueness check in a build, no wait for a restarted replica's
 backlog, reused column ids after a revert, and a lost initial value.
 
+## The check for the second release
+
+A model that wrote none of the code repeated the check on one shared, often overloaded machine. These are all its runs. **None violated a promise**,
+no node crashed, and none was quarantined. Commits after caaaeb3 are not covered.
+
+`bench faults` checked P1 to P5, write outcomes, both read guarantees and atomicity:
+
+| Commit | Seed | Memory profile, rows | Seconds | Faults | Around a cut-over | Acknowledged writes | Median writes/s | Completed migrations |
+|---|---|---|---|---|---|---|---|---|
+| e7be2db | 805381321 | standard, 20,000 | 487 | 34 | 20 | 85,627 | 167 | 45 |
+| e7be2db | 40032791 | small, 400,000 | 485 | 16 | 10 | 217,366 | 498 | 26 |
+| 55d8303 | 27033259 | standard, 100,000 | 207 | 18, of six disk and restart kinds | 2 | 73,939 | 411 | 28 |
+| 3a6b4e9 | 529400665 | standard, 60,000 | 214 | 30 | 10 | 230,153 | 998 | 39 |
+| 97c8a93 | 786931577 | standard, 300,000 | 260 | 24 | 6 | 511,296 | 2,314 | 30 |
+| 97c8a93 | 166521901 | small, 20,000 | 130 | 34 | 22 | 80,375 | 788 | 44 |
+| caaaeb3 | 115979743 | standard, 300,000 | 319 | 34 | 12 | 1,192,833 | 4,415 | 46 |
+| caaaeb3 | 676225254 | small, 20,000 | 316 | 68 | 36 | 496,483 | 1,865 | 86 |
+
+A PyMySQL client, not in the repository, ran 47 sessions through a router during migrations of its tables. It checked:
+
+- `SELECT SUM ... FOR UPDATE` and then `INSERT` never overdraws; `INSERT ... SELECT` and then `DELETE` archives each row once, in its last version.
+- Named locks exclude, and variables, insert ids, row counts, warnings and `SET TRANSACTION` survive a move.
+- Updates of 8,192 or 32,768 rows are atomic on replicas, and reads never go back.
+- A table of 262,144 rows equals its model, and a restored backup has every earlier acknowledged insert of the three token tables.
+- `group check` finds nothing during the faults, and is `consistent` after them.
+
+Its faults were kills of one, two or five nodes, with and without the witness, `SIGTERM`, pauses of nodes and the router, switchovers, an empty disk and,
+from 3a6b4e9, an old copy of `tables/`.
+
+| Commit | Seed | Memory profile | Seconds of load | Faults | Acknowledged writes | Mean writes/s | Migrations | Backups (restored) |
+|---|---|---|---|---|---|---|---|---|
+| e7be2db | 151597547 | standard | 137 | 11 | 30,870 | 225 | 117 | 2 (2) |
+| e7be2db | 803106229 | small | 277 | 28 | 77,513 | 279 | 225 | 6 (4) |
+| 3a6b4e9 | 752713209 | small | 176 | 20 | 54,301 | 308 | 216 | 4 (3) |
+| 97c8a93 | 778922959 | small, shared keyspaces | 177 | 20 | 65,336 | 369 | 207 | 4 (3) |
+| caaaeb3 | 148155587 | small, shared keyspaces | 248 | 27 | 74,221 | 299 | 286 | 6 (3) |
+| caaaeb3 | 146002628 | standard | 217 | 24 | 62,582 | 288 | 306 | 7 (3) |
+
+Two more backups were refused, correctly, while all nodes were down. As a control (55d8303, seed 584453204), the client ran with `READ COMMITTED`, a lock
+name for each session and a wrong backup time: its overdraft, archive, lock, snapshot and backup checks all failed. Without faults, three rewrites
+under writes left equal rows and indexes on two nodes of 3a6b4e9, one of them the primary, and three of 0.1.0.
+
+**The logs showed one bug.** With seed 805381321, a node that restarted on old tables resumed a build without its manifest. Verification found 44 extra
+index entries and the node rebuilt, so the history was valid. The build's author then reproduced a worse case: old tables beside a newer manifest became ready
+without some rows. f320780 fixes both. Since then, builds were discarded at a start only after old tables were restored, and no verification failed.
+`bench faults` does not fail on a discarded build, so read its logs. They also have harmless stack traces of check requests and keyspace maintenance that race with a close.
+
+These runs include no power loss, full disk, server-side prepared statement or statement near its memory limit. The background check pauses during builds,
+so most comparisons were those of `group check` and backups.
+
 ## Not checked
 
 - No run with faults sustained the peak of 30,000 writes/s.
