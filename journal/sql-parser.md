@@ -40,9 +40,17 @@ The tests now use MySQL 8.4.2 and accept no differing row. Each run followed the
 Runs from seeds 120,000, 200,000 and 300,000 ended early, after 7, 1 and 1 differences. One of the last two grammar
 differences was a statement with two errors, of which each server reported another; the grammar now generates them separately.
 
-A million statements in one run without a difference have not been shown. The last attempt, on seeds 400,000 to 400,211 with 600
-queries a round, reached the suite's test timeout on an overloaded machine. By then 108 seeds of about 5,000 statements each had
-no difference; it printed no counts. This command has room to finish:
+A million statements in one run without a difference have not been shown. Seven 8-core machines with 32 seeds each compare 1.1
+million in four minutes:
+
+| First seed | Differences | Outcome |
+|---|---|---|
+| 500,000 | A fractional `TIME` as a double; a sum of decimals with 83 digits | Both are now error 1235. |
+| 600,000 | Six from one cause: `CAST` of a negative time that rounds to zero | Now error 1235. |
+| | Seed 600,008: when an indexed `SET` becomes a `VARCHAR`, MySQL shortens the index to a prefix of one character | Open. Quorate keeps the whole column in the index. |
+
+Seeds 600,096 to 600,127 also got error 1235 for 5.4% of their statements, above the test's bound of 5%, which is unchanged. On one
+machine, the command is:
 
 ```sh
 bin/test -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false -Dit.test='StatementDifferentialIT#answers*' \

@@ -50,11 +50,19 @@ public final class Casts {
                                 (value, context) -> ResultLimits.checkDateRange(
                                         Temporals.roundDateTime((LocalDateTime) value, type.scale()), context));
             case TIME ->
-                Conversions.toTime(operand)
-                        .mapValue(type, (value, _) -> Temporals.roundTime((Duration) value, type.scale()));
+                Conversions.toTime(operand).mapValue(type, (value, _) -> roundTime((Duration) value, type.scale()));
             case JSON -> bindJsonCast(operand);
             default -> bindStringCast(operand, type.length(), type.collation()).withCoercibility(Coercibility.IMPLICIT);
         };
+    }
+
+    /** MySQL keeps the sign of a negative time that rounds to zero, which a {@link Duration} cannot hold. */
+    private static Duration roundTime(Duration time, int scale) {
+        Duration rounded = Temporals.roundTime(time, scale);
+        if (time.isNegative() && rounded.isZero()) {
+            throw SqlException.unsupported("casting a negative time that rounds to zero");
+        }
+        return rounded;
     }
 
     public static Expression bindCollate(Expression operand, Collation collation) {
