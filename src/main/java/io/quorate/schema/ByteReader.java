@@ -121,13 +121,14 @@ public final class ByteReader {
         return List.copyOf(elements);
     }
 
-    /** Reads a one-byte format version and refuses one above {@code supportedVersion}. */
-    public void checkFormatVersion(String formatName, int supportedVersion) {
+    /** Reads and returns a one-byte format version, and refuses one above {@code supportedVersion}. */
+    public int checkFormatVersion(String formatName, int supportedVersion) {
         int version = readByte();
         if (version > supportedVersion) {
             throw new IllegalArgumentException(
                     "cannot read %s: format version=%d, newest supported version=%d; upgrade Quorate"
                             .formatted(formatName, version, supportedVersion));
         }
+        return version;
     }
 }

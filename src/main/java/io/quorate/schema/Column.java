@@ -1,5 +1,6 @@
 package io.quorate.schema;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,21 @@ public record Column(
 
     public boolean isAutoIncrement() {
         return defaultValue instanceof ColumnDefault.AutoIncrement;
+    }
+
+    public boolean isGenerated() {
+        return defaultValue instanceof ColumnDefault.Generated;
+    }
+
+    public boolean isVirtual() {
+        return defaultValue instanceof ColumnDefault.Generated generated && !generated.stored();
+    }
+
+    /** Returns the expression of a generated column. */
+    public Optional<StoredExpression> findExpression() {
+        return defaultValue instanceof ColumnDefault.Generated generated
+                ? Optional.of(generated.expression())
+                : Optional.empty();
     }
 
     /** Returns whether an INSERT may omit the column. */

@@ -12,6 +12,13 @@ public record ColumnChange(Column source, Column target) {
         return hasSameEncoding() && acceptsEveryValue();
     }
 
+    /** Returns whether every expression has the same result on the target column as on the source column. */
+    boolean keepsOperandValues() {
+        ColumnType from = source.type();
+        ColumnType to = target.type();
+        return keepsFields() && (from.equals(to) || (from.hasCollation() && from.collation() == to.collation()));
+    }
+
     boolean acceptsEveryValue() {
         return (target.nullable() || !source.nullable())
                 && !addsAutoIncrement()

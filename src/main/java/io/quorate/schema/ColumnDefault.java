@@ -69,6 +69,15 @@ public sealed interface ColumnDefault {
         }
     }
 
+    /**
+     * The value of {@code expression}, which no statement can override. Rows hold it whether or not the column is declared {@code stored}.
+     */
+    record Generated(StoredExpression expression, boolean stored) implements ColumnDefault {
+        public String getStorageKeyword() {
+            return stored ? "STORED" : "VIRTUAL";
+        }
+    }
+
     /** The next value of the table's counter. */
     record AutoIncrement() implements ColumnDefault {}
 }

@@ -3,12 +3,13 @@ package io.quorate.schema;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.schema.codec.ValueCodec;
+import java.util.List;
 
 /** The versioned binary format of table and database definitions. The version also covers the row and key formats. */
 public final class DefinitionCodec {
     private static final int FORMAT_VERSION = 1;
 
-    /** Adds SET columns. It is written only for a table that needs it, so release 0.1.0 can read every other. */
+    /** Adds SET columns, generated columns and CHECK constraints. It is written only for a table that needs it, so release 0.1.0 can read every other. */
     private static final int EXTENDED_TABLE_FORMAT_VERSION = 2;
 
     private static final int NO_DEFAULT = 0;
@@ -18,6 +19,7 @@ public final class DefinitionCodec {
     private static final int DROPPED_DEFAULT = 4;
     private static final int CONSTANT_EXPRESSION_DEFAULT = 5;
     private static final int CALL_DEFAULT = 6;
+    private static final int GENERATED_DEFAULT = 7;
 
     private DefinitionCodec() {}
 
@@ -34,11 +36,14 @@ public final class DefinitionCodec {
 
     /** Returns whether {@code table} has a feature that format version 1 lacks. */
     public static boolean needsExtendedFormat(TableDefinition table) {
-        return table.columns().stream().anyMatch(column -> column.type().kind() == TypeKind.SET);
+        return !table.checks().isEmpty()
+                || table.columns().stream()
+                        .anyMatch(column -> column.type().kind() == TypeKind.SET || column.isGenerated());
     }
 
     public static void writeTable(TableDefinition table, ByteWriter output) {
-        output.writeByte(needsExtendedFormat(table) ? EXTENDED_TABLE_FORMAT_VERSION : FORMAT_VERSION);
+        boolean isExtended = needsExtendedFormat(table);
+        output.writeByte(isExtended ? EXTENDED_TABLE_FORMAT_VERSION : FORMAT_VERSION);
         output.writeVarLong(table.id());
         output.writeString(table.database());
         output.writeString(table.name());
@@ -47,10 +52,13 @@ public final class DefinitionCodec {
         output.writeVarInt(table.nextColumnId());
         output.writeVarInt(table.collation().getId());
         output.writeString(table.comment());
+        if (isExtended) {
+            output.writeList(table.checks(), check -> writeCheck(check, output));
+        }
     }
 
     public static TableDefinition readTable(ByteReader input) {
-        input.checkFormatVersion("table definition", EXTENDED_TABLE_FORMAT_VERSION);
+        int version = input.checkFormatVersion("table definition", EXTENDED_TABLE_FORMAT_VERSION);
         return new TableDefinition(
                 input.readVarLong(),
                 input.readString(),
@@ -59,7 +67,27 @@ public final class DefinitionCodec {
                 input.readList(() -> readIndex(input)),
                 input.readVarInt(),
                 readCollation(input),
-                input.readString());
+                input.readString(),
+                version == FORMAT_VERSION ? List.of() : input.readList(() -> readCheck(input)));
+    }
+
+    private static void writeCheck(CheckConstraint check, ByteWriter output) {
+        output.writeString(check.name());
+        writeExpression(check.condition(), output);
+        output.writeBoolean(check.enforced());
+    }
+
+    private static CheckConstraint readCheck(ByteReader input) {
+        return new CheckConstraint(input.readString(), readExpression(input), input.readBoolean());
+    }
+
+    private static void writeExpression(StoredExpression expression, ByteWriter output) {
+        output.writeString(expression.text());
+        output.writeList(expression.columnIds(), output::writeVarInt);
+    }
+
+    private static StoredExpression readExpression(ByteReader input) {
+        return new StoredExpression(input.readString(), input.readList(input::readVarInt));
     }
 
     private static void writeIndex(IndexDefinition index, ByteWriter output) {
@@ -100,6 +128,11 @@ public final class DefinitionCodec {
                 output.writeString(expression.text());
                 ValueCodec.writeValue(column.type(), expression.value(), output);
             }
+            case ColumnDefault.Generated generated -> {
+                output.writeByte(GENERATED_DEFAULT);
+                writeExpression(generated.expression(), output);
+                output.writeBoolean(generated.stored());
+            }
             case ColumnDefault.Call call -> {
                 output.writeByte(CALL_DEFAULT);
                 output.writeString(call.function().name());
@@ -139,6 +172,7 @@ public final class DefinitionCodec {
                 new ColumnDefault.ConstantExpression(input.readString(), ValueCodec.readValue(type, input));
             case CALL_DEFAULT ->
                 new ColumnDefault.Call(ColumnDefault.Function.valueOf(input.readString()), input.readVarInt());
+            case GENERATED_DEFAULT -> new ColumnDefault.Generated(readExpression(input), input.readBoolean());
             case CONSTANT_DEFAULT -> new ColumnDefault.Constant(requireNonNull(ValueCodec.readValue(type, input)));
             default -> throw new IllegalArgumentException("unknown column default: tag=" + tag);
         };

@@ -13,7 +13,12 @@ public record TableChange(TableDefinition source, TableDefinition target) {
     public boolean requiresRewrite() {
         return getPrimaryKeyEffect() != KeyEffect.SAME_BYTES
                 || !listColumnChanges().allMatch(ColumnChange::keepsFields)
-                || addsColumnWithoutValue();
+                || addsColumnWithoutValue()
+                || evaluatesExpressions();
+    }
+
+    private boolean evaluatesExpressions() {
+        return !RowExpressions.ofChange(source, target).isEmpty();
     }
 
     private boolean addsColumnWithoutValue() {
@@ -25,6 +30,7 @@ public record TableChange(TableDefinition source, TableDefinition target) {
     public Optional<IndexDefinition> findIdenticalIndex(IndexDefinition index) {
         if (getPrimaryKeyEffect() != KeyEffect.SAME_BYTES
                 || addsColumnWithoutValue()
+                || evaluatesExpressions()
                 || !listColumnChanges().allMatch(ColumnChange::acceptsEveryValue)) {
             return Optional.empty();
         }
@@ -74,6 +80,9 @@ public record TableChange(TableDefinition source, TableDefinition target) {
 
     /** Returns the effect on the columns of {@code index}, without the primary key that follows them. */
     public KeyEffect getKeyEffect(IndexDefinition index) {
+        if (index.columnIds().stream().anyMatch(this::computesColumn)) {
+            return KeyEffect.MAY_COLLIDE;
+        }
         return index.columnIds().stream()
                 .map(id -> findColumnChange(id).map(ColumnChange::getKeyEffect).orElse(KeyEffect.MAY_COLLIDE))
                 .max(Comparator.naturalOrder())
@@ -114,16 +123,24 @@ public record TableChange(TableDefinition source, TableDefinition target) {
     /** Returns a description of the data that this change can discard, if any. */
     public Optional<String> findDataLoss() {
         Stream<String> droppedColumns = source.columns().stream()
-                .filter(column -> target.findColumnById(column.id()).isEmpty())
+                .filter(column -> !column.isGenerated()
+                        && target.findColumnById(column.id()).isEmpty())
                 .map(column -> "column '%s' was dropped".formatted(column.name()));
+        Stream<String> replacedColumns = listColumnChanges()
+                .filter(change ->
+                        !change.source().isGenerated() && change.target().isGenerated())
+                .map(change -> "the values of column '%s' were replaced with generated ones"
+                        .formatted(change.source().name()));
         Stream<String> lossyConversions = listColumnChanges()
-                .filter(change -> !change.isReversible())
+                .filter(change -> !change.target().isGenerated() && !change.isReversible())
                 .map(change -> "the conversion of column '%s' from %s to %s may have changed its values"
                         .formatted(
                                 change.source().name(),
                                 change.source().type().toSql(),
                                 change.target().type().toSql()));
-        return Stream.concat(droppedColumns, lossyConversions).findFirst();
+        return Stream.of(droppedColumns, replacedColumns, lossyConversions)
+                .flatMap(losses -> losses)
+                .findFirst();
     }
 
     /**
@@ -140,8 +157,14 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                 source.indexes(),
                 target.nextColumnId(),
                 source.collation(),
-                source.comment());
+                source.comment(),
+                source.withName(target.database(), target.name()).checks());
         return new TableChange(target, restored).planTarget(false);
+    }
+
+    private boolean computesColumn(int columnId) {
+        return target.findColumnById(columnId).filter(Column::isGenerated).isPresent()
+                && RowExpressions.ofChange(source, target).computesColumn(columnId);
     }
 
     private Stream<ColumnChange> listColumnChanges() {

@@ -1,6 +1,7 @@
 package io.quorate.schema;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -14,6 +15,7 @@ import java.util.function.Predicate;
  * @param indexes the primary key, then the secondary indexes
  * @param nextColumnId above the id of every column that the table has ever had
  * @param collation the default for new columns
+ * @param checks sorted by name, which is the order in which MySQL evaluates them
  */
 public record TableDefinition(
         long id,
@@ -23,14 +25,31 @@ public record TableDefinition(
         List<IndexDefinition> indexes,
         int nextColumnId,
         Collation collation,
-        String comment) {
+        String comment,
+        List<CheckConstraint> checks) {
 
     public TableDefinition {
         columns = List.copyOf(columns);
         indexes = List.copyOf(indexes);
+        checks = checks.stream()
+                .sorted(Comparator.comparing(CheckConstraint::name, String.CASE_INSENSITIVE_ORDER))
+                .toList();
         if (indexes.isEmpty() || !indexes.getFirst().isPrimary()) {
             throw new IllegalArgumentException("the first index must be the primary key: table=" + name);
         }
+    }
+
+    /** Creates a table without CHECK constraints. */
+    public TableDefinition(
+            long id,
+            String database,
+            String name,
+            List<Column> columns,
+            List<IndexDefinition> indexes,
+            int nextColumnId,
+            Collation collation,
+            String comment) {
+        this(id, database, name, columns, indexes, nextColumnId, collation, comment, List.of());
     }
 
     public String getQualifiedName() {
@@ -78,22 +97,36 @@ public record TableDefinition(
     }
 
     public TableDefinition withId(long newId) {
-        return new TableDefinition(newId, database, name, columns, indexes, nextColumnId, collation, comment);
+        return new TableDefinition(newId, database, name, columns, indexes, nextColumnId, collation, comment, checks);
     }
 
     public TableDefinition withName(String newDatabase, String newName) {
-        return new TableDefinition(id, newDatabase, newName, columns, indexes, nextColumnId, collation, comment);
+        return new TableDefinition(
+                id,
+                newDatabase,
+                newName,
+                columns,
+                indexes,
+                nextColumnId,
+                collation,
+                comment,
+                checks.stream().map(check -> check.followRename(name, newName)).toList());
     }
 
     /** Returns this table with {@code newColumns}; {@code nextColumnId} never decreases. */
     public TableDefinition withColumns(List<Column> newColumns) {
         int newNextColumnId =
                 newColumns.stream().mapToInt(column -> column.id() + 1).reduce(nextColumnId, Math::max);
-        return new TableDefinition(id, database, name, newColumns, indexes, newNextColumnId, collation, comment);
+        return new TableDefinition(
+                id, database, name, newColumns, indexes, newNextColumnId, collation, comment, checks);
+    }
+
+    public TableDefinition withChecks(List<CheckConstraint> newChecks) {
+        return new TableDefinition(id, database, name, columns, indexes, nextColumnId, collation, comment, newChecks);
     }
 
     public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
-        return new TableDefinition(id, database, name, columns, newIndexes, nextColumnId, collation, comment);
+        return new TableDefinition(id, database, name, columns, newIndexes, nextColumnId, collation, comment, checks);
     }
 
     /**

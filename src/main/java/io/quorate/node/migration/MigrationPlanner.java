@@ -175,7 +175,8 @@ final class MigrationPlanner {
                 indexes,
                 0,
                 table.collation(),
-                table.comment());
+                table.comment(),
+                table.checks());
     }
 
     private static SqlException createRevertRefusal(String id, String reason) {

@@ -56,6 +56,11 @@ final class ParsedRow {
         return offsets[columnId];
     }
 
+    /** Appends the fields from {@code firstId} up to, but excluding, {@code endId}. */
+    void copyFields(int firstId, int endId, ByteWriter output) {
+        output.writeBytes(bytes, offsets[firstId], offsets[endId] - offsets[firstId]);
+    }
+
     @Nullable
     Object readValue(Column column) {
         return ValueCodec.readValue(column.type(), bytes, offsets[column.id()]);

@@ -3,6 +3,7 @@ package io.quorate.schema.codec;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnChange;
+import io.quorate.schema.RowExpressions;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.ColumnConversion;
@@ -37,6 +38,7 @@ public final class RowConverter {
 
     private final ParsedRow row;
     private final Step[] steps;
+    private final @Nullable RowCompletion completion;
     private final ZoneId zone;
     private final @Nullable Consumer<ValueChange> changeHandler;
 
@@ -54,12 +56,16 @@ public final class RowConverter {
         this.zone = zone;
         this.changeHandler = changeHandler;
         row = new ParsedRow(source, RowCodec.countFields(source.columns()));
+        RowExpressions expressions = RowExpressions.ofChange(source, target);
+        completion = expressions.isEmpty() ? null : new RowCompletion(source, target, expressions, changeHandler);
         List<Step> planned = new ArrayList<>();
         int fieldCount = RowCodec.countFields(target.columns());
         for (int id = 0; id < fieldCount; id++) {
             Step step = planStep(
                     source.findColumnById(id).orElse(null),
-                    target.findColumnById(id).orElse(null));
+                    expressions.computesColumn(id)
+                            ? null
+                            : target.findColumnById(id).orElse(null));
             if (id > 0 && step instanceof CopyFields && planned.getLast() instanceof CopyFields previous) {
                 planned.set(planned.size() - 1, new CopyFields(previous.firstId, id + 1));
             } else {
@@ -103,7 +109,7 @@ public final class RowConverter {
         try {
             for (Step step : steps) {
                 switch (step) {
-                    case CopyFields copy -> copyFields(copy.firstId, copy.endId, output);
+                    case CopyFields copy -> row.copyFields(copy.firstId, copy.endId, output);
                     case ConvertField convert -> convertField(convert, output);
 
                     case WriteConstant constant -> output.writeBytes(constant.field);
@@ -112,15 +118,13 @@ public final class RowConverter {
                     case RejectRow reject -> throw ColumnConversion.createMissingValueError(reject.addedColumn);
                 }
             }
+            if (completion != null) {
+                completion.completeRow(row, output, initialLength);
+            }
         } catch (SqlException e) {
             output.truncate(initialLength);
             throw e;
         }
-    }
-
-    private void copyFields(int firstId, int endId, ByteWriter output) {
-        int start = row.getOffset(firstId);
-        output.writeBytes(row.getBytes(), start, row.getOffset(endId) - start);
     }
 
     private void convertField(ConvertField convert, ByteWriter output) {

@@ -4,15 +4,20 @@ import io.quorate.schema.Column;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.ValueFormat;
+import org.jspecify.annotations.Nullable;
 
-/** A stored value that the conversion of its column rounds, truncates or normalizes, so that it cannot be restored. */
-public record ValueChange(Column source, Column target, Object value, Object converted) {
+/** A stored value that the conversion of its column rounds, truncates or replaces, so that it cannot be restored. */
+public record ValueChange(
+        Column source,
+        Column target,
+        @Nullable Object value,
+        @Nullable Object converted) {
     public String describeValues() {
         return "'%s' would become '%s'".formatted(describeValue(value, source), describeValue(converted, target));
     }
 
     /** Widens a {@code Float}, because its usual six digits can hide the change. */
-    private static String describeValue(Object value, Column column) {
+    private static String describeValue(@Nullable Object value, Column column) {
         return ValueFormat.describeValue(
                 value instanceof Float number ? number.doubleValue() : value,
                 column.type().scale());

@@ -3,6 +3,7 @@ package io.quorate.sql.metadata;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
+import io.quorate.schema.CheckConstraint;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
@@ -43,8 +44,10 @@ public final class DefinitionFormatter {
         Stream<String> columns = RowNumberColumn.removeFrom(table).columns().stream()
                 .map(column -> formatColumn(column, table.collation(), zone));
         Stream<String> indexes = table.indexes().stream().map(index -> formatIndex(table, index));
+        Stream<String> checks = table.checks().stream().map(DefinitionFormatter::formatCheck);
         StringBuilder output = new StringBuilder("CREATE TABLE ").append(SqlQuoting.quoteIdentifier(table.name()));
-        output.append(Stream.concat(columns, indexes).collect(joining(",\n  ", " (\n  ", "\n) ENGINE=" + ENGINE)));
+        output.append(Stream.concat(Stream.concat(columns, indexes), checks)
+                .collect(joining(",\n  ", " (\n  ", "\n) ENGINE=" + ENGINE)));
         if (table.findAutoIncrementPosition() >= 0 && nextAutoIncrement != 1) {
             output.append(" AUTO_INCREMENT=").append(Long.toUnsignedString(nextAutoIncrement));
         }
@@ -64,6 +67,10 @@ public final class DefinitionFormatter {
         if (type.hasCollation()) {
             output.append(formatCollation(type.collation(), tableCollation));
         }
+        if (column.defaultValue() instanceof ColumnDefault.Generated generated) {
+            output.append(" GENERATED ALWAYS AS (%s) %s"
+                    .formatted(generated.expression().text(), generated.getStorageKeyword()));
+        }
         if (!column.nullable()) {
             output.append(" NOT NULL");
         } else if (type.kind() == TypeKind.TIMESTAMP) {
@@ -77,7 +84,7 @@ public final class DefinitionFormatter {
                                                 && type.kind().isLargeObject())
                                 ? " DEFAULT NULL"
                                 : "";
-                    case ColumnDefault.Dropped() -> "";
+                    case ColumnDefault.Dropped _, ColumnDefault.Generated _ -> "";
                     case ColumnDefault.Constant(Object value) -> " DEFAULT " + formatLiteral(value, type, zone);
                     case ColumnDefault.CurrentTimestamp() -> " DEFAULT " + formatCurrentTimestamp(type);
                     case ColumnDefault.ConstantExpression expression -> " DEFAULT (" + expression.text() + ")";
@@ -128,6 +135,14 @@ public final class DefinitionFormatter {
                 + columns
                 + formatComment(" COMMENT ", index.comment())
                 + (index.visible() ? "" : " /*!80000 INVISIBLE */");
+    }
+
+    private static String formatCheck(CheckConstraint check) {
+        return "CONSTRAINT %s CHECK (%s)%s"
+                .formatted(
+                        SqlQuoting.quoteIdentifier(check.name()),
+                        check.condition().text(),
+                        check.enforced() ? "" : " /*!80016 NOT ENFORCED */");
     }
 
     private static String formatIndexPart(TableDefinition table, IndexPart part) {

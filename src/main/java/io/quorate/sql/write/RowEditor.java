@@ -71,7 +71,7 @@ final class RowEditor {
                         context::reportInvalidData);
             case ColumnDefault.AutoIncrement _ -> 0L;
             case ColumnDefault.None _ when column.nullable() -> null;
-            case ColumnDefault.None _, ColumnDefault.Dropped _ -> {
+            case ColumnDefault.None _, ColumnDefault.Dropped _, ColumnDefault.Generated _ -> {
                 if (column.type().kind() != TypeKind.ENUM) {
                     context.reportInvalidData(new SqlException(
                             ErrorCode.NO_DEFAULT_VALUE, "Field '" + column.name() + "' doesn't have a default value"));

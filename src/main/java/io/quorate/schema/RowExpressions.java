@@ -1,0 +1,95 @@
+package io.quorate.schema;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Expressions to evaluate for a row of one table.
+ *
+ * @param generatedColumns in the table's order, in which each refers only to earlier ones
+ * @param checks enforced constraints
+ */
+public record RowExpressions(List<Column> generatedColumns, List<CheckConstraint> checks) {
+    /** Returns the expressions that apply to a new row of {@code table}. */
+    public static RowExpressions of(TableDefinition table) {
+        return new RowExpressions(
+                table.columns().stream().filter(Column::isGenerated).toList(),
+                table.checks().stream().filter(CheckConstraint::enforced).toList());
+    }
+
+    /** Returns the expressions of {@code target} whose results do not follow from a row's validity in {@code source}. */
+    public static RowExpressions ofChange(TableDefinition source, TableDefinition target) {
+        RowExpressions all = of(target);
+        if (all.isEmpty()) {
+            return all;
+        }
+        Set<Integer> changedIds = new HashSet<>();
+        for (Column column : target.columns()) {
+            if (source.findColumnById(column.id())
+                    .filter(old -> new ColumnChange(old, column).keepsOperandValues())
+                    .isEmpty()) {
+                changedIds.add(column.id());
+            }
+        }
+        List<Column> computed = new ArrayList<>();
+        for (Column column : all.generatedColumns) {
+            if (changedIds.contains(column.id())
+                    || !source.findColumnById(column.id())
+                            .flatMap(Column::findExpression)
+                            .equals(column.findExpression())
+                    || !Collections.disjoint(
+                            changedIds, column.findExpression().orElseThrow().columnIds())) {
+                changedIds.add(column.id());
+                computed.add(column);
+            }
+        }
+        List<StoredExpression> satisfied =
+                of(source).checks.stream().map(CheckConstraint::condition).toList();
+        return new RowExpressions(
+                computed,
+                all.checks.stream()
+                        .filter(check -> !satisfied.contains(check.condition())
+                                || !Collections.disjoint(
+                                        changedIds, check.condition().columnIds()))
+                        .filter(check -> !holdsForAddedColumns(check, source, target))
+                        .toList());
+    }
+
+    /** Returns whether {@code check} refers only to added columns, and accepts the values that they have in all rows. */
+    private static boolean holdsForAddedColumns(CheckConstraint check, TableDefinition source, TableDefinition target) {
+        if (check.condition().columnIds().stream()
+                .anyMatch(id -> source.findColumnById(id).isPresent()
+                        || target.findColumnById(id).orElseThrow().isGenerated())) {
+            return false;
+        }
+        try {
+            ExpressionCompiler.INSTANCE
+                    .compileExpressions(target, new RowExpressions(List.of(), List.of(check)))
+                    .completeRow(
+                            target.columns().stream().map(Column::initialValue).toArray());
+            return true;
+        } catch (SqlException _) {
+            // The change is still valid for an empty table, which the build decides.
+            return false;
+        }
+    }
+
+    public boolean isEmpty() {
+        return generatedColumns.isEmpty() && checks.isEmpty();
+    }
+
+    public boolean computesColumn(int columnId) {
+        return generatedColumns.stream().anyMatch(column -> column.id() == columnId);
+    }
+
+    public boolean readsColumn(int columnId) {
+        return Stream.concat(
+                        generatedColumns.stream().flatMap(column -> column.findExpression().stream()),
+                        checks.stream().map(CheckConstraint::condition))
+                .anyMatch(expression -> expression.columnIds().contains(columnId));
+    }
+}
