@@ -34,7 +34,7 @@ public final class Batch {
             byte[] value,
             int valueOffset,
             int valueLength) {
-        keyspace.getWriteTracker().recordPut();
+        keyspace.getWriteTracker().recordPut(key, keyOffset, keyLength, value, valueOffset, valueLength);
         delayNanos += keyspace.getThrottle().recordWrite(keyLength + valueLength);
         records.startPut(keyspace.getColumnFamilyId(), keyspace.getPrefix(), key, keyOffset, keyLength)
                 .writeSizedBytes(value, valueOffset, valueLength);

@@ -4,7 +4,7 @@ package io.quorate.store;
 public interface WriteTracker {
     WriteTracker NONE = new WriteTracker() {};
 
-    default void recordPut() {}
+    default void recordPut(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {}
 
     default void recordDeletion(byte[] array, int keyOffset, int keyLength) {}
 }

@@ -35,6 +35,7 @@ final class Capture implements CaptureHook {
     private final ChangeRecorder recorder;
     private final ConflictSet conflicts;
     private final DigestComparison digests;
+    private final WriteVerifier verifier;
     private final RowEntries oldEntries;
     private final RowEntries newEntries;
     private final Map<Keyspace, BulkReader> readers = new HashMap<>();
@@ -61,8 +62,9 @@ final class Capture implements CaptureHook {
         Store store = environment.store();
         ShadowLayout layout = environment.layout();
         applier = store.getApplier();
-        conflicts =
-                new ConflictSet(store, layout, keyspaces, environment.limits().maxConflicts());
+        verifier = new WriteVerifier(layout, keyspaces, () -> this.state);
+        conflicts = new ConflictSet(
+                store, layout, keyspaces, verifier, environment.limits().maxConflicts());
         digests = new DigestComparison(store, layout);
         recorder = new ChangeRecorder(layout, keyspaces, conflicts::addSuspect);
         oldEntries = new RowEntries(layout);
@@ -71,7 +73,8 @@ final class Capture implements CaptureHook {
         readers.put(keyspaces.source(), sourceReader);
         Stream.concat(keyspaces.parts().stream(), keyspaces.identicalIndexes().stream())
                 .distinct()
-                .forEach(keyspace -> readers.put(keyspace, new BulkReader(store, keyspace)));
+                .forEach(keyspace ->
+                        readers.put(keyspace, new BulkReader(store, keyspace, verifier.createTracker(keyspace))));
         applier.setCaptureHook(layout.plan().source().id(), this);
     }
 
@@ -86,6 +89,7 @@ final class Capture implements CaptureHook {
         failBuild(new CancellationException("the build has ended"), batch);
         applier.setCaptureHook(environment.plan().source().id(), null);
         readers.values().forEach(BulkReader::close);
+        verifier.stopTracking();
     }
 
     /** Thread-safe. */
@@ -192,7 +196,11 @@ final class Capture implements CaptureHook {
 
     /** {@code drainStep} completes more keys of a part in {@code batch}, and returns their frontier. Returns whether a further step is possible and required to reach {@code limit}. */
     boolean advanceDirectFrontier(int partNumber, Frontier limit, Supplier<Frontier> drainStep, Batch batch) {
-        runStep(batch, () -> writeState(state.advanceDirectFrontier(partNumber, drainStep.get()), batch));
+        runStep(batch, () -> {
+            Frontier direct = drainStep.get();
+            verifier.expectDrain(partNumber, direct, environment.store());
+            writeState(state.advanceDirectFrontier(partNumber, direct), batch);
+        });
         return failure == null && limit.isAheadOf(state.getDirectFrontier(partNumber));
     }
 
@@ -220,6 +228,8 @@ final class Capture implements CaptureHook {
                 conflicts.addSuspect(Suspect.forUnfitRow(primaryKey), batch);
             }
             recorder.recordChange(state, removed, added, batch);
+            verifier.expectChange(removed, added);
+            verifier.checkWrites();
         } catch (RuntimeException e) {
             failBuild(e, batch);
         }
@@ -227,6 +237,7 @@ final class Capture implements CaptureHook {
 
     @Override
     public void finishBatch(Batch batch) {
+        runStep(batch, verifier::checkWrites);
         if (failure != null) {
             return;
         }

@@ -24,6 +24,7 @@ final class ConflictSet {
     private final Keyspace keyspace;
     private final SuspectChecker checker;
     private final ChangeRecorder recorder;
+    private final WriteVerifier verifier;
     private final int capacity;
     private final SuspectQueue unchecked;
 
@@ -33,7 +34,8 @@ final class ConflictSet {
     /** The suspects that were conflicts at their last check, least recently checked first. */
     private final SequencedSet<Suspect> confirmed = new LinkedHashSet<>();
 
-    ConflictSet(Store store, ShadowLayout layout, ShadowKeyspaces keyspaces, int capacity) {
+    ConflictSet(Store store, ShadowLayout layout, ShadowKeyspaces keyspaces, WriteVerifier verifier, int capacity) {
+        this.verifier = verifier;
         this.store = store;
         this.layout = layout;
         this.capacity = capacity;
@@ -120,7 +122,10 @@ final class ConflictSet {
             case UNFIT -> checker.checkRow(suspect.key(), view);
             case DUPLICATE -> checker.checkUniqueness(suspect, state.getDirectFrontier(suspect.partNumber()), view);
             case VACATED -> {
-                checker.visitOwners(suspect.key(), view, entries -> recorder.recordChange(state, null, entries, batch));
+                checker.visitOwners(suspect.key(), view, entries -> {
+                    verifier.expectChange(null, entries);
+                    recorder.recordChange(state, null, entries, batch);
+                });
                 yield null;
             }
         };

@@ -20,8 +20,8 @@ enum DeltaSection {
     /** Changes from the seconds between the start of a task and the ingest of its files. Apply writes them afterwards. */
     WINDOW(2);
 
-    private static final int KEY_PREFIX_BYTES = 2;
-    private static final int VALUE_PREFIX_BYTES = 1;
+    static final int KEY_PREFIX_BYTES = 2;
+    static final int VALUE_PREFIX_BYTES = 1;
 
     private final int code;
 
@@ -51,6 +51,14 @@ enum DeltaSection {
                     VALUE_PREFIX_BYTES,
                     deltaValue.length - VALUE_PREFIX_BYTES);
         }
+    }
+
+    static int getPartNumber(byte[] array, int keyOffset) {
+        return Byte.toUnsignedInt(array[keyOffset + 1]);
+    }
+
+    boolean containsKey(byte[] array, int keyOffset) {
+        return array[keyOffset] == code;
     }
 
     void startKey(int partNumber, ByteWriter key) {

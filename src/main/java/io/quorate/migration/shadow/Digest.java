@@ -18,7 +18,11 @@ final class Digest {
     private long checksum;
 
     static long hashEntry(byte[] array, int offset, int keyLength, int valueLength) {
-        return HASHER.hashBytesToLong(array, offset, keyLength + valueLength) ^ keyLength;
+        return hashBytes(array, offset, keyLength + valueLength) ^ keyLength;
+    }
+
+    static long hashBytes(byte[] array, int offset, int length) {
+        return HASHER.hashBytesToLong(array, offset, length);
     }
 
     static List<Digest> createDigests(int count) {

@@ -99,6 +99,18 @@ final class RowEntries {
                 entries.array(), offsets[partNumber], keyLengths[partNumber], getValueLength(partNumber));
     }
 
+    long hashKey(int partNumber) {
+        return Digest.hashBytes(entries.array(), offsets[partNumber], keyLengths[partNumber]);
+    }
+
+    long hashValue(int partNumber) {
+        return Digest.hashBytes(entries.array(), getKeyEnd(partNumber), getValueLength(partNumber));
+    }
+
+    boolean hasNullIndexColumn(int partNumber) {
+        return uniquePrefixLengths[partNumber] == IndexKeyEncoder.HAS_NULL;
+    }
+
     boolean isCovered(int partNumber, Frontier frontier) {
         return frontier.coversKey(entries.array(), offsets[partNumber], getKeyEnd(partNumber));
     }

@@ -36,8 +36,13 @@ public final class BulkReader implements AutoCloseable {
 
     /** For the apply thread, between batches. Reads use a RocksDB iterator until earlier deletions are flushed. */
     public BulkReader(Store store, Keyspace keyspace) {
+        this(store, keyspace, WriteTracker.NONE);
+    }
+
+    /** The reader is the write tracker of {@code keyspace}, and passes each write on to {@code nextTracker}. */
+    public BulkReader(Store store, Keyspace keyspace, WriteTracker nextTracker) {
         this.keyspace = keyspace;
-        deletions = new RecentDeletions(store.getApplier());
+        deletions = new RecentDeletions(store.getApplier(), nextTracker);
         keyspace.setWriteTracker(deletions);
         if (!keyspace.hasUnflushedDeletions()) {
             deletions.confirmInitialFlush();

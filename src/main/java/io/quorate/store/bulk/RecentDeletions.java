@@ -43,6 +43,7 @@ final class RecentDeletions implements WriteTracker {
     }
 
     private final Applier applier;
+    private final WriteTracker nextTracker;
 
     private volatile KeySet keys;
     private long changeCount;
@@ -51,18 +52,21 @@ final class RecentDeletions implements WriteTracker {
     /** A flush can split the batch that ends at the flushed index, so only the previous flushed index is certain. */
     private long fullyFlushedIndex;
 
-    RecentDeletions(Applier applier) {
+    RecentDeletions(Applier applier, WriteTracker nextTracker) {
+        this.nextTracker = nextTracker;
         this.applier = applier;
         keys = new KeySet(applier.getCurrentIndex(), true);
     }
 
     @Override
-    public void recordPut() {
+    public void recordPut(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
+        nextTracker.recordPut(key, keyOffset, keyLength, value, valueOffset, valueLength);
         changeCount++;
     }
 
     @Override
     public void recordDeletion(byte[] array, int keyOffset, int keyLength) {
+        nextTracker.recordDeletion(array, keyOffset, keyLength);
         changeCount++;
         KeySet current = keys;
         current.unsorted.add(

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDBException;
@@ -179,12 +180,13 @@ class ShadowBuilderTest {
         });
     }
 
-    /** A change that the build does not record, between the copy of a range and its verification. */
+    /** A change that the build does not record. */
     private enum Corruption {
         EXTRA_ROW,
         LOST_ROW,
         STALE_ROW,
         LOST_INDEX_CHANGE,
+        LOST_INDEX_ENTRIES,
         MISSED_CAPTURE
     }
 
@@ -202,6 +204,20 @@ class ShadowBuilderTest {
         scenario.waitUntil(node::confirmReady);
 
         assertThat(node.getBuilder().getProgress().failure()).contains(expectedCause, expectedValue);
+        assertThat(countShadowRows()).isEqualTo(ROW_COUNT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"EXTRA_ROW", "LOST_ROW", "STALE_ROW", "LOST_INDEX_ENTRIES"})
+    void rebuildsAfterAWrongWriteToAVerifiedRange(Corruption corruption) {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+
+        corruptBuild(corruption);
+
+        scenario.waitUntil(node::confirmReady);
+        assertThat(node.getBuilder().getProgress().failure())
+                .contains("verification of the writes to keyspace index/10");
         assertThat(countShadowRows()).isEqualTo(ROW_COUNT);
     }
 
@@ -491,6 +507,8 @@ class ShadowBuilderTest {
                             case LOST_ROW -> batch.delete(openShadowRows(), key);
                             case STALE_ROW -> batch.put(openShadowRows(), key, encodeRow(7, -7));
                             case LOST_INDEX_CHANGE -> deleteAllEntries(keyspaces.delta(), batch);
+                            case LOST_INDEX_ENTRIES ->
+                                deleteAllEntries(keyspaces.parts().getLast(), batch);
                             case MISSED_CAPTURE -> batch.put(keyspaces.source(), key, encodeRow(7, -7));
                         }
                         return true;
