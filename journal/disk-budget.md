@@ -32,6 +32,10 @@ docs/disk-space.md lists its thresholds.
   flush then failed, and without the flush it could not trim the log. Replicas now count received bytes against the last
   measurement, as the primary does with admitted bytes, stop at half of the reserve instead of a quarter, and delete spare
   segments below a quarter.
+- **Handing over only at a negative headroom.** Admission refuses a write that exceeds the headroom, so a primary could stop just
+  above zero, refuse every write, and never count as full. The test met that only when a flush happened to leave less than its 400 KB
+  write; a sparse file now produces that state. A primary hands over at a headroom of a quarter of the reserve, which exceeds
+  the largest write once the reserve is 0.5 GiB. Suspension keeps its own timer, so that a compaction's peak does not trigger it.
 - **Always giving the space of builds to an incoming snapshot** (found by reading). A left-out node whose snapshot could never
   fit would have deleted the build that was its other way to catch up.
 

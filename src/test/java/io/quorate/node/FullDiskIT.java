@@ -10,6 +10,7 @@ import io.quorate.cluster.NodeConfig;
 import io.quorate.testing.ClusterFixture;
 import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -64,12 +65,7 @@ class FullDiskIT {
                 "CREATE DATABASE shop",
                 "CREATE TABLE shop.items (id INT PRIMARY KEY, content LONGBLOB)");
         for (NodeConfig node : CLUSTER.getConfig().listNodes()) {
-            waitUntil(
-                    "the earlier data is deleted",
-                    () -> AbsenceIT.listFiles(node.dataDirectory().toFile())
-                                    .mapToLong(File::length)
-                                    .sum()
-                            < CAPACITY_BYTES * 3 / 4);
+            waitUntil("the earlier data is deleted", () -> measureUsedBytes(node) < CAPACITY_BYTES * 3 / 4);
         }
         setCapacities(CAPACITY_BYTES);
         insertRowsOnceSpaceAllows(10);
@@ -134,12 +130,7 @@ class FullDiskIT {
         INJECTORS.get(fullNode).setCapacity(CAPACITY_BYTES);
 
         waitUntil("the full node has left the group", () -> {
-            try {
-                insertRows(5);
-            } catch (SQLException e) {
-                // The switchover refuses a write or closes its connection.
-                assertThat(e.getErrorCode()).isIn(0, DISK_FULL, 1180, 1290);
-            }
+            tryWriteDuringSwitchover(() -> insertRows(5));
             return listProblems().contains("receives no writes");
         });
 
@@ -150,6 +141,48 @@ class FullDiskIT {
         setCapacities(16 * CAPACITY_BYTES);
         CLUSTER.waitUntilHealthy(GROUP);
         waitUntil("the node has every row", () -> countRows(fullNode) == nextId);
+    }
+
+    @Test
+    void switchesOverFromAPrimaryWhoseHeadroomIsSmallerThanOneWrite() throws Exception {
+        String fullNode = CLUSTER.waitForPrimary(GROUP);
+        NodeConfig config = CLUSTER.getConfig().getNode(fullNode);
+        setCapacities(16 * CAPACITY_BYTES);
+        INJECTORS.get(fullNode).setCapacity(CAPACITY_BYTES);
+        Path sparseFile = config.dataDirectory().resolve("sparse-file");
+        int headroomBytes = 2 << 20;
+        try (RandomAccessFile file = new RandomAccessFile(sparseFile.toFile(), "rw")) {
+            waitUntil("the node has measured its disk", () -> {
+                // The reserve is a third of the capacity.
+                long usedBytes = measureUsedBytes(config) - file.length();
+                file.setLength(Math.max(0, CAPACITY_BYTES * 2 / 3 - headroomBytes - usedBytes));
+                return listProblems().contains("disk almost full");
+            });
+
+            String statement = "REPLACE INTO shop.items VALUES (-1, REPEAT('x', %d))".formatted(2 * headroomBytes);
+            waitUntil(
+                    "the group accepts the write",
+                    () -> tryWriteDuringSwitchover(() -> CLUSTER.executeSql(GROUP, statement)));
+        } finally {
+            Files.delete(sparseFile);
+        }
+    }
+
+    private static long measureUsedBytes(NodeConfig node) {
+        return AbsenceIT.listFiles(node.dataDirectory().toFile())
+                .mapToLong(File::length)
+                .sum();
+    }
+
+    private static boolean tryWriteDuringSwitchover(Write write) {
+        try {
+            write.run();
+            return true;
+        } catch (SQLException e) {
+            // The switchover refuses a write or closes its connection.
+            assertThat(e.getErrorCode()).isIn(0, DISK_FULL, 1180, 1290);
+            return false;
+        }
     }
 
     private void fillDisks() {

@@ -154,6 +154,9 @@ public final class DiskManager implements AutoCloseable {
 
     private static Optional<String> describeEffect(Measurement measurement) {
         DiskDecision decision = measurement.decision();
+        if (decision.participation() == DiskDecision.Participation.SUSPENDED) {
+            return Optional.of("the node receives no writes and serves no reads; enlarge its disk");
+        }
         if (measurement.incomingBytes() > Math.max(0, decision.snapshotBytes())) {
             return Optional.of(
                     "a snapshot of %d MiB does not fit beside the tables; enlarge the disk, or restart the node with an empty one"
@@ -162,15 +165,13 @@ public final class DiskManager implements AutoCloseable {
         if (!measurement.usage().findFullest(Threshold.BUILD_PROGRESS).isBelow(Threshold.BUILD_PROGRESS)) {
             return Optional.empty();
         }
+        if (decision.participation() == DiskDecision.Participation.REPLICA_ONLY) {
+            return Optional.of("the node avoids the primary role; enlarge its disk");
+        }
         return Optional.of(
-                switch (decision.participation()) {
-                    case SUSPENDED -> "the node receives no writes and serves no reads; enlarge its disk";
-                    case REPLICA_ONLY -> "the node avoids the primary role; enlarge its disk";
-                    case NORMAL ->
-                        decision.isFull()
-                                ? "INSERT and UPDATE are refused at the reserve, with error 1021; free space with DELETE, TRUNCATE or DROP, or enlarge the disk"
-                                : "builds are paused, and no log is kept for absent members";
-                });
+                decision.isFull()
+                        ? "INSERT and UPDATE are refused at the reserve, with error 1021; free space with DELETE, TRUNCATE or DROP, or enlarge the disk"
+                        : "builds are paused, and no log is kept for absent members");
     }
 
     @Override

@@ -30,6 +30,7 @@ public final class DiskPolicy {
     private final Map<NodeId, ReceivedReport> reports = new HashMap<>();
     private long admittedBytes;
     private long fullSinceMillis = Long.MAX_VALUE;
+    private long almostFullSinceMillis = Long.MAX_VALUE;
     private long buildDeletionMillis = Long.MAX_VALUE;
     private Participation participation = Participation.NORMAL;
 
@@ -62,9 +63,11 @@ public final class DiskPolicy {
         long replicationBytes = usage.findFullest(Threshold.REPLICATION).getBytesAbove(Threshold.REPLICATION);
         boolean isDispensable = majorityBytes > Math.max(0, headroomBytes);
         fullSinceMillis = headroomBytes < 0 ? Math.min(fullSinceMillis, nowMillis) : Long.MAX_VALUE;
-        boolean staysFull = fullSinceMillis <= nowMillis - RELEASE_DELAY_MILLIS;
-        participation = staysFull && isDispensable
-                ? chooseParticipation(space, replicationBytes, majorityBytes)
+        // Admission stops a primary's growth before its headroom is 0, so it must hand over above that.
+        almostFullSinceMillis =
+                headroomBytes < space.getMarginBytes() ? Math.min(almostFullSinceMillis, nowMillis) : Long.MAX_VALUE;
+        participation = almostFullSinceMillis <= nowMillis - RELEASE_DELAY_MILLIS && isDispensable
+                ? chooseParticipation(space, replicationBytes, majorityBytes, nowMillis)
                 : Participation.NORMAL;
         // A node that could also catch up by finishing its build gives up nothing for a snapshot, which may never fit.
         boolean requiresSnapshot = status.appliedIndex() < status.baseIndex();
@@ -77,7 +80,7 @@ public final class DiskPolicy {
                 report,
                 findTrimIndex(status, usage),
                 usage.getTableBytesAbove(Threshold.RETENTION) < 0,
-                participation == Participation.NORMAL && growthBytes < space.reserveBytes() / 4,
+                participation == Participation.NORMAL && growthBytes < space.getMarginBytes(),
                 usage.getTableBytesAbove(requiresSnapshot ? Threshold.REPLICATION : Threshold.BUILD_PROGRESS),
                 requiresSnapshot ? Math.min(0, buildBytes) : buildBytes,
                 pollBuildDeletion(usage, nowMillis),
@@ -123,11 +126,12 @@ public final class DiskPolicy {
                 .findFirst();
     }
 
-    private Participation chooseParticipation(FileSystemSpace space, long replicationBytes, long majorityBytes) {
+    private Participation chooseParticipation(
+            FileSystemSpace space, long replicationBytes, long majorityBytes, long nowMillis) {
 
         // The margins prevent oscillation, and switchovers between nodes whose disks are about equally full.
-        long marginBytes = space.reserveBytes() / 4;
-        if (replicationBytes < (participation == Participation.SUSPENDED ? marginBytes : 0)) {
+        if (fullSinceMillis <= nowMillis - RELEASE_DELAY_MILLIS
+                && replicationBytes <= (participation == Participation.SUSPENDED ? space.getMarginBytes() : 0)) {
             return Participation.SUSPENDED;
         }
         return majorityBytes > space.reserveBytes() ? Participation.REPLICA_ONLY : Participation.NORMAL;

@@ -31,6 +31,11 @@ public record FileSystemSpace(long freeBytes, long reserveBytes) {
         return new FileSystemSpace(freeBytes, Math.min(totalBytes / 3, reserveBytes));
     }
 
+    /** Returns the distance from a threshold within which the threshold counts as almost reached. */
+    long getMarginBytes() {
+        return reserveBytes / 4;
+    }
+
     /** Returns a negative number below {@code threshold}. */
     public long getBytesAbove(Threshold threshold) {
         return freeBytes - (long) (threshold.reserveFactor * reserveBytes);

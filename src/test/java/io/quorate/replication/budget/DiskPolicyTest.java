@@ -118,6 +118,16 @@ class DiskPolicyTest {
         assertThat(makeDecision(200).replicationBytes()).isEqualTo(Long.MAX_VALUE);
     }
 
+    @Test
+    void handsOverWithAHeadroomThatIsPositiveButAdmitsNoWrite() {
+        reportHeadrooms(AMPLE_BYTES, AMPLE_BYTES, AMPLE_BYTES, AMPLE_BYTES);
+        makeDecision(RESERVE_BYTES + 1);
+        nowMillis += 5000;
+
+        assertThat(makeDecision(RESERVE_BYTES + 1).participation()).isEqualTo(Participation.REPLICA_ONLY);
+        assertThat(makeDecision(200).participation()).as("during a compaction").isEqualTo(Participation.REPLICA_ONLY);
+    }
+
     private void reportStoredIndexes(long... indexes) {
         deliverReports(LongStream.of(indexes)
                 .mapToObj(index -> new StorageReport(index, AMPLE_BYTES))
