@@ -43,6 +43,11 @@ public record Column(
                 : Optional.empty();
     }
 
+    /** Returns whether this is a {@link RowIdColumn} or a {@link RowNumberColumn}, which clients never see. */
+    public boolean isHidden() {
+        return name.endsWith(" ");
+    }
+
     /** Returns whether an INSERT may omit the column. */
     public boolean hasDefault() {
         return defaultValue instanceof ColumnDefault.None ? nullable : !(defaultValue instanceof ColumnDefault.Dropped);

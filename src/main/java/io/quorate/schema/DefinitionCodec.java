@@ -3,13 +3,14 @@ package io.quorate.schema;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.schema.codec.ValueCodec;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The versioned binary format of table and database definitions. The version also covers the row and key formats. */
 public final class DefinitionCodec {
     private static final int FORMAT_VERSION = 1;
 
-    /** Adds SET columns, generated columns and CHECK constraints. It is written only for a table that needs it, so release 0.1.0 can read every other. */
+    /** Adds SET columns, generated columns, CHECK constraints and undeclared primary keys. It is written only for a table that needs it, so release 0.1.0 can read every other. */
     private static final int EXTENDED_TABLE_FORMAT_VERSION = 2;
 
     private static final int NO_DEFAULT = 0;
@@ -37,6 +38,7 @@ public final class DefinitionCodec {
     /** Returns whether {@code table} has a feature that format version 1 lacks. */
     public static boolean needsExtendedFormat(TableDefinition table) {
         return !table.checks().isEmpty()
+                || !table.primaryKey().isDeclaredPrimary()
                 || table.columns().stream()
                         .anyMatch(column -> column.type().kind() == TypeKind.SET || column.isGenerated());
     }
@@ -64,7 +66,7 @@ public final class DefinitionCodec {
                 input.readString(),
                 input.readString(),
                 input.readList(() -> readColumn(input)),
-                input.readList(() -> readIndex(input)),
+                readIndexes(input),
                 input.readVarInt(),
                 readCollation(input),
                 input.readString(),
@@ -101,6 +103,14 @@ public final class DefinitionCodec {
         });
         output.writeBoolean(index.visible());
         output.writeString(index.comment());
+    }
+
+    private static List<IndexDefinition> readIndexes(ByteReader input) {
+        List<IndexDefinition> indexes = new ArrayList<>(input.readList(() -> readIndex(input)));
+        if (!indexes.isEmpty()) {
+            indexes.set(0, indexes.getFirst().withPrimary(true));
+        }
+        return indexes;
     }
 
     private static IndexDefinition readIndex(ByteReader input) {

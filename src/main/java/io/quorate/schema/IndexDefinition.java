@@ -7,9 +7,17 @@ import java.util.List;
  *
  * @param keyspaceId unique in the group and never reused, or {@link #UNASSIGNED}
  * @param visible whether statements may read it; writes maintain it and check its uniqueness in either case
+ * @param isPrimary whether it holds the rows. As in InnoDB, that is the declared primary key, or else the first unique
+ *     key on whole NOT NULL columns, or else the key on a {@link RowIdColumn}.
  */
 public record IndexDefinition(
-        long keyspaceId, String name, boolean unique, List<IndexPart> parts, boolean visible, String comment) {
+        long keyspaceId,
+        String name,
+        boolean unique,
+        List<IndexPart> parts,
+        boolean visible,
+        String comment,
+        boolean isPrimary) {
     public static final String PRIMARY_NAME = "PRIMARY";
 
     /** The keyspace id of an index that has yet to be created or built. */
@@ -17,6 +25,12 @@ public record IndexDefinition(
 
     public IndexDefinition {
         parts = List.copyOf(parts);
+    }
+
+    /** Creates a declared primary key or a secondary index, depending on {@code name}. */
+    public IndexDefinition(
+            long keyspaceId, String name, boolean unique, List<IndexPart> parts, boolean visible, String comment) {
+        this(keyspaceId, name, unique, parts, visible, comment, name.equals(PRIMARY_NAME));
     }
 
     /** Creates a visible, ascending index over whole columns. */
@@ -28,7 +42,12 @@ public record IndexDefinition(
         return parts.stream().map(IndexPart::columnId).toList();
     }
 
-    public boolean isPrimary() {
+    /** Returns whether this is the key on a {@link RowIdColumn}. */
+    public boolean isHidden() {
+        return name.equals(RowIdColumn.NAME);
+    }
+
+    public boolean isDeclaredPrimary() {
         return name.equals(PRIMARY_NAME);
     }
 
@@ -45,18 +64,22 @@ public record IndexDefinition(
     }
 
     public IndexDefinition withKeyspaceId(long newKeyspaceId) {
-        return new IndexDefinition(newKeyspaceId, name, unique, parts, visible, comment);
+        return new IndexDefinition(newKeyspaceId, name, unique, parts, visible, comment, isPrimary);
     }
 
     public IndexDefinition withName(String newName) {
-        return new IndexDefinition(keyspaceId, newName, unique, parts, visible, comment);
+        return new IndexDefinition(keyspaceId, newName, unique, parts, visible, comment, isPrimary);
     }
 
     public IndexDefinition withParts(List<IndexPart> newParts) {
-        return new IndexDefinition(keyspaceId, name, unique, newParts, visible, comment);
+        return new IndexDefinition(keyspaceId, name, unique, newParts, visible, comment, isPrimary);
     }
 
     public IndexDefinition withVisible(boolean newVisible) {
-        return new IndexDefinition(keyspaceId, name, unique, parts, newVisible, comment);
+        return new IndexDefinition(keyspaceId, name, unique, parts, newVisible, comment, isPrimary);
+    }
+
+    public IndexDefinition withPrimary(boolean newPrimary) {
+        return new IndexDefinition(keyspaceId, name, unique, parts, visible, comment, newPrimary);
     }
 }

@@ -44,6 +44,9 @@ public record TableChange(TableDefinition source, TableDefinition target) {
         if (containsRowNumber(target.primaryKey())) {
             return KeyEffect.DISTINCT;
         }
+        if (RowIdColumn.isIn(target) && !RowIdColumn.isIn(source)) {
+            return KeyEffect.ORDER_PRESERVED;
+        }
         List<IndexPart> sourceParts = source.primaryKey().parts();
         List<IndexPart> targetParts = target.primaryKey().parts();
         if (!target.primaryKey().containsPartsOf(source.primaryKey())) {
@@ -122,7 +125,7 @@ public record TableChange(TableDefinition source, TableDefinition target) {
 
     /** Returns a description of the data that this change can discard, if any. */
     public Optional<String> findDataLoss() {
-        Stream<String> droppedColumns = source.columns().stream()
+        Stream<String> droppedColumns = source.declaredColumns().stream()
                 .filter(column -> !column.isGenerated()
                         && target.findColumnById(column.id()).isEmpty())
                 .map(column -> "column '%s' was dropped".formatted(column.name()));

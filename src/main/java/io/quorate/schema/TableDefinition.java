@@ -64,9 +64,19 @@ public record TableDefinition(
         return indexes.subList(1, indexes.size());
     }
 
-    /** Returns the position of the column named {@code columnName}, or -1. */
+    /** Returns the columns that clients see. They precede the hidden ones. */
+    public List<Column> declaredColumns() {
+        return columns.stream().filter(column -> !column.isHidden()).toList();
+    }
+
+    /** Returns the indexes that clients see. */
+    public List<IndexDefinition> declaredIndexes() {
+        return primaryKey().isHidden() ? secondaryIndexes() : indexes;
+    }
+
+    /** Returns the position of the declared column named {@code columnName}, or -1. */
     public int findColumnPosition(String columnName) {
-        return findPosition(column -> column.name().equalsIgnoreCase(columnName));
+        return findPosition(column -> column.name().equalsIgnoreCase(columnName) && !column.isHidden());
     }
 
     /** Returns the position of the column with {@code columnId}, or -1. */
@@ -91,7 +101,7 @@ public record TableDefinition(
     }
 
     public Optional<IndexDefinition> findIndex(String indexName) {
-        return indexes.stream()
+        return declaredIndexes().stream()
                 .filter(index -> index.name().equalsIgnoreCase(indexName))
                 .findFirst();
     }

@@ -57,7 +57,11 @@ public enum GroupVersion {
     /** Throws error 1235 unless every node of a group at this version can read the definition {@code table}. */
     public void checkTable(TableDefinition table) {
         if (DefinitionCodec.needsExtendedFormat(table)) {
-            requireAtLeast(V2, "A SET column, generated column or CHECK constraint");
+            requireAtLeast(
+                    V2,
+                    table.primaryKey().isDeclaredPrimary()
+                            ? "A SET column, generated column or CHECK constraint"
+                            : "A table without a primary key");
         }
     }
 

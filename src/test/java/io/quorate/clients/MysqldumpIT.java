@@ -53,6 +53,10 @@ class MysqldumpIT {
                     """.formatted(ROW_COUNT),
                     "CREATE TABLE `order lines` (city CHAR(10), day DATE, duration TIME, PRIMARY KEY (city, day)) CHARSET latin1",
                     "INSERT INTO `order lines` VALUES ('Zürich', '1999-12-31', '-838:59:59'), ('', '2000-01-01', NULL)",
+                    "CREATE TABLE history (item_id BIGINT, note TEXT, KEY (item_id))",
+                    "INSERT INTO history VALUES (2, 'b'), (1, NULL), (2, 'b'), (1, NULL)",
+                    "CREATE TABLE codes (code INT NOT NULL, UNIQUE KEY by_code (code))",
+                    "INSERT INTO codes VALUES (2), (1)",
                     "CREATE TABLE no_rows (id INT PRIMARY KEY)");
         }
     }

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** The counts and differences of one differential test. Thread-safe. */
 final class ComparisonReport {
+    private static final int PRINTED_REFUSAL_COUNT = 20;
+
     private final List<String> differences = new ArrayList<>();
     private final Map<Exemption, Integer> exemptionCounts = new EnumMap<>(Exemption.class);
+    private final Map<String, Integer> refusalCounts = new HashMap<>();
     private int matchCount;
 
     synchronized void addMatch() {
@@ -19,6 +23,12 @@ final class ComparisonReport {
 
     synchronized void addExemption(Exemption exemption) {
         exemptionCounts.merge(exemption, 1, Integer::sum);
+    }
+
+    /** Counts an error 1235 with {@code message}. */
+    synchronized void addRefusal(String message) {
+        addExemption(Exemption.UNSUPPORTED);
+        refusalCounts.merge(message, 1, Integer::sum);
     }
 
     /** Also prints {@code description}, so that a long run shows it at once. */
@@ -35,6 +45,10 @@ final class ComparisonReport {
         System.out.printf(
                 "compared=%d matches=%d differences=%d exemptions=%s%n",
                 statementCount, matchCount, differences.size(), exemptionCounts);
+        refusalCounts.entrySet().stream()
+                .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
+                .limit(PRINTED_REFUSAL_COUNT)
+                .forEach(refusal -> System.out.printf("refused=%d %s%n", refusal.getValue(), refusal.getKey()));
         assertThat(differences)
                 .withFailMessage(
                         () -> differences.size() + " differences, of which the first is " + differences.getFirst())

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RandomSchemas;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import java.util.List;
@@ -34,10 +35,10 @@ final class DataStatementGenerator {
     }
 
     String generateQuery() {
-        String column = schemas.chooseElement(table.columns().stream()
-                        .filter(candidate -> !candidate.type().kind().isLargeObject())
-                        .toList())
-                .name();
+        String column = chooseColumn(kind -> !kind.isLargeObject()).orElse(null);
+        if (column == null) {
+            return getFullScan();
+        }
         return switch (random.nextInt(12)) {
             case 0, 1 ->
                 "SELECT * FROM t%s WHERE %s ORDER BY %s"
@@ -75,16 +76,19 @@ final class DataStatementGenerator {
     String generateWrite() {
         String selection =
                 " WHERE %s ORDER BY %s LIMIT %d".formatted(generateFilter(), listKeyColumns(), random.nextInt(1, 4));
+        List<Column> requiredColumns = table.declaredColumns().stream()
+                .filter(column -> !column.nullable())
+                .toList();
         return switch (random.nextInt(8)) {
             case 0 -> "DELETE FROM t" + selection;
-            case 1, 2 -> "UPDATE t SET " + generateAssignment(table.columns()) + selection;
+            case 1, 2 -> "UPDATE t SET " + generateAssignment(table.declaredColumns()) + selection;
             case 3 -> generateInsert("REPLACE");
             // Here MySQL counts an update from NULL to NULL as a change if its row buffer holds stale bytes.
             case 4 ->
-                generateInsert("INSERT") + " ON DUPLICATE KEY UPDATE "
-                        + generateAssignment(table.columns().stream()
-                                .filter(column -> !column.nullable())
-                                .toList());
+                generateInsert("INSERT")
+                        + (requiredColumns.isEmpty()
+                                ? ""
+                                : " ON DUPLICATE KEY UPDATE " + generateAssignment(requiredColumns));
             case 5 -> generateInsert("INSERT IGNORE");
             default -> generateInsert("INSERT");
         };
@@ -92,7 +96,7 @@ final class DataStatementGenerator {
 
     String generateInsert(String verb) {
         // InnoDB and Quorate leave different gaps after a failed insert, so AUTO_INCREMENT values are explicit.
-        List<Column> columns = table.columns().stream()
+        List<Column> columns = table.declaredColumns().stream()
                 .filter(column -> column.isAutoIncrement() || random.nextInt(20) != 0)
                 .toList();
         String rows = Stream.generate(() -> columns.stream()
@@ -136,20 +140,19 @@ final class DataStatementGenerator {
 
     /** In a temporary table, MySQL turns a BIT into an integer. */
     private String convertBitToInteger(String columnName) {
-        TypeKind kind =
-                table.columns().get(table.findColumnPosition(columnName)).type().kind();
+        TypeKind kind = table.declaredColumns()
+                .get(table.findColumnPosition(columnName))
+                .type()
+                .kind();
         return kind == TypeKind.BIT ? columnName + " + 0" : columnName;
     }
 
     private String generateIndexHint() {
-        return random.nextBoolean()
+        List<IndexDefinition> indexes =
+                table.indexes().stream().filter(IndexDefinition::visible).toList();
+        return random.nextBoolean() || indexes.isEmpty()
                 ? ""
-                : " FORCE INDEX ("
-                        + schemas.chooseElement(table.indexes().stream()
-                                        .filter(IndexDefinition::visible)
-                                        .toList())
-                                .name()
-                        + ")";
+                : " FORCE INDEX (" + schemas.chooseElement(indexes).name() + ")";
     }
 
     private String generateAggregates() {
@@ -167,15 +170,30 @@ final class DataStatementGenerator {
     }
 
     private Optional<String> chooseColumn(Predicate<TypeKind> filter) {
-        List<String> names = table.columns().stream()
+        List<String> names = table.declaredColumns().stream()
                 .filter(column -> filter.test(column.type().kind()))
                 .map(Column::name)
                 .toList();
         return names.isEmpty() ? Optional.empty() : Optional.of(schemas.chooseElement(names));
     }
 
+    /** Returns an order in which only identical values of {@code column} are equal. */
+    private static String formatExactOrder(Column column) {
+        String digest = "MD5(" + column.name() + ")";
+        TypeKind kind = column.type().kind();
+        if (hasUniqueRepresentation(kind) || kind.isEnumOrSet()) {
+            return column.name();
+        }
+        return kind.isLargeObject() ? digest : column.name() + ", " + digest;
+    }
+
     /** Returns a total order. Strings with different prefixes can be equal, and their bytes then break the tie. */
     private String listKeyColumns() {
+        if (RowIdColumn.isIn(table)) {
+            return table.declaredColumns().stream()
+                    .map(DataStatementGenerator::formatExactOrder)
+                    .collect(joining(", "));
+        }
         List<Column> columns = table.getIndexColumns(table.primaryKey());
         Stream<String> tieBreakers = columns.stream()
                 .filter(column -> table.primaryKey().hasPrefixPart()

@@ -6,7 +6,9 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RandomSchemas;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.metadata.DefinitionFormatter;
 import java.time.ZoneOffset;
@@ -30,12 +32,19 @@ final class DdlGenerator {
 
     String generateCreateTable() {
         TableDefinition table = schemas.generateTable();
-        List<Column> columns = new ArrayList<>(table.columns());
+        List<Column> columns = new ArrayList<>(table.declaredColumns());
         columns.replaceAll(this::addRandomDefault);
         if (random.nextInt(3) == 0) {
             columns.set(0, Column.of(0, "c0", ColumnType.INT, false).withDefault(new ColumnDefault.AutoIncrement()));
         }
-        return DefinitionFormatter.formatTable(table.withColumns(columns), 1, ZoneOffset.UTC);
+        return DefinitionFormatter.formatTable(table.withColumns(columns), 1, ZoneOffset.UTC)
+                .replace(
+                        "PRIMARY KEY",
+                        switch (random.nextInt(8)) {
+                            case 0 -> "KEY";
+                            case 1 -> "UNIQUE KEY";
+                            default -> "PRIMARY KEY";
+                        });
     }
 
     String generateAlterTable(TableDefinition table) {
@@ -46,14 +55,18 @@ final class DdlGenerator {
     }
 
     private String generateAction(TableDefinition table) {
-        Column column = schemas.chooseElement(table.columns());
-        String index = table.secondaryIndexes().isEmpty()
+        Column column = schemas.chooseElement(table.declaredColumns());
+        List<IndexDefinition> namedIndexes = table.declaredIndexes().stream()
+                .filter(candidate -> !candidate.isDeclaredPrimary())
+                .toList();
+        String index = namedIndexes.isEmpty()
                 ? "missing"
-                : schemas.chooseElement(table.secondaryIndexes()).name();
+                : schemas.chooseElement(namedIndexes).name();
+        boolean hasPrimaryKey = table.primaryKey().isDeclaredPrimary();
         Collation collation = schemas.chooseTextCollation();
         String collationClause = "CHARACTER SET %s COLLATE %s"
                 .formatted(collation.getCharacterSet().getSqlName(), collation.getSqlName());
-        return switch (random.nextInt(21)) {
+        return switch (random.nextInt(22)) {
             case 0, 1, 2 ->
                 "ADD COLUMN " + defineColumn(generateName("n"), schemas.generateType(), random.nextBoolean())
                         + generatePosition(table);
@@ -74,11 +87,18 @@ final class DdlGenerator {
             case 12 -> "ADD UNIQUE " + generateKeyParts(table);
             case 13 -> "DROP INDEX " + index;
             case 14 -> "RENAME INDEX " + index + " TO " + generateName("k");
-            case 15 -> "DROP PRIMARY KEY, ADD PRIMARY KEY " + generateKeyParts(table);
+            case 15 -> (hasPrimaryKey ? "DROP PRIMARY KEY, " : "") + "ADD PRIMARY KEY " + generateKeyParts(table);
+            case 20 -> "DROP PRIMARY KEY";
             case 17 -> "ALTER INDEX " + index + (random.nextBoolean() ? " VISIBLE" : " INVISIBLE");
             case 18 -> "DROP CONSTRAINT " + index;
             case 19 ->
-                "MODIFY " + table.getIndexColumns(table.primaryKey()).getFirst().name() + " BIGINT AUTO_INCREMENT";
+                "MODIFY "
+                        + (RowIdColumn.isIn(table)
+                                        ? column
+                                        : table.getIndexColumns(table.primaryKey())
+                                                .getFirst())
+                                .name()
+                        + " BIGINT AUTO_INCREMENT";
             case 16 -> "CONVERT TO " + collationClause;
             default -> random.nextBoolean() ? "DEFAULT " + collationClause : "COMMENT 'it''s'";
         };
@@ -100,11 +120,11 @@ final class DdlGenerator {
                 "",
                 "",
                 " FIRST",
-                " AFTER " + schemas.chooseElement(table.columns()).name()));
+                " AFTER " + schemas.chooseElement(table.declaredColumns()).name()));
     }
 
     private String generateKeyParts(TableDefinition table) {
-        return Stream.generate(() -> schemas.chooseElement(table.columns()))
+        return Stream.generate(() -> schemas.chooseElement(table.declaredColumns()))
                 .limit(random.nextInt(1, 4))
                 .distinct()
                 .map(column -> column.name()

@@ -91,7 +91,9 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
     /** Returns a comparison of a column with values of its own type, which an index can serve and which cannot fail. */
     String generateColumnPredicate() {
         Column column = schemas.chooseElement(
-                random.nextBoolean() ? table.columns() : table.getIndexColumns(schemas.chooseElement(table.indexes())));
+                random.nextBoolean()
+                        ? table.declaredColumns()
+                        : table.getIndexColumns(schemas.chooseElement(table.indexes())));
         Supplier<String> literals = () -> generateLiteral(column.type());
         return column.name()
                 + switch (column.type().kind() == TypeKind.JSON ? 0 : random.nextInt(7)) {
@@ -118,7 +120,7 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
                         : TypeKind::isText;
             default -> kind -> kind.isTemporal() && (kind == TypeKind.TIME) == (category == TIME);
         };
-        List<Column> columns = table.columns().stream()
+        List<Column> columns = table.declaredColumns().stream()
                 .filter(column -> filter.test(column.type().kind()))
                 .toList();
         if (!columns.isEmpty() && random.nextInt(4) != 0) {

@@ -80,7 +80,7 @@ final class ServerPair {
     Outcome compareStatement(String sql, boolean prepared, String context) {
         Outcome actual = executeStatement(quorate, sql, prepared);
         if (actual.hasErrorCode(ErrorCode.NOT_SUPPORTED.getNumber())) {
-            report.addExemption(Exemption.UNSUPPORTED);
+            report.addRefusal(((Outcome.Failure) actual).message());
             return actual;
         }
         String referenceSql = removeIndexAccess(sql);

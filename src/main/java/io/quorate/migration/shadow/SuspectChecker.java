@@ -73,7 +73,10 @@ final class SuspectChecker {
             IndexKeyEncoder encoder = new IndexKeyEncoder(layout.plan().target());
             encoder.setRow(shadowRow, 0, shadowRow.length);
             return Conflict.forDuplicate(
-                    layout.plan(), part, encoder.describeKey(0), encoder.describeKey(part.indexNumber()));
+                    layout.plan(),
+                    part,
+                    Conflict.describeRow(layout.plan().target(), shadowRow),
+                    encoder.describeKey(part.indexNumber()));
         }
         String row = Conflict.describeSourceRow(layout.plan(), convertSourceRow(rowKey, view));
         return Conflict.forDuplicate(layout.plan(), part, row, entries.describeKey(part.indexNumber()));

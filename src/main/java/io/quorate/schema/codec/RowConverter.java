@@ -4,6 +4,7 @@ import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnChange;
 import io.quorate.schema.RowExpressions;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.ColumnConversion;
@@ -28,6 +29,18 @@ public final class RowConverter {
     private record WriteConstant(byte[] field) implements Step {}
 
     private record RejectRow(Column addedColumn) implements Step {}
+
+    /** Computes a new {@link RowIdColumn} from the source's primary key. */
+    private record WriteRowId(IndexKeyEncoder sourceKeys, ByteWriter buffer) implements Step {
+        void writeField(byte[] row, int offset, int length, ByteWriter output) {
+            buffer.reset();
+            RowIdColumn.appendFormerKeyPrefix(buffer);
+            sourceKeys.setRow(row, offset, length);
+            sourceKeys.appendKey(0, buffer);
+            Fields.writeStringLength(buffer.length(), output);
+            output.writeBytes(buffer.array(), 0, buffer.length());
+        }
+    }
 
     private record ConvertValue(Column source, Column target) implements Step {}
 
@@ -62,7 +75,7 @@ public final class RowConverter {
         int fieldCount = RowCodec.countFields(target.columns());
         for (int id = 0; id < fieldCount; id++) {
             Step step = planStep(
-                    source.findColumnById(id).orElse(null),
+                    source,
                     expressions.computesColumn(id)
                             ? null
                             : target.findColumnById(id).orElse(null));
@@ -75,9 +88,13 @@ public final class RowConverter {
         steps = planned.toArray(Step[]::new);
     }
 
-    private static Step planStep(@Nullable Column source, @Nullable Column target) {
+    private static Step planStep(TableDefinition sourceTable, @Nullable Column target) {
         if (target == null) {
             return new WriteConstant(new byte[] {Fields.NULL});
+        }
+        Column source = sourceTable.findColumnById(target.id()).orElse(null);
+        if (source == null && target.name().equals(RowIdColumn.NAME)) {
+            return new WriteRowId(new IndexKeyEncoder(sourceTable), new ByteWriter());
         }
         if (source == null) {
             return target.hasValidInitialValue()
@@ -111,7 +128,7 @@ public final class RowConverter {
                 switch (step) {
                     case CopyFields copy -> row.copyFields(copy.firstId, copy.endId, output);
                     case ConvertField convert -> convertField(convert, output);
-
+                    case WriteRowId rowId -> rowId.writeField(bytes, offset, length, output);
                     case WriteConstant constant -> output.writeBytes(constant.field);
                     case ConvertValue convert -> convertValue(convert, output);
                     case RequireNumber required -> convertRequiredNumber(required.conversion, output);

@@ -44,8 +44,9 @@ public final class KeyRestriction {
     }
 
     public boolean excludesKeys(EvaluationContext context) {
-        return indexNumbers.stream()
-                .anyMatch(number -> !getPossibleKeys(number).isCoveredBy(ranges.compute(number, context)));
+        return ranges.compute(TableLayout.PRIMARY, context).isEmpty()
+                || indexNumbers.stream()
+                        .anyMatch(number -> !getPossibleKeys(number).isCoveredBy(ranges.compute(number, context)));
     }
 
     private Ranges bindCondition(Node condition, ExpressionBinder binder) {

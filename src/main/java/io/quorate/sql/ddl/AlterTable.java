@@ -6,6 +6,7 @@ import io.quorate.schema.ColumnChange;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
@@ -37,12 +38,13 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         indexEditor.inheritIndexes(source);
         TableValidator.validateColumns(columns);
         TableName name = clauses.resolveName(new TableName(source.database(), source.name()));
+        List<IndexDefinition> indexes = indexEditor.addIndexes();
         TableDefinition edited = new TableDefinition(
                 source.id(),
                 name.database(),
                 name.name(),
-                columns,
-                indexEditor.addIndexes(),
+                RowIdColumn.completeColumns(columns, indexes.getFirst()),
+                indexes,
                 source.nextColumnId(),
                 collation,
                 clauses.resolveComment(source.comment()));

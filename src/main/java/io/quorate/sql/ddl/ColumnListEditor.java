@@ -30,7 +30,7 @@ final class ColumnListEditor {
         this.clauses = clauses;
         this.tableCollation = tableCollation;
         this.zone = zone;
-        columns = new ArrayList<>(source.columns());
+        columns = new ArrayList<>(source.declaredColumns());
         columns.replaceAll(this::roundFloatDefault);
     }
 

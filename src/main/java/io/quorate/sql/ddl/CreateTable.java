@@ -3,6 +3,7 @@ package io.quorate.sql.ddl;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableDefinition;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -20,14 +21,15 @@ public record CreateTable(TableName table, boolean ifNotExists, TableClauses cla
         }
         TableValidator.validateColumns(columns);
         List<IndexDefinition> indexes = new IndexListEditor(columns, clauses).addIndexes();
+        List<Column> storedColumns = RowIdColumn.completeColumns(columns, indexes.getFirst());
         return TableValidator.completeTable(
                 new TableDefinition(
                         0,
                         table.database(),
                         table.name(),
-                        columns,
+                        storedColumns,
                         indexes,
-                        columns.size(),
+                        storedColumns.size(),
                         collation,
                         clauses.resolveComment("")),
                 clauses);
@@ -43,8 +45,6 @@ public record CreateTable(TableName table, boolean ifNotExists, TableClauses cla
         }
         clauses.listAll(TableClause.CheckNonNegative.class)
                 .forEach(check -> validations.add(() -> TableValidator.validateCheck(columns, check)));
-        validations.add(() -> TableValidator.requirePrimaryKey(clauses.listAll(TableClause.AddIndex.class).stream()
-                .anyMatch(index -> IndexDefinition.PRIMARY_NAME.equals(index.name()))));
         validations.add(() -> buildDefinition(Collation.DEFAULT, ZoneOffset.UTC));
         return validations;
     }

@@ -7,6 +7,7 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -27,14 +28,21 @@ final class IndexListEditor {
     private final TableClauses clauses;
     private final List<IndexDefinition> indexes = new ArrayList<>();
 
+    /** The primary key if no declared index can be that. */
+    private IndexDefinition hiddenKey;
+
     IndexListEditor(List<Column> columns, TableClauses clauses) {
         this.columns = columns;
         this.clauses = clauses;
+        hiddenKey = RowIdColumn.createIndex(columns.size());
     }
 
     /** Takes over the indexes of {@code source}, with the statement's drops and renames. */
     void inheritIndexes(TableDefinition source) {
-        indexes.addAll(source.indexes());
+        indexes.addAll(source.declaredIndexes());
+        hiddenKey = RowIdColumn.isIn(source)
+                ? source.primaryKey()
+                : RowIdColumn.createIndex(source.withColumns(columns).nextColumnId());
         for (TableClause.DropIndex drop : clauses.listAll(TableClause.DropIndex.class)) {
             if (!indexes.removeIf(index -> index.name().equalsIgnoreCase(drop.name()))) {
                 throw ColumnListEditor.createDropError(drop.name());
@@ -52,6 +60,9 @@ final class IndexListEditor {
         Map<String, Boolean> visibilities = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         clauses.listAll(TableClause.SetIndexVisibility.class)
                 .forEach(clause -> visibilities.put(clause.name(), clause.visible()));
+        if (visibilities.containsKey(source.primaryKey().name()) && indexes.contains(source.primaryKey())) {
+            throw TableValidator.createInvisibleKeyError();
+        }
         visibilities.forEach((name, visible) -> editIndex(source, name, index -> index.withVisible(visible)));
         indexes.replaceAll(index -> adaptToColumns(source, index));
         indexes.removeIf(index -> index.parts().isEmpty());
@@ -67,7 +78,7 @@ final class IndexListEditor {
         indexes.set(indexes.indexOf(index), edit.apply(index));
     }
 
-    /** Adds the statement's indexes, and returns all indexes in MySQL's order. */
+    /** Adds the statement's indexes, and returns the primary key and then the others in MySQL's order. */
     List<IndexDefinition> addIndexes() {
         for (TableClause.AddIndex clause : clauses.listAll(TableClause.AddIndex.class)) {
             List<IndexPart> parts =
@@ -80,12 +91,26 @@ final class IndexListEditor {
                     IndexDefinition.UNASSIGNED, name, clause.unique(), parts, clause.visible(), clause.comment()));
         }
         TableValidator.validateIndexNames(indexes);
-        return indexes.stream()
-                .sorted(Comparator.comparing((IndexDefinition index) -> !index.isPrimary())
-                        .thenComparing(index -> !index.unique())
-                        .thenComparing(index -> index.unique() && hasNullableColumn(index))
-                        .thenComparing(index -> index.unique() && index.hasPrefixPart()))
-                .toList();
+        indexes.replaceAll(index -> index.withPrimary(false));
+        indexes.sort(Comparator.comparing((IndexDefinition index) -> !index.isDeclaredPrimary())
+                .thenComparing(index -> !index.unique())
+                .thenComparing(index -> index.unique() && hasNullableColumn(index))
+                .thenComparing(index -> index.unique() && index.hasPrefixPart()));
+        IndexDefinition primaryKey =
+                indexes.stream().filter(this::canHoldRows).findFirst().orElse(hiddenKey);
+        indexes.remove(primaryKey);
+        indexes.addFirst(primaryKey.withPrimary(true));
+        return indexes;
+    }
+
+    private boolean canHoldRows(IndexDefinition index) {
+        return index.isDeclaredPrimary()
+                || (index.unique() && !hasNullableColumn(index) && !index.hasPrefixPart() && !hasVirtualColumn(index));
+    }
+
+    private boolean hasVirtualColumn(IndexDefinition index) {
+        return columns.stream()
+                .anyMatch(column -> column.isVirtual() && index.columnIds().contains(column.id()));
     }
 
     private IndexPart resolvePart(TableClause.KeyColumn keyColumn) {
@@ -121,10 +146,9 @@ final class IndexListEditor {
 
     private boolean hasNullableColumn(IndexDefinition index) {
         List<Integer> primaryKeyIds = indexes.stream()
-                .filter(IndexDefinition::isPrimary)
-                .findFirst()
-                .orElseThrow()
-                .columnIds();
+                .filter(IndexDefinition::isDeclaredPrimary)
+                .flatMap(primaryKey -> primaryKey.columnIds().stream())
+                .toList();
         return columns.stream()
                 .anyMatch(column -> column.nullable()
                         && index.columnIds().contains(column.id())
@@ -140,9 +164,35 @@ final class IndexListEditor {
                     .filter(column -> column.id() == oldColumn.id())
                     .findFirst()
                     .or(() -> findColumn(oldColumn.name()).filter(column -> column.id() >= source.nextColumnId()))
-                    .ifPresent(column -> parts.add(createPart(column, part.prefixLength(), part.descending())));
+                    .ifPresent(column -> {
+                        if (!part.isPrefix() && inheritsKeyLength(oldColumn, column)) {
+                            throw SqlException.unsupported(
+                                    "keeping index '%s' while column '%s' changes from %s to %s; drop and add the index in the same statement"
+                                            .formatted(
+                                                    index.name(),
+                                                    column.name(),
+                                                    oldColumn.type().kind(),
+                                                    column.type().kind()));
+                        }
+                        parts.add(createPart(column, part.prefixLength(), part.descending()));
+                    });
         }
         return index.withParts(parts);
+    }
+
+    /** Returns whether MySQL would use the storage size of {@code oldColumn} as the prefix length of its successor. */
+    private static boolean inheritsKeyLength(Column oldColumn, Column column) {
+        ColumnType oldType = oldColumn.type();
+        if (oldColumn.id() != column.id()) {
+            return !oldType.equals(column.type());
+        }
+        if (!oldType.kind().isEnumOrSet()) {
+            return false;
+        }
+        int size = (int) TableValidator.getValueSize(oldType);
+        int characterSize = oldType.collation().getCharacterSet().getMaxBytesPerCharacter();
+        return size != (long) oldType.getMaxLabelLength() * characterSize
+                && createPart(column, size / characterSize, false).isPrefix();
     }
 
     private Optional<Column> findColumn(String name) {

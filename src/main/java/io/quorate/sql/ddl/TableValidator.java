@@ -41,18 +41,11 @@ final class TableValidator {
                         : new SqlException(ErrorCode.DUPLICATE_KEY_NAME, "Duplicate key name '" + index.name() + "'");
             }
         }
-        requirePrimaryKey(names.contains(IndexDefinition.PRIMARY_NAME));
-    }
-
-    static void requirePrimaryKey(boolean hasPrimaryKey) {
-        if (!hasPrimaryKey) {
-            throw SqlException.unsupported("tables without a primary key; declare or add one in the same statement");
-        }
     }
 
     /** Makes the primary key columns NOT NULL, and validates the result. */
     static TableDefinition completeTable(TableDefinition draft, TableClauses clauses) {
-        draft.indexes().forEach(index -> validateIndex(draft, index));
+        draft.declaredIndexes().forEach(index -> validateIndex(draft, index));
         Predicate<Column> isInPrimaryKey =
                 column -> draft.primaryKey().columnIds().contains(column.id());
         for (TableClause.ColumnClause clause : clauses.listAll(TableClause.ColumnClause.class)) {
@@ -73,7 +66,7 @@ final class TableValidator {
         long nullBitmapSize =
                 Math.ceilDiv(table.columns().stream().filter(Column::nullable).count(), Byte.SIZE);
         long rowSize = nullBitmapSize
-                + table.columns().stream()
+                + table.declaredColumns().stream()
                         .mapToLong(column -> getInlineSize(column.type()))
                         .sum();
         checkLimit(
@@ -92,9 +85,13 @@ final class TableValidator {
         }
     }
 
+    static SqlException createInvisibleKeyError() {
+        return new SqlException(ErrorCode.INVISIBLE_PRIMARY_KEY, "A primary key index cannot be invisible");
+    }
+
     private static void validateIndex(TableDefinition table, IndexDefinition index) {
         if (index.isPrimary() && !index.visible()) {
-            throw new SqlException(ErrorCode.INVISIBLE_PRIMARY_KEY, "A primary key index cannot be invisible");
+            throw createInvisibleKeyError();
         }
         List<Column> columns = table.getIndexColumns(index);
         checkLimit(columns.size(), MAX_KEY_PART_COUNT, ErrorCode.TOO_MANY_KEY_PARTS, "Too many key parts specified");

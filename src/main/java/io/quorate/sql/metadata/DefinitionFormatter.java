@@ -11,7 +11,6 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
-import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -41,9 +40,9 @@ public final class DefinitionFormatter {
 
     /** Returns the CREATE TABLE statement of {@code table}, with TIMESTAMP defaults in {@code zone}. */
     public static String formatTable(TableDefinition table, long nextAutoIncrement, ZoneId zone) {
-        Stream<String> columns = RowNumberColumn.removeFrom(table).columns().stream()
-                .map(column -> formatColumn(column, table.collation(), zone));
-        Stream<String> indexes = table.indexes().stream().map(index -> formatIndex(table, index));
+        Stream<String> columns =
+                table.declaredColumns().stream().map(column -> formatColumn(column, table.collation(), zone));
+        Stream<String> indexes = table.declaredIndexes().stream().map(index -> formatIndex(table, index));
         Stream<String> checks = table.checks().stream().map(DefinitionFormatter::formatCheck);
         StringBuilder output = new StringBuilder("CREATE TABLE ").append(SqlQuoting.quoteIdentifier(table.name()));
         output.append(Stream.concat(Stream.concat(columns, indexes), checks)
@@ -131,7 +130,7 @@ public final class DefinitionFormatter {
         String key = (index.unique() ? "UNIQUE KEY " : "KEY ") + SqlQuoting.quoteIdentifier(index.name());
         String columns =
                 index.parts().stream().map(part -> formatIndexPart(table, part)).collect(joining(",", " (", ")"));
-        return (index.isPrimary() ? "PRIMARY KEY" : key)
+        return (index.isDeclaredPrimary() ? "PRIMARY KEY" : key)
                 + columns
                 + formatComment(" COMMENT ", index.comment())
                 + (index.visible() ? "" : " /*!80000 INVISIBLE */");

@@ -6,7 +6,6 @@ import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
-import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
@@ -27,10 +26,6 @@ record TableRows(TableDefinition table) {
     static final String CATALOG = "def";
 
     private static final int TABLE_FORMAT_VERSION = 10;
-
-    TableRows {
-        table = RowNumberColumn.removeFrom(table);
-    }
 
     MetadataRow describeTable(ReadView view, long nextAutoIncrement) {
         Keyspace rows = view.getKeyspace(table.primaryKey().keyspaceId());
@@ -59,7 +54,7 @@ record TableRows(TableDefinition table) {
     }
 
     Stream<MetadataRow> describeColumns(ZoneId zone, Role role) {
-        return table.columns().stream()
+        return table.declaredColumns().stream()
                 .map(column -> describeType(column.type())
                         .set("COLUMN_NAME", column.name())
                         .set("ORDINAL_POSITION", table.findColumnPositionById(column.id()) + 1L)
@@ -74,18 +69,18 @@ record TableRows(TableDefinition table) {
 
     /** Returns one row for each column of each index that passes {@code filter}. */
     Stream<MetadataRow> describeIndexColumns(Predicate<IndexDefinition> filter) {
-        return table.indexes().stream()
+        return table.declaredIndexes().stream()
                 .filter(filter)
                 .flatMap(index ->
                         table.getIndexColumns(index).stream().map(column -> describeIndexColumn(index, column)));
     }
 
     Stream<MetadataRow> describeConstraints() {
-        return table.indexes().stream()
+        return table.declaredIndexes().stream()
                 .filter(IndexDefinition::unique)
                 .map(index -> createRow()
                         .set("CONSTRAINT_NAME", index.name())
-                        .set("CONSTRAINT_TYPE", index.isPrimary() ? "PRIMARY KEY" : "UNIQUE")
+                        .set("CONSTRAINT_TYPE", index.isDeclaredPrimary() ? "PRIMARY KEY" : "UNIQUE")
                         .set("ENFORCED", "YES"));
     }
 

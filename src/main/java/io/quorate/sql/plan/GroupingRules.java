@@ -103,7 +103,7 @@ record GroupingRules(
         } while (determined.size() > previousCount);
         if (table != null && determinesRow(table.getDefinition(), determined)) {
             table.getDefinition()
-                    .columns()
+                    .declaredColumns()
                     .forEach(column -> determined.add(new Node.ColumnName(null, null, column.name())));
         }
         return determined;
@@ -118,7 +118,7 @@ record GroupingRules(
     }
 
     private boolean determinesRow(TableDefinition definition, List<Node> determined) {
-        return definition.indexes().stream()
+        return definition.declaredIndexes().stream()
                 .filter(IndexDefinition::unique)
                 .anyMatch(index -> definition.getIndexColumns(index).stream()
                         .allMatch(column -> !column.nullable()

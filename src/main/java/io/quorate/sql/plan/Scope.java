@@ -4,6 +4,7 @@ import io.quorate.schema.Column;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.ResultColumn;
@@ -26,6 +27,7 @@ public final class Scope {
     public record Entry(@Nullable String database, String tableAlias, ResultColumn column, boolean needsQualifier) {
         boolean matchesName(Node.ColumnName name) {
             return column.name().equalsIgnoreCase(name.name())
+                    && !column.name().equals(RowIdColumn.NAME)
                     && (name.table() == null ? !needsQualifier : matchesQualifier(name.table(), tableAlias))
                     && (name.database() == null || matchesQualifier(name.database(), database));
         }

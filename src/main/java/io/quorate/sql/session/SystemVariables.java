@@ -107,14 +107,8 @@ final class SystemVariables {
     /** MySQL lets a session change these; here only the default is implemented. */
     private static void defineFixedSettings() {
         Parser fixed = SystemVariables::parseFixedValue;
-        defineVariables(
-                true,
-                fixed,
-                "sql_quote_show_create",
-                "explicit_defaults_for_timestamp",
-                "sql_require_primary_key",
-                "sql_big_selects");
-        defineVariables(false, fixed, "sql_auto_is_null");
+        defineVariables(true, fixed, "sql_quote_show_create", "explicit_defaults_for_timestamp", "sql_big_selects");
+        defineVariables(false, fixed, "sql_auto_is_null", "sql_require_primary_key");
         defineVariables(1L, createIntegerParser(1, 65_535), "auto_increment_increment", "auto_increment_offset");
         defineVariables((long) Arithmetic.DIVISION_SCALE_INCREMENT, fixed, "div_precision_increment");
         defineVariables("InnoDB", fixed, "default_storage_engine");

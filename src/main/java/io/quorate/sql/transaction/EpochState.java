@@ -13,7 +13,8 @@ record EpochState(
         LockTable locks,
         List<RangeLockTable> rangeLockPartitions,
         UniqueKeyFilters filters,
-        ConcurrentMap<Long, AutoIncrementCounter> counters) {
+        ConcurrentMap<Long, AutoIncrementCounter> counters,
+        RowIdGenerator rowIds) {
     private static final int RANGE_LOCK_PARTITION_COUNT = 256;
 
     static EpochState create(long epoch, Store store) {
@@ -26,7 +27,8 @@ record EpochState(
                         .limit(RANGE_LOCK_PARTITION_COUNT)
                         .toList(),
                 new UniqueKeyFilters(store, locks),
-                new ConcurrentHashMap<>());
+                new ConcurrentHashMap<>(),
+                new RowIdGenerator());
     }
 
     RangeLockTable getRangeLocks(TableLayout table) {

@@ -2,6 +2,7 @@ package io.quorate.sql.transaction;
 
 import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
@@ -25,6 +26,7 @@ public final class TableLayout {
     private final KeyCodec[] keyCodecs;
     private final int[][] columnPositions;
     private final int autoIncrementPosition;
+    private final int rowIdPosition;
 
     public TableLayout(Catalog catalog, TableDefinition storedDefinition) {
         definition = RowNumberColumn.removeFrom(storedDefinition);
@@ -40,6 +42,7 @@ public final class TableLayout {
                         .toArray())
                 .toArray(int[][]::new);
         autoIncrementPosition = definition.findAutoIncrementPosition();
+        rowIdPosition = RowIdColumn.isIn(definition) ? columnPositions[PRIMARY][0] : -1;
     }
 
     public TableDefinition getDefinition() {
@@ -80,6 +83,15 @@ public final class TableLayout {
 
     public int getColumnCount() {
         return definition.columns().size();
+    }
+
+    public int getDeclaredColumnCount() {
+        return rowIdPosition < 0 ? getColumnCount() : rowIdPosition;
+    }
+
+    /** Returns the position of the {@link RowIdColumn}, or -1. */
+    public int getRowIdPosition() {
+        return rowIdPosition;
     }
 
     public IndexDefinition getIndex(int indexNumber) {

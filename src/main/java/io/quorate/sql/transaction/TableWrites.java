@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.value.Numbers;
@@ -80,9 +81,14 @@ public final class TableWrites {
     /**
      * Inserts a row, or replaces {@code previous} with it. Returns the first conflict, in which case nothing changes.
      * The conflicting key stays locked: exclusively if the caller {@code changesDuplicate}, and otherwise shared.
+     * A null in the position of a {@link RowIdColumn} is replaced with a new id.
      */
     public @Nullable Conflict writeRow(
             @Nullable LockedRow previous, @Nullable Object[] values, boolean changesDuplicate) {
+        int rowIdPosition = table.getRowIdPosition();
+        if (rowIdPosition >= 0 && values[rowIdPosition] == null) {
+            values[rowIdPosition] = epochState.rowIds().generateId(this);
+        }
         LockMode mode = changesDuplicate ? LockMode.EXCLUSIVE : LockMode.EXCLUSIVE_IF_ABSENT;
         int lockPosition = transaction.getLockPosition();
         @Nullable KeyLock[] removed = new @Nullable KeyLock[table.getIndexCount()];

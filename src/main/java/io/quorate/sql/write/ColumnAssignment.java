@@ -30,23 +30,23 @@ import org.jspecify.annotations.Nullable;
 record ColumnAssignment(int position, @Nullable Evaluator source) {
     static final String CLAUSE = "field list";
 
-    /** Returns a binder for assigned values. If the scope has a second copy of the columns, VALUES() refers to it. */
-    static ExpressionBinder createBinder(Scope scope, TableLayout table, boolean hasInsertedRow) {
+    /** Returns a binder for assigned values. If {@code scope} has a second copy of the {@code targets}, VALUES() refers to it. */
+    static ExpressionBinder createBinder(Scope scope, Scope targets, TableLayout table) {
         return scope.createBinder((node, binder) -> {
             if (!(node instanceof Node.Call call
                     && call.arguments().size() == 1
                     && call.arguments().getFirst() instanceof Node.ColumnName name)) {
                 return scope.resolveNode(node, binder, CLAUSE);
             }
-            int position = scope.getPosition(name, CLAUSE);
+            int position = targets.getPosition(name, CLAUSE);
             if (call.name().equals("DEFAULT")) {
-                Column column = table.getColumn(position % table.getColumnCount());
+                Column column = table.getColumn(position);
                 return scope.bindColumn(position)
                         .withEvaluator((_, context) -> RowEditor.getDefaultValue(column, context));
             }
-            return hasInsertedRow
-                    ? scope.bindColumn(position % table.getColumnCount() + table.getColumnCount())
-                    : binder.bindNode(Node.Literal.NULL);
+            return scope.equals(targets)
+                    ? binder.bindNode(Node.Literal.NULL)
+                    : scope.bindColumn(position + table.getColumnCount());
         });
     }
 

@@ -49,10 +49,10 @@ public record InsertPlan(
                 Scope.listEntries(table.getDefinition(), statement.table().alias());
         Scope scope = new Scope(planning, columns, null);
         int[] positions = resolvePositions(statement, table, scope);
-        int[] omittedPositions = IntStream.range(0, table.getColumnCount())
+        int[] omittedPositions = IntStream.range(0, table.getDeclaredColumnCount())
                 .filter(column -> Arrays.stream(positions).noneMatch(position -> position == column))
                 .toArray();
-        ExpressionBinder binder = ColumnAssignment.createBinder(scope, table, false);
+        ExpressionBinder binder = ColumnAssignment.createBinder(scope, scope, table);
         List<List<ColumnAssignment>> rows = new ArrayList<>();
         for (List<Node> values : statement.rows()) {
             checkValueCount(values.size(), positions.length, rows.size());
@@ -94,11 +94,10 @@ public record InsertPlan(
                         statement.rowAlias() == null));
         Scope sources =
                 new Scope(planning, Stream.concat(columns.stream(), insertedRow).toList(), null);
+        Scope targets = new Scope(planning, columns, null);
         try {
             return ColumnAssignment.bindAll(
-                    statement.onDuplicate(),
-                    new Scope(planning, columns, null),
-                    ColumnAssignment.createBinder(sources, table, true));
+                    statement.onDuplicate(), targets, ColumnAssignment.createBinder(sources, targets, table));
         } catch (SqlException e) {
             throw statement.query() != null && e.getCode() == ErrorCode.UNKNOWN_COLUMN
                     ? SqlException.unsupported("columns of other tables in ON DUPLICATE KEY UPDATE; use VALUES()")
@@ -110,7 +109,8 @@ public record InsertPlan(
         if (statement.columns().isEmpty()) {
             boolean hasNoValues =
                     statement.query() == null && statement.rows().getFirst().isEmpty();
-            return IntStream.range(0, hasNoValues ? 0 : table.getColumnCount()).toArray();
+            return IntStream.range(0, hasNoValues ? 0 : table.getDeclaredColumnCount())
+                    .toArray();
         }
         Set<Integer> positions = new LinkedHashSet<>();
         for (Node.ColumnName column : statement.columns()) {

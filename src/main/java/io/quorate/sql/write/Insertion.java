@@ -178,6 +178,10 @@ final class Insertion {
         // MySQL replaces a row in place at the last unique index, and counts no deletion if nothing changes.
         boolean atLastUniqueIndex = IntStream.range(conflict.indexNumber() + 1, table.getIndexCount())
                 .noneMatch(number -> table.getIndex(number).unique());
+        int rowIdPosition = table.getRowIdPosition();
+        if (atLastUniqueIndex && rowIdPosition >= 0) {
+            row[rowIdPosition] = existing.getValues()[rowIdPosition];
+        }
         if (!atLastUniqueIndex || !Arrays.equals(existing.getValues(), row)) {
             affectedRowCount++;
             duplicateCount++;

@@ -22,7 +22,7 @@ public final class UpdatePlan implements WritePlan {
         Scope scope = Scope.ofTable(planning, table, statement.table().alias());
         selector = new RowSelector(table, statement.table(), statement.selection(), scope, true);
         assignments = ColumnAssignment.bindAll(
-                statement.assignments(), scope, ColumnAssignment.createBinder(scope, table, false));
+                statement.assignments(), scope, ColumnAssignment.createBinder(scope, scope, table));
         ignore = statement.ignore();
     }
 

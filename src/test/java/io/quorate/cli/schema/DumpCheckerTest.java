@@ -50,7 +50,6 @@ class DumpCheckerTest {
                         "3 'data type POINT'",
                         "3 'FULLTEXT indexes'",
                         "3 'foreign keys'",
-                        "3 'tables without a primary key; declare or add one in the same statement'",
                         "9 'zero dates in DATE, DATETIME and TIMESTAMP columns'",
                         "11 'triggers'",
                         "15 'views'");
@@ -76,8 +75,7 @@ class DumpCheckerTest {
                         "'table option DATA'",
                         "'partitioning'",
                         "'data type YEAR(2)'",
-                        "'CHECK constraints'",
-                        "'tables without a primary key; declare or add one in the same statement'");
+                        "'CHECK constraints'");
     }
 
     private static DumpChecker.Report checkDump(String dump) throws IOException {

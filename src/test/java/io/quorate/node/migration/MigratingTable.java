@@ -205,6 +205,7 @@ final class MigratingTable {
                 .getFirst()
                 .get(1)
                 .replace(table, ""));
+        dump.addAll(queryRows(connection, "SELECT * FROM " + table));
         for (String index : queryRows(connection, "SHOW INDEX FROM " + table).stream()
                 .map(row -> row.get(2))
                 .distinct()

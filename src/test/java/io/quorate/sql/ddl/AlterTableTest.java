@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,13 +86,26 @@ class AlterTableTest {
                 "ADD c CHAR(1) COLLATE utf8mb4_0900_as_cs",
                 "ADD FOREIGN KEY (customer_id) REFERENCES other (id)",
                 "MODIFY reference MEDIUMBLOB, DROP KEY by_reference, CONVERT TO CHARACTER SET latin1",
-                "DROP PRIMARY KEY",
                 "ENGINE=MyISAM",
                 "ORDER BY amount",
                 "PARTITION BY HASH (id)"
             })
     void refusesUnsupportedClause(String actions) {
         assertThatThrownBy(() -> planTarget(actions)).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_SUPPORTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MODIFY tags VARCHAR(20)", "MODIFY tags TEXT", "DROP size, ADD size VARCHAR(20)"})
+    void refusesToKeepIndexThatMysqlShortensToPrefix(String actions) {
+        TableDefinition table =
+                planTarget("ADD tags SET('new', 'old') CHARSET latin1, ADD size INT, ADD KEY shortened (tags, size)");
+        Function<String, AlterPlan> planner =
+                suffix -> DdlParser.parseAlterTable("ALTER TABLE orders " + actions + suffix, "shop")
+                        .planChange(table, NOW, ZoneOffset.UTC);
+
+        assertThatThrownBy(() -> planner.apply("")).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_SUPPORTED);
+        assertThat(planner.apply(", DROP KEY shortened").target().findIndex("shortened"))
+                .isEmpty();
     }
 
     private static TableDefinition planTarget(String actions) {

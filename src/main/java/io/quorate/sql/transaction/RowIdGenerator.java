@@ -1,0 +1,38 @@
+package io.quorate.sql.transaction;
+
+import io.quorate.schema.RowIdColumn;
+import io.quorate.schema.value.Binary;
+import io.quorate.store.Cursor;
+import io.quorate.store.ReadView;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Generates the values of each {@link RowIdColumn} on the primary of one epoch. Thread-safe.
+ *
+ * <p>A primary has applied every entry of earlier epochs before it accepts a write, so the numbers above a table's last
+ * stored row are free. No counter needs to be durable.
+ */
+final class RowIdGenerator {
+    private final ConcurrentMap<Long, AtomicLong> lastNumbersByTableId = new ConcurrentHashMap<>();
+
+    Binary generateId(TableWrites writes) {
+        return RowIdColumn.encodeNumber(lastNumbersByTableId
+                .computeIfAbsent(writes.getTable().getDefinition().id(), _ -> new AtomicLong(readLastNumber(writes)))
+                .incrementAndGet());
+    }
+
+    private static long readLastNumber(TableWrites writes) {
+        TableLayout table = writes.getTable();
+        try (ReadView view = writes.openLatestView();
+                Cursor cursor =
+                        view.openCursor(table.getIndex(TableLayout.PRIMARY).keyspaceId(), null, null, true)) {
+            return cursor.next()
+                            && table.getRowCodec().decodeRow(cursor.getValue())[table.getRowIdPosition()]
+                                    instanceof Binary id
+                    ? RowIdColumn.decodeNumber(id)
+                    : 0;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.quorate.node.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.CommandResult;
+import io.quorate.testing.SqlAssertions;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes, migrates, checks and backs up tables without a declared primary key, on real processes. */
+class HiddenKeyIT {
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1);
+
+    private static final String DROP_KEYS = "DROP PRIMARY KEY, DROP KEY by_code";
+    private static final String COPY_FIRST_ROWS = "INSERT INTO items SELECT * FROM items WHERE id <= 3";
+
+    @Test
+    void keepsDuplicateRowsThroughFailoversChecksAndBackups(@TempDir Path backup) throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER, DROP_KEYS);
+        table.startMigration(DROP_KEYS, "--postpone-cut-over", "--wait");
+        table.executeOnBothTables("DELETE FROM items WHERE id % 10 = 0", "UPDATE items SET quantity = 1 WHERE id < 50");
+        table.runControl("complete", "--wait").assertExitCode(0);
+
+        table.executeOnBothTables(COPY_FIRST_ROWS);
+        table.failOver();
+        table.executeOnBothTables(COPY_FIRST_ROWS, "DELETE FROM items WHERE id = 3 LIMIT 1");
+        table.executeOnBothTables(
+                "ALTER TABLE items MODIFY price DECIMAL(10,3) NOT NULL, ADD rating INT", COPY_FIRST_ROWS);
+
+        try (Connection connection = table.connectToPrimary()) {
+            assertThat(SqlAssertions.queryColumn(
+                            connection, "SELECT COUNT(*) FROM items WHERE id <= 4 GROUP BY id ORDER BY id"))
+                    .containsExactly("8", "8", "6", "1");
+        }
+        table.assertEqualsExpected();
+        CLUSTER.waitUntilHealthy(MigratingTable.GROUP);
+        CLUSTER.runCommand("group", "check", MigratingTable.GROUP).assertExitCode(0);
+        CLUSTER.runCommand("backup", "create", MigratingTable.GROUP, backup.toString())
+                .assertExitCode(0);
+        CommandResult.runCommand("backup", "verify", backup.toString()).assertExitCode(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {DROP_KEYS, "DROP PRIMARY KEY"})
+    void dropsKeyUnderWritesAndReverts(String change) throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.runStart(change, "--dry-run").assertExitCode(0);
+        table.startMigration(change, "--postpone-cut-over");
+        table.writeRandomRows();
+        table.runControl("complete", "--wait").assertExitCode(0);
+        table.executeOnBothTables("INSERT INTO items VALUES (-1, 'new', 1, 1, 'web', '1', '')");
+
+        table.runControl("revert", "--no-postpone-cut-over", "--wait").assertExitCode(0);
+
+        table.assertEqualsExpected();
+    }
+
+    @Test
+    void addsKeyOnceDuplicatesAreDeletedAndReverts() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER, DROP_KEYS);
+        table.executeSql("ALTER TABLE items " + DROP_KEYS, "INSERT INTO items SELECT * FROM items WHERE id = 2");
+
+        table.startMigration("ADD PRIMARY KEY (id)", "--on-conflict=wait");
+        assertThat(table.waitForState(State.BLOCKED).toString()).contains("none [id=2, code=a2, ");
+        table.executeSql("DELETE FROM items WHERE id = 2 LIMIT 1");
+        table.waitForState(State.COMPLETED);
+        SqlAssertions.assertSqlError(1062, () -> table.executeSql(COPY_FIRST_ROWS));
+        table.runControl("revert", "--wait").assertExitCode(0);
+
+        table.executeOnBothTables(COPY_FIRST_ROWS);
+        table.assertEqualsExpected();
+    }
+}
