@@ -164,35 +164,28 @@ final class IndexListEditor {
                     .filter(column -> column.id() == oldColumn.id())
                     .findFirst()
                     .or(() -> findColumn(oldColumn.name()).filter(column -> column.id() >= source.nextColumnId()))
-                    .ifPresent(column -> {
-                        if (!part.isPrefix() && inheritsKeyLength(oldColumn, column)) {
-                            throw SqlException.unsupported(
-                                    "keeping index '%s' while column '%s' changes from %s to %s; drop and add the index in the same statement"
-                                            .formatted(
-                                                    index.name(),
-                                                    column.name(),
-                                                    oldColumn.type().kind(),
-                                                    column.type().kind()));
-                        }
-                        parts.add(createPart(column, part.prefixLength(), part.descending()));
-                    });
+                    .ifPresent(column -> parts.add(createPart(
+                            column,
+                            part.isPrefix() ? part.prefixLength() : inheritPrefixLength(oldColumn, column),
+                            part.descending())));
         }
         return index.withParts(parts);
     }
 
-    /** Returns whether MySQL would use the storage size of {@code oldColumn} as the prefix length of its successor. */
-    private static boolean inheritsKeyLength(Column oldColumn, Column column) {
+    /** Returns 0 unless MySQL takes the storage size of the wholly indexed {@code oldColumn} for a prefix length. */
+    private static int inheritPrefixLength(Column oldColumn, Column column) {
         ColumnType oldType = oldColumn.type();
-        if (oldColumn.id() != column.id()) {
-            return !oldType.equals(column.type());
+        if (oldColumn.id() != column.id() && !oldType.equals(column.type())) {
+            throw SqlException.unsupported(
+                    "dropping the indexed column '%s' and adding it with another type; drop its indexes too"
+                            .formatted(column.name()));
         }
         if (!oldType.kind().isEnumOrSet()) {
-            return false;
+            return 0;
         }
-        int size = (int) TableValidator.getValueSize(oldType);
-        int characterSize = oldType.collation().getCharacterSet().getMaxBytesPerCharacter();
-        return size != (long) oldType.getMaxLabelLength() * characterSize
-                && createPart(column, size / characterSize, false).isPrefix();
+        long size = TableValidator.getValueSize(oldType);
+        long characterSize = oldType.collation().getCharacterSet().getMaxBytesPerCharacter();
+        return size == oldType.getMaxLabelLength() * characterSize ? 0 : (int) (size / characterSize);
     }
 
     private Optional<Column> findColumn(String name) {

@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +85,7 @@ class AlterTableTest {
                 "ADD c CHAR(1) COLLATE utf8mb4_0900_as_cs",
                 "ADD FOREIGN KEY (customer_id) REFERENCES other (id)",
                 "MODIFY reference MEDIUMBLOB, DROP KEY by_reference, CONVERT TO CHARACTER SET latin1",
+                "DROP customer_id, ADD customer_id VARCHAR(20)",
                 "ENGINE=MyISAM",
                 "ORDER BY amount",
                 "PARTITION BY HASH (id)"
@@ -95,17 +95,16 @@ class AlterTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"MODIFY tags VARCHAR(20)", "MODIFY tags TEXT", "DROP size, ADD size VARCHAR(20)"})
-    void refusesToKeepIndexThatMysqlShortensToPrefix(String actions) {
-        TableDefinition table =
-                planTarget("ADD tags SET('new', 'old') CHARSET latin1, ADD size INT, ADD KEY shortened (tags, size)");
-        Function<String, AlterPlan> planner =
-                suffix -> DdlParser.parseAlterTable("ALTER TABLE orders " + actions + suffix, "shop")
-                        .planChange(table, NOW, ZoneOffset.UTC);
+    @CsvSource({"latin1, VARCHAR(20), 1", "latin1, TEXT, 1", "utf8mb4, VARCHAR(20), 0"})
+    void shortensIndexOfConvertedSetAsMysql(String characterSet, String type, int expectedPrefixLength) {
+        TableDefinition source = planTarget("ADD tags SET('new', 'old') CHARSET " + characterSet + ", ADD KEY (tags)");
 
-        assertThatThrownBy(() -> planner.apply("")).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_SUPPORTED);
-        assertThat(planner.apply(", DROP KEY shortened").target().findIndex("shortened"))
-                .isEmpty();
+        TableDefinition target = DdlParser.parseAlterTable("ALTER TABLE orders MODIFY tags " + type, "shop")
+                .planChange(source, NOW, ZoneOffset.UTC)
+                .target();
+
+        assertThat(target.findIndex("tags").orElseThrow().parts().getFirst().prefixLength())
+                .isEqualTo(expectedPrefixLength);
     }
 
     private static TableDefinition planTarget(String actions) {
