@@ -58,7 +58,7 @@ public record TimelinePoint(
                 .formatted(
                         schedule.streamCompletions(second).count(),
                         summary.getCompletedPercent() > 99
-                                ? "p99 %.1f ms".formatted(summary.p99Ms())
+                                ? "p50 %.1f, p99 %.1f ms".formatted(summary.p50Ms(), summary.p99Ms())
                                 : summary.offered() - summary.completed() + " unanswered");
     }
 }

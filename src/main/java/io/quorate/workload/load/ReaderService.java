@@ -71,7 +71,7 @@ public final class ReaderService implements AutoCloseable {
         Run(GroupEndpoints endpoints, ReaderApi.StartRequest start) {
             TableModel model = start.table().createModel();
             model.getLedger().assumeRemoteWriter();
-            workload = new TableWorkload(endpoints, model, start.load(), start.probes(), start.clientIndex());
+            workload = new TableWorkload(endpoints, model, start.load(), start.probes(), start.clientIndex() + 1);
             schedule = new RequestSchedule(
                     (double) start.load().readsPerSecond() / start.clientCount(), start.startNanos(), 1);
             workload.startReaders(

@@ -101,9 +101,10 @@ public final class RequestSchedule {
         return IntStream.range(1, bounds.length).mapToObj(index -> new TimeRange(bounds[index - 1], bounds[index]));
     }
 
-    /** Returns whether a request is due and no connection is free to send it. */
+    /** Returns whether a request is due and no connection of this process is free to send it, if it sends any. */
     public boolean hasBacklog() {
-        return nextRequest.get() < countRequestsBefore(Timing.getNanos());
+        long request = nextRequest.get();
+        return request > 0 && request < countRequestsBefore(Timing.getNanos());
     }
 
     /** Claims the next request, waits until it is due, and returns its number. */

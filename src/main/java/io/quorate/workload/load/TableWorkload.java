@@ -82,7 +82,9 @@ public final class TableWorkload implements AutoCloseable {
         // The first probes include the login and compilation.
         Timing.sleep(ROUND_TRIP_MEASUREMENT_TIME);
         LoadSettings settings = offered.sizeConnections(monitor.getRoundTripTime());
-        int clientCount = remotes.size() + 1;
+        // The writes alone are more than a third of the requests.
+        int localClientCount = remotes.size() > 1 ? 0 : 1;
+        int clientCount = remotes.size() + localClientCount;
         Tasks tasks = new Tasks();
         RequestSchedule writes =
                 new RequestSchedule((double) settings.writesPerSecond() / settings.writesPerTransaction());
@@ -93,13 +95,14 @@ public final class TableWorkload implements AutoCloseable {
             tasks.start("writer-" + index, () -> writer.sendWrites(writes, settings, writerRandom, tasks));
         }
         startReaders(
-                Math.ceilDiv(settings.countReaders(), clientCount),
+                localClientCount * Math.ceilDiv(settings.countReaders(), clientCount),
                 router,
                 reads,
                 tasks,
                 new ReadListeners(request -> reads.recordCompletion(request, Timing.getNanos()), this::checkAnomaly));
         List<RemoteReader.Run> runs = IntStream.range(0, remotes.size())
-                .mapToObj(index -> remotes.get(index).startRun(this, settings, reads, index + 1, clientCount, tasks))
+                .mapToObj(index -> remotes.get(index)
+                        .startRun(this, settings, reads, index + localClientCount, clientCount, tasks))
                 .toList();
         chooser.setReplacementListener((slot, row) -> runs.forEach(run -> run.queueReplacement(
                 new ReaderApi.Replacement(slot, row, model.getLedger().getId(row)))));
@@ -145,7 +148,7 @@ public final class TableWorkload implements AutoCloseable {
         return endpoints.router() != null;
     }
 
-    /** Makes {@code readers} send an equal share of the reads of later traffic. */
+    /** Makes {@code readers} send the reads of later traffic, or half of them if there is only one. */
     public void setRemoteReaders(List<RemoteReader> readers) {
         remoteReaders = readers;
     }
