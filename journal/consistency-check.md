@@ -19,7 +19,13 @@ Only the chosen options were built; the others were rejected by reasoning, witho
 
 **Decisions.**
 
-- A majority is not always right: a damaged node's snapshot damages its receiver. A minority with extra primary keys is therefore only reported.
+- A majority is not always right: a damaged node's snapshot damages its receiver. A minority with extra primary keys is therefore not repaired.
+  At first it also kept serving, which let it return rows that no other node had, and become primary. It is now quarantined.
+- Three ranges can name three different minorities, and so every node. Extra rows therefore quarantine a node only while a majority remains.
+- The operator's choice is one node in the replicated state, which replaces the majority in every comparison until the repairs end. Releasing a node
+  locally would last only until the next pass, and a choice that only the command held would lose against the background check.
+- A repair first waited a fixed 5 s for the pass to find extra rows elsewhere, although a pass can take weeks. It now waits for a whole pass that
+  starts after the verdict. That pass is not paced, and repeats a range that the node misses, because one miss would otherwise cost hours.
 - Digests that decide a verdict omit index entries that match no row. A damaged primary leaves such entries on the *healthy* nodes, and a node without them must not be "repaired".
 - Each node ends a range by its own budget, so the primary never scans first. If the ends differ, the range is repeated up to the lowest. An empty table on the
   primary thus cannot make the others read their whole table in one view.

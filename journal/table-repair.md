@@ -10,3 +10,9 @@
 A snapshot must not lower the applied index, so apply pauses during the transfer, and a primary first switches over. The node
 remains eligible as a last resort; a promotion cancels the repair. `damageFoundByReadIsRepairedFromPeersWithoutRestart` covers
 a replica and a primary.
+
+A checkpoint for a peer outlives its transfer by 15 minutes. It was withheld while its source was damaged, and served again after the repair. A node now
+deletes its checkpoints before it replaces its tables.
+
+Asking the peers whether one is repairing was not enough after a failover: two nodes with the leases of two primaries could both ask before either
+started. A node now reports a repair before it asks (`RepairArbiterTest`).

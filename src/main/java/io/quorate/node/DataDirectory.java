@@ -35,7 +35,7 @@ public record DataDirectory(Path root) {
         return root.resolve("snapshot-incoming");
     }
 
-    Path getOutgoingSnapshotDirectory() {
+    public Path getOutgoingSnapshotDirectory() {
         return root.resolve("snapshot-outgoing");
     }
 

@@ -44,6 +44,7 @@ import io.quorate.replication.budget.TransferPacer;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.SqlEngine;
+import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
 import java.io.IOException;
@@ -124,10 +125,8 @@ public final class Node implements AutoCloseable {
                 new TransferContext(store, storage.getLogFiles()::getGroupId, network, transferPacer);
         snapshotServer = resources.register(
                 new SnapshotServer(transfers, directory.getOutgoingSnapshotDirectory(), this::exportSnapshot));
-        snapshots = resources.register(new SnapshotInstaller(
-                transfers,
-                directory.getIncomingSnapshotDirectory(),
-                snapshot -> applyLoop.installSnapshot(snapshot, builds.join())));
+        snapshots = resources.register(
+                new SnapshotInstaller(transfers, directory.getIncomingSnapshotDirectory(), this::installSnapshot));
         driver = new ReplicationDriver(
                 config,
                 new ReplicationDriver.Dependencies(
@@ -266,6 +265,12 @@ public final class Node implements AutoCloseable {
                         faults));
         RecoveryEndpoints.registerRoutes(routes, driver.getReplica(), snapshotServer);
         resources.register(HttpServer.start(options.config().httpAddress(), tls, routes));
+    }
+
+    private CompletableFuture<Boolean> installSnapshot(PreparedSnapshot snapshot) {
+        // The server withholds the checkpoints of damaged tables only for as long as the node has those tables.
+        snapshotServer.releaseSnapshots();
+        return applyLoop.installSnapshot(snapshot, builds.join());
     }
 
     private void exportSnapshot(Path target) {

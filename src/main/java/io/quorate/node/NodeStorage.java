@@ -6,6 +6,7 @@ import io.quorate.log.DiskWitness;
 import io.quorate.log.FileOpener;
 import io.quorate.log.LogFiles;
 import io.quorate.log.LogSettings;
+import io.quorate.platform.Directories;
 import io.quorate.platform.NativeMemory;
 import io.quorate.replication.RecoveredState;
 import io.quorate.store.NativeLibrary;
@@ -52,6 +53,7 @@ public final class NodeStorage implements AutoCloseable {
         if (intactStore == null) {
             // The log has recorded the loss, so empty tables can no longer be mistaken for intact ones.
             directory.quarantine(directory.getTablesDirectory());
+            Directories.deleteRecursively(directory.getOutgoingSnapshotDirectory());
             Files.deleteIfExists(directory.getDamageMarker());
             store = Store.open(directory.getTablesDirectory(), storeOptions);
         } else {

@@ -75,6 +75,9 @@ public interface ReplicationProtocol {
     /** On the primary: commits one membership change. */
     void changeMembership(MembershipChange change, Consumer<OperationResult> callback);
 
+    /** Excludes this node until a primary contacts it, because an operator has removed it from the group. */
+    OperationResult recordRemoval();
+
     /** Makes this unverified node verified, on the operator's assurance that its disk was not rolled back. */
     OperationResult trustDisk();
 

@@ -111,6 +111,10 @@ final class Database extends ReferenceCounted {
         damaged = true;
     }
 
+    void setDamaged(boolean isDamaged) {
+        damaged = isDamaged;
+    }
+
     boolean isDamaged() {
         return damaged;
     }

@@ -87,9 +87,9 @@ public final class Store implements AutoCloseable {
         });
     }
 
-    /** Treats the data as damaged until a snapshot is installed. */
-    public void markDamaged() {
-        version.database.markDamaged();
+    /** Sets the result of {@link #isDamaged}. */
+    public void setDamaged(boolean isDamaged) {
+        version.database.setDamaged(isDamaged);
     }
 
     /** Returns the table's AUTO_INCREMENT counter, an unsigned number that starts at 1 and never decreases. */

@@ -137,6 +137,13 @@ abstract class MembershipCommand extends ClusterCommand {
         commitChange(group, MembershipAction.REMOVE, member, deadline);
         printDiagnostic(
                 "%s at %s is no longer a member; stop its process".formatted(member.id(), member.peerAddress()));
+        try {
+            getClient()
+                    .getAdminClient()
+                    .call(member.httpAddress(), RecoveryApi.RECORD_REMOVAL, Empty.INSTANCE, REFUSAL_TIMEOUT);
+        } catch (OperationException e) {
+            printDiagnostic("cannot tell %s to refuse reads: %s".formatted(member.id(), e.getMessage()));
+        }
     }
 
     private void commitChange(

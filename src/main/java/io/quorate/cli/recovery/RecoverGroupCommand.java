@@ -33,9 +33,7 @@ public final class RecoverGroupCommand extends ClusterCommand {
     @Override
     protected void runCommand() {
         GroupView view = getClient().readGroup(getCluster().getGroup(groupName));
-        GroupView.NodeView source = view.findNode(sourceId)
-                .orElseThrow(() -> OperationException.ofInvalidInput(
-                        "--from=%s is not a member of group %s".formatted(sourceId, groupName)));
+        GroupView.NodeView source = getSourceNode(view, sourceId);
         if (!dataLossAccepted) {
             throw OperationException.ofRefusal(
                     "recovery loses every acknowledged write that %s has not received; pass --accept-data-loss if the other nodes cannot be started"
@@ -49,5 +47,11 @@ public final class RecoverGroupCommand extends ClusterCommand {
                 The group has one member and tolerates no failure. Start the other nodes with empty data directories, \
                 run 'quorate node add NODE...', and restart the routers.""".formatted(
                         groupName, sourceId, status.epoch(), status.logIndex()));
+    }
+
+    static GroupView.NodeView getSourceNode(GroupView view, String sourceId) {
+        return view.findNode(sourceId)
+                .orElseThrow(() -> OperationException.ofInvalidInput(
+                        "--from=%s is not a member of group %s".formatted(sourceId, view.name())));
     }
 }

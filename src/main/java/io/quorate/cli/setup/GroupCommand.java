@@ -5,6 +5,7 @@ import io.quorate.cli.GroupResults;
 import io.quorate.cli.TextFormat;
 import io.quorate.cli.recovery.CheckGroupCommand;
 import io.quorate.cli.recovery.RecoverGroupCommand;
+import io.quorate.cli.recovery.RepairGroupCommand;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.OperationException;
@@ -24,7 +25,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "group",
         description = "Create, check or recover a group.",
-        subcommands = {GroupCommand.Create.class, CheckGroupCommand.class, RecoverGroupCommand.class})
+        subcommands = {
+            GroupCommand.Create.class,
+            CheckGroupCommand.class,
+            RepairGroupCommand.class,
+            RecoverGroupCommand.class
+        })
 public final class GroupCommand {
     @Command(name = "create", description = "Create a group, once, from nodes that all run and are empty.")
     static final class Create extends ClusterCommand {

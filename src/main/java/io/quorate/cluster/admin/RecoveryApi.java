@@ -8,6 +8,10 @@ public final class RecoveryApi {
     public static final Endpoint<MembershipRequest, Empty> CHANGE_MEMBERSHIP =
             Endpoint.ofCommand("membership/change", MembershipRequest.class, Empty.class);
 
+    /** Sent to a removed node, which otherwise learns of its removal only once it reaches the primary. */
+    public static final Endpoint<Empty, Empty> RECORD_REMOVAL =
+            Endpoint.ofCommand("membership/record-removal", Empty.class, Empty.class);
+
     /** Sent to the node that becomes the only member; returns once it is the primary. */
     public static final Endpoint<Empty, Empty> RECOVER_GROUP =
             Endpoint.ofCommand("group/recover", Empty.class, Empty.class);

@@ -24,6 +24,9 @@ public final class RecoveryEndpoints {
         routes.addAction(
                 RecoveryApi.RECOVER_GROUP,
                 _ -> GroupOperations.waitForSuccess("recovery", replica.recoverGroup(), Deadline.after(TIMEOUT)));
+        routes.addAction(
+                RecoveryApi.RECORD_REMOVAL,
+                _ -> GroupOperations.waitForSuccess("the removal", replica.recordRemoval(), Deadline.after(TIMEOUT)));
         routes.addEndpoint(
                 RecoveryApi.TRANSFER_SNAPSHOT,
                 request -> new RecoveryApi.TransferMessage(

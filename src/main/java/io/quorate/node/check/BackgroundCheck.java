@@ -2,43 +2,52 @@ package io.quorate.node.check;
 
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.admin.check.CheckApi;
-import io.quorate.cluster.admin.check.CheckPass;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
-/** On the primary: repeats passes in a small share of one thread's time on each node. One thread polls it. */
+/**
+ * On the primary: repeats passes in a small share of one thread's time on each node, and without pauses while a repair
+ * waits for one. One thread polls it.
+ */
 final class BackgroundCheck {
     /** Lets a new primary work off the writes of the failover. */
     private static final Duration START_DELAY = Duration.ofSeconds(10);
 
     private static final Duration PASS_INTERVAL = Duration.ofMinutes(1);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(30);
+    private static final int UNPACED_STEPS_PER_POLL = 8;
+
     /** A pause is this many times as long as the step before it. */
     private static final int PAUSE_FACTOR = 49;
+
     /** For the first range of each keyspace in the first pass, which finds the tables that are empty on a node. */
     private static final int FIRST_RANGE_PAUSE_FACTOR = 4;
+
     /** A step that waited for a slow node says nothing about its cost. */
     private static final Duration MAX_CHARGED_TIME = Duration.ofMillis(400);
 
     private final CheckContext context;
     private final CheckRunner runner;
+    private final RepairArbiter arbiter;
     private final BooleanSupplier isBuildRunning;
     private long epoch = CommitService.NO_EPOCH;
-    private CheckPass pass = new CheckPass(List.of());
-    private boolean isFirstPass;
+    private PassProgress progress = PassProgress.INITIAL;
     private Deadline nextStep = Deadline.after(START_DELAY);
     private Deadline nextSave = Deadline.after(SAVE_INTERVAL);
 
-    BackgroundCheck(CheckContext context, CheckRunner runner, BooleanSupplier isBuildRunning) {
+    BackgroundCheck(CheckContext context, CheckRunner runner, RepairArbiter arbiter, BooleanSupplier isBuildRunning) {
         this.context = context;
         this.runner = runner;
+        this.arbiter = arbiter;
         this.isBuildRunning = isBuildRunning;
     }
 
-    void runDueStep() {
+    void runDueSteps() {
         long writableEpoch = context.commits().getWritableEpoch();
         if (writableEpoch == CommitService.NO_EPOCH
                 || !context.store().getGroupVersion().isAtLeast(GroupVersion.V2)) {
@@ -46,36 +55,79 @@ final class BackgroundCheck {
         }
         if (writableEpoch != epoch) {
             epoch = writableEpoch;
-            CheckState state = CheckState.readState(context.store());
-            pass = state.pass();
-            isFirstPass = state.completedPassCount() == 0;
+            progress = CheckState.readState(context.store()).progress();
             nextStep = Deadline.after(START_DELAY);
         }
-        if (!nextStep.isExpired() || isBuildRunning.getAsBoolean()) {
+        Map<String, Long> requiredIndexes = listRequiredIndexes();
+        if (!requiredIndexes.isEmpty()) {
+            runUnpacedSteps(requiredIndexes);
             return;
         }
-        nextStep = Deadline.after(START_DELAY);
-        if (pass.isFinished()) {
-            pass = new CheckPass(runner.planPass().positions());
-        }
-        if (!pass.isFinished()) {
-            runStep();
+        runner.removeUnusedReference();
+        if (nextStep.isExpired() && !isBuildRunning.getAsBoolean()) {
+            runPacedStep();
         }
     }
 
-    private void runStep() {
-        int pauseFactor = isFirstPass && pass.positions().getFirst().startKey().isEmpty()
+    /** Returns the nodes that wait for a whole pass, each with the least start index of that pass. */
+    private Map<String, Long> listRequiredIndexes() {
+        Map<String, Long> indexes = new TreeMap<>(arbiter.listPassRequests());
+        CheckState.Reference reference = CheckState.readState(context.store()).reference();
+        if (reference != null) {
+            indexes.put(reference.node(), reference.logIndex());
+        }
+        indexes.keySet().retainAll(context.listMembers(_ -> true));
+        indexes.entrySet().removeIf(entry -> progress.hasCovered(entry.getKey(), entry.getValue()));
+        return indexes;
+    }
+
+    private void runUnpacedSteps(Map<String, Long> requiredIndexes) {
+        if (progress.pass().isFinished()
+                || !requiredIndexes.entrySet().stream()
+                        .allMatch(entry -> progress.canCover(entry.getKey(), entry.getValue()))) {
+            startPass();
+        }
+        for (int stepCount = 0; stepCount < UNPACED_STEPS_PER_POLL; stepCount++) {
+            if (runStep(requiredIndexes.keySet()).ranges().isEmpty()
+                    || progress.pass().isFinished()) {
+                return;
+            }
+        }
+    }
+
+    private void runPacedStep() {
+        nextStep = Deadline.after(START_DELAY);
+        if (progress.pass().isFinished()) {
+            startPass();
+        }
+        if (progress.pass().isFinished()) {
+            return;
+        }
+        int pauseFactor = progress.completedPassCount() == 0
+                        && progress.pass().positions().getFirst().startKey().isEmpty()
                 ? FIRST_RANGE_PAUSE_FACTOR
                 : PAUSE_FACTOR;
         long startNanos = System.nanoTime();
-        pass = pass.advancePositions(runner.runStep(new CheckApi.StepRequest(pass.listNextPositions(), false))
-                .remaining());
+        runStep(Set.of());
         long chargedNanos = Math.min(System.nanoTime() - startNanos, MAX_CHARGED_TIME.toNanos());
-        nextStep = Deadline.after(pass.isFinished() ? PASS_INTERVAL : Duration.ofNanos(chargedNanos * pauseFactor));
-        isFirstPass &= !pass.isFinished();
-        if (pass.isFinished() || nextSave.isExpired()) {
-            runner.savePass(pass);
+        nextStep = Deadline.after(
+                progress.pass().isFinished() ? PASS_INTERVAL : Duration.ofNanos(chargedNanos * pauseFactor));
+    }
+
+    private void startPass() {
+        long logIndex = context.store().getAppliedIndex();
+        progress = progress.startPass(runner.planPass(), logIndex, context.listMembers(_ -> true));
+    }
+
+    private CheckApi.StepResult runStep(Set<String> requiredNodes) {
+        CheckApi.StepResult result =
+                runner.runStep(new CheckApi.StepRequest(progress.pass().listNextPositions(), false), requiredNodes);
+        PassProgress next = progress.recordStep(result);
+        if (next.pass().isFinished() || nextSave.isExpired()) {
+            runner.updateState(state -> state.withProgress(next));
             nextSave = Deadline.after(SAVE_INTERVAL);
         }
+        progress = next;
+        return result;
     }
 }

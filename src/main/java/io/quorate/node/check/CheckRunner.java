@@ -3,7 +3,6 @@ package io.quorate.node.check;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.cluster.admin.check.CheckApi;
-import io.quorate.cluster.admin.check.CheckPass;
 import io.quorate.cluster.admin.check.Finding;
 import io.quorate.cluster.admin.check.ScanPosition;
 import io.quorate.sql.CommitService;
@@ -11,12 +10,14 @@ import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
 import io.quorate.store.check.TableIndex;
 import io.quorate.store.payload.CheckEntry;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,12 +29,14 @@ final class CheckRunner {
 
     private final CheckContext context;
     private final DigestServer server;
+    private final RepairArbiter arbiter;
     /** Fair, so that concurrent passes take turns. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
-    CheckRunner(CheckContext context, DigestServer server) {
+    CheckRunner(CheckContext context, DigestServer server, RepairArbiter arbiter) {
         this.context = context;
         this.server = server;
+        this.arbiter = arbiter;
     }
 
     CheckApi.Plan planPass() {
@@ -44,7 +47,7 @@ final class CheckRunner {
                 .toList());
     }
 
-    CheckApi.StepResult runStep(CheckApi.StepRequest request) {
+    CheckApi.StepResult runStep(CheckApi.StepRequest request, Set<String> requiredNodes) {
         lock.lock();
         try {
             long epoch = requireEpoch();
@@ -53,30 +56,51 @@ final class CheckRunner {
             ReadView view = server.findLocalView(viewId)
                     .orElseThrow(() -> createInterruption("its read view has been replaced"));
             CheckState state = CheckState.readState(context.store());
-            CheckStep step = new CheckStep(context, server, viewId, view.getAppliedIndex(), state.openFindings());
+            CheckStep step = new CheckStep(context, server, viewId, view.getAppliedIndex(), state, requiredNodes);
             CheckApi.StepResult result = step.compareRanges(request, view.getCatalog(), listUnreachableNodes());
+            Map<String, String> quarantineReasons = step.decideQuarantines(arbiter::fetchDamage);
             if (!step.getOpenFindings().equals(state.openFindings())) {
-                commitState(epoch, new CheckState(state.completedPassCount(), state.pass(), step.getOpenFindings()));
+                commitState(epoch, state.withFindings(step.getOpenFindings()));
                 reportNewFindings(state.openFindings(), step.getOpenFindings());
             }
-            step.finishStep();
+            step.finishStep(quarantineReasons);
             return result;
         } finally {
             lock.unlock();
         }
     }
 
-    void savePass(CheckPass pass) {
+    void updateState(UnaryOperator<CheckState> change) {
         lock.lock();
         try {
             long epoch = requireEpoch();
-            CheckState state = CheckState.readState(context.store());
-            commitState(
-                    epoch,
-                    new CheckState(
-                            state.completedPassCount() + (pass.isFinished() ? 1 : 0), pass, state.openFindings()));
+            commitState(epoch, change.apply(CheckState.readState(context.store())));
         } finally {
             lock.unlock();
+        }
+    }
+
+    void setReference(String node) {
+        requireEpoch();
+        if (!arbiter.fetchDamage().containsKey(node)) {
+            throw OperationException.ofRefusal("cannot repair group %s from node=%s, which is not a reachable member"
+                    .formatted(context.group(), node));
+        }
+        updateState(state -> state.withReference(
+                new CheckState.Reference(node, context.store().getAppliedIndex())));
+    }
+
+    /** Returns to the majority's verdicts once a pass has compared the nodes with the reference, and all are repaired. */
+    void removeUnusedReference() {
+        CheckState state = CheckState.readState(context.store());
+        CheckState.Reference reference = state.reference();
+        if (reference != null
+                && (!context.listMembers(_ -> true).contains(reference.node())
+                        || (state.progress().hasCovered(reference.node(), reference.logIndex())
+                                && arbiter.fetchDamage().entrySet().stream()
+                                        .noneMatch(entry -> entry.getValue()
+                                                && !entry.getKey().equals(reference.node()))))) {
+            updateState(current -> reference.equals(current.reference()) ? current.withReference(null) : current);
         }
     }
 

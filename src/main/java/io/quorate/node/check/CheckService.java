@@ -5,7 +5,6 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.quorate.cluster.PeriodicTask;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.check.CheckApi;
-import io.quorate.cluster.admin.check.Finding;
 import io.quorate.cluster.http.GaugeSet;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.node.replica.TableRepair;
@@ -14,8 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /** Starts a node's part in the consistency check, and exposes its endpoints, alerts and metrics. */
 public final class CheckService implements AutoCloseable {
@@ -33,20 +32,23 @@ public final class CheckService implements AutoCloseable {
         this.context = context;
         damageMonitor = new DamageMonitor(context, repair, new QuarantineFiles(dataDirectory));
         digestServer = new DigestServer(context, damageMonitor);
-        runner = new CheckRunner(context, digestServer);
+        runner = new CheckRunner(context, digestServer, damageMonitor.getArbiter());
     }
 
     /** The background check pauses while {@code isBuildRunning}. */
     public void startTasks(BooleanSupplier isBuildRunning) {
         tasks.add(PeriodicTask.start("repair the tables", POLL_INTERVAL, damageMonitor::pollDamage));
         tasks.add(PeriodicTask.start(
-                "check consistency", POLL_INTERVAL, new BackgroundCheck(context, runner, isBuildRunning)::runDueStep));
+                "check consistency",
+                POLL_INTERVAL,
+                new BackgroundCheck(context, runner, damageMonitor.getArbiter(), isBuildRunning)::runDueSteps));
     }
 
     public void registerRoutes(HttpRoutes routes, PrometheusRegistry registry) {
         routes.addEndpoint(CheckApi.PLAN, _ -> runner.planPass());
         routes.addAction(CheckApi.VERIFY_FILES, _ -> context.store().verifyFiles());
-        routes.addEndpoint(CheckApi.STEP, runner::runStep);
+        routes.addEndpoint(CheckApi.STEP, request -> runner.runStep(request, Set.of()));
+        routes.addAction(CheckApi.REPAIR, request -> runner.setReference(request.source()));
         registry.register(new GaugeSet<CheckState>(
                         () -> List.of(CheckState.readState(context.store())),
                         _ -> Labels.of("group", context.group(), "node", context.getNodeName()))
@@ -61,23 +63,33 @@ public final class CheckService implements AutoCloseable {
                 .addGauge(
                         "quorate_check_completed_passes",
                         "Completed passes of the background consistency check",
-                        CheckState::completedPassCount)
+                        state -> state.progress().completedPassCount())
                 .addGauge(
                         "quorate_check_unfinished_indexes",
                         "Indexes that the current background pass has yet to finish",
-                        state -> state.pass().positions().size()));
+                        state -> state.progress().pass().positions().size()));
     }
 
     /** Returns this node's damage and, on the primary, the findings that need an operator. */
     public List<NodeStatus.Alert> listAlerts() {
-        Stream<String> findings = context.commits().getWritableEpoch() == CommitService.NO_EPOCH
-                ? Stream.empty()
-                : CheckState.readState(context.store()).openFindings().findings().stream()
-                        .map(Finding::formatDescription);
-        return Stream.concat(damageMonitor.describeDamage().stream(), findings)
+        List<NodeStatus.Alert> alerts = new ArrayList<>();
+        String checkCommand = "quorate group check " + context.group();
+        damageMonitor.describeDamage().ifPresent(damage -> alerts.add(new NodeStatus.Alert(damage, checkCommand)));
+        if (context.commits().getWritableEpoch() == CommitService.NO_EPOCH) {
+            return alerts;
+        }
+        CheckState state = CheckState.readState(context.store());
+        if (state.reference() != null) {
+            alerts.add(new NodeStatus.Alert("repairing the nodes that differ from " + state.getReferenceNode(), null));
+        }
+        state.openFindings().findings().stream()
                 .limit(MAX_ALERT_COUNT)
-                .map(description -> new NodeStatus.Alert(description, "quorate group check " + context.group()))
-                .toList();
+                .forEach(finding -> alerts.add(new NodeStatus.Alert(
+                        finding.formatDescription(),
+                        OpenFindings.isProtecting(finding)
+                                ? "quorate group repair " + context.group() + " --from NODE"
+                                : checkCommand)));
+        return alerts;
     }
 
     @Override

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** On the primary: compares ranges in the views that the nodes keep for one check entry. */
@@ -42,13 +43,25 @@ final class CheckStep {
     private final Set<String> respondingNodes;
     private final List<String> corruptNodes = new ArrayList<>();
     private final List<CheckApi.RangeResult> ranges = new ArrayList<>();
+    private final CheckState state;
+    private final Set<String> requiredNodes;
     private OpenFindings openFindings;
+    private boolean isInterrupted;
 
-    CheckStep(CheckContext context, DigestServer server, long viewId, long logIndex, OpenFindings openFindings) {
+    /** The step ends before a range that gives no verdict for one of {@code requiredNodes}. */
+    CheckStep(
+            CheckContext context,
+            DigestServer server,
+            long viewId,
+            long logIndex,
+            CheckState state,
+            Set<String> requiredNodes) {
         service = server.getService();
         this.viewId = viewId;
         this.logIndex = logIndex;
-        this.openFindings = openFindings;
+        this.state = state;
+        this.requiredNodes = requiredNodes;
+        openFindings = state.openFindings();
         members = context.listMembers(_ -> true);
         voters = context.listMembers(Member::voter);
         respondingNodes = new TreeSet<>(members);
@@ -66,7 +79,7 @@ final class CheckStep {
         Queue<ScanPosition> positions = new ArrayDeque<>(request.positions());
         positions.removeIf(position -> !indexes.containsKey(position.keyspaceId()));
         Deadline deadline = null;
-        while (!positions.isEmpty() && (deadline == null || !deadline.isExpired())) {
+        while (!isInterrupted && !positions.isEmpty() && (deadline == null || !deadline.isExpired())) {
             ScanPosition position = positions.remove();
             advancePosition(position, requireNonNull(indexes.get(position.keyspaceId())), request.exhaustive())
                     .ifPresent(positions::add);
@@ -75,15 +88,30 @@ final class CheckStep {
         return new CheckApi.StepResult(logIndex, List.copyOf(positions), ranges);
     }
 
-    /** Closes the nodes' views, and quarantines those that differ and hold no rows that others lack. */
-    void finishStep() {
-        Map<String, String> differences = new TreeMap<>();
-        ranges.stream()
+    /** Returns the reason for each node to quarantine. An exempt node leaves the group without an agreeing majority. */
+    Map<String, String> decideQuarantines(Supplier<Map<String, Boolean>> damageFetcher) {
+        List<Finding> findings = ranges.stream()
                 .flatMap(range -> range.findings().stream())
-                .filter(finding -> finding.kind() == Finding.Kind.DIFFERS)
-                .forEach(finding ->
-                        finding.nodes().forEach(node -> differences.putIfAbsent(node, finding.formatDescription())));
-        differences.keySet().removeIf(openFindings::isProtected);
+                .filter(finding -> finding.kind() == Finding.Kind.DIFFERS || finding.kind() == Finding.Kind.EXTRA_ROWS)
+                .toList();
+        if (findings.isEmpty()) {
+            return Map.of();
+        }
+        QuarantineDecision decision = QuarantineDecision.chooseNodes(findings, voters, damageFetcher.get(), state);
+        for (Finding finding : decision.exemptFindings()) {
+            openFindings = openFindings.addFinding(new Finding(
+                    Finding.Kind.NO_MAJORITY,
+                    List.copyOf(members),
+                    finding.keyspaceId(),
+                    finding.table(),
+                    finding.index(),
+                    logIndex));
+        }
+        return decision.reasons();
+    }
+
+    /** Closes the nodes' views, and quarantines the nodes in {@code differences}. */
+    void finishStep(Map<String, String> differences) {
         respondingNodes.addAll(differences.keySet());
         service.callNodes(
                 respondingNodes, new DigestServer.Request(viewId, logIndex, null, differences), RESPONSE_TIMEOUT);
@@ -102,9 +130,14 @@ final class CheckStep {
             nextKey = findLowestNextKey(fetchDigests(query.withDetails(null)));
             digests = fetchDigests(query.withDetails(nextKey));
         }
-        recordRange(index, digests);
+        CheckApi.RangeResult range = evaluateRange(index, digests);
+        isInterrupted = !requiredNodes.stream().allMatch(range::hasVerdictFor);
+        if (isInterrupted) {
+            return Optional.of(position);
+        }
+        ranges.add(range);
         Set<String> missedNodes = new TreeSet<>(members);
-        missedNodes.removeAll(ranges.getLast().confirmedNodes().isEmpty() ? Set.of() : digests.keySet());
+        missedNodes.removeAll(range.confirmedNodes().isEmpty() ? Set.of() : digests.keySet());
         missedNodes.addAll(position.missedNodes());
         ScanPosition next = new ScanPosition(
                 position.keyspaceId(), Objects.requireNonNullElse(nextKey, ""), position.firstLogIndex(), missedNodes);
@@ -115,8 +148,9 @@ final class CheckStep {
         return Optional.empty();
     }
 
-    private void recordRange(TableIndex index, SortedMap<String, RangeDigest> digests) {
-        RangeVerdict verdict = RangeVerdict.compareDigests(digests, voters, index.isPrimaryKey());
+    private CheckApi.RangeResult evaluateRange(TableIndex index, SortedMap<String, RangeDigest> digests) {
+        RangeVerdict verdict =
+                RangeVerdict.compareDigests(digests, voters, state.getReferenceNode(), index.isPrimaryKey());
         Map<Finding.Kind, List<String>> nodesByKind = new TreeMap<>(verdict.inconsistentNodes());
         if (!corruptNodes.isEmpty()) {
             nodesByKind.put(Finding.Kind.CORRUPT, List.copyOf(corruptNodes));
@@ -138,7 +172,7 @@ final class CheckStep {
                 .mapToLong(digest -> digest.entries().entryCount())
                 .max()
                 .orElse(0);
-        ranges.add(new CheckApi.RangeResult(entryCount, digests.keySet(), verdict.confirmedNodes(), findings));
+        return new CheckApi.RangeResult(entryCount, digests.keySet(), verdict.confirmedNodes(), findings);
     }
 
     private SortedMap<String, RangeDigest> fetchDigests(RangeQuery query) {

@@ -1,17 +1,18 @@
 package io.quorate.node.check;
 
-import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupEvent;
+import io.quorate.node.check.RepairArbiter.Request;
+import io.quorate.node.check.RepairArbiter.Response;
 import io.quorate.node.replica.TableRepair;
 import io.quorate.replication.Member;
-import io.quorate.replication.NodeId;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
 import java.time.Duration;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -23,20 +24,12 @@ import org.slf4j.LoggerFactory;
 final class DamageMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DamageMonitor.class);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
-    /** Lets the running pass find rows in other tables that only this node holds. */
-    private static final Duration REPAIR_DELAY = Duration.ofSeconds(5);
-
-    record Request(boolean requestsRepair) {}
-
-    record Response(boolean damaged, boolean repairing, boolean repairPermitted) {}
-
     private final CheckContext context;
     private final TableRepair repair;
     private final QuarantineFiles files;
-    private final RepairLease lease = new RepairLease();
+    private final RepairArbiter arbiter = new RepairArbiter(new LocalNode());
     private final PeerService<Request, Response> service;
     private volatile QuarantineFiles.@Nullable Marker marker;
-    private volatile Deadline repairStart = Deadline.after(Duration.ZERO);
 
     /** Must precede the start of replication, so that a quarantined node never serves. */
     DamageMonitor(CheckContext context, TableRepair repair, QuarantineFiles files) {
@@ -49,12 +42,16 @@ final class DamageMonitor {
                 Request.class,
                 Response.class,
                 Executors.newSingleThreadExecutor(Thread.ofVirtual().factory()),
-                this::answerRequest);
-        QuarantineFiles.Marker saved = files.readMarker();
+                (peer, request) -> arbiter.answerRequest(peer.name(), request));
+        QuarantineFiles.Marker saved = files.readMarker(context.store().getAppliedIndex());
         if (saved != null) {
-            context.store().markDamaged();
+            context.store().setDamaged(true);
             suspendService(saved);
         }
+    }
+
+    RepairArbiter getArbiter() {
+        return arbiter;
     }
 
     boolean isQuarantined() {
@@ -76,27 +73,48 @@ final class DamageMonitor {
     synchronized void recordDifference(ReadView view, String description) {
         view.markDamaged();
         QuarantineFiles.Marker current = marker;
-        if (context.store().isDamaged() && (current == null || !current.divergent())) {
-            startQuarantine(true, description);
+        if (context.store().isDamaged() && (current == null || !current.isDivergent())) {
+            startQuarantine(view.getAppliedIndex(), description);
         }
     }
 
     void pollDamage() {
+        releaseReference();
         QuarantineFiles.Marker current = marker;
         boolean damaged = context.store().isDamaged();
-        updateQuarantine(damaged, damaged && (current == null || !current.divergent()) && isDamageShared());
+        updateQuarantine(damaged, damaged && (current == null || !current.isDivergent()) && isDamageShared());
         current = marker;
-        if (current != null
-                && repairStart.isExpired()
-                && (repair.isRunning() || repair.isAttemptDue())
-                && acquireLease()
-                && repair.isAttemptDue()
-                && !isAnyNodeRepairing()) {
-            preserveTables(current);
-            repair.startRepair();
+        if (current != null) {
+            advanceRepair(current);
         }
-        if (!damaged) {
-            service.closeChannels();
+    }
+
+    private void advanceRepair(QuarantineFiles.Marker current) {
+        boolean hasLeases = context.store().getGroupVersion().isAtLeast(GroupVersion.V2);
+        if (!repair.isAttemptDue()) {
+            if (hasLeases && repair.isRunning()) {
+                arbiter.requestLease(current.differenceIndex());
+            }
+        } else if (hasLeases) {
+            arbiter.tryStartRepair(current.differenceIndex(), () -> preserveTables(current), repair::startRepair);
+        } else if (!current.isDivergent()) {
+            preserveTables(current);
+            repair.startRepair(null);
+        }
+    }
+
+    /** Ends the quarantine of a node whose data an operator has since chosen as the right copy. */
+    private synchronized void releaseReference() {
+        QuarantineFiles.Marker current = marker;
+        if (current == null || !current.isDivergent()) {
+            return;
+        }
+        CheckState.Reference reference = CheckState.readState(context.store()).reference();
+        if (reference != null
+                && reference.node().equals(context.getNodeName())
+                && reference.logIndex() >= current.differenceIndex()) {
+            context.store().setDamaged(false);
+            endQuarantine();
         }
     }
 
@@ -104,7 +122,7 @@ final class DamageMonitor {
         try {
             files.preserveTables(context.store(), current);
         } catch (OperationException e) {
-            if (current.divergent()) {
+            if (current.isDivergent()) {
                 throw e;
             }
             // A missing file fails every checkpoint, and corruption gives the node no rows that its peers lack.
@@ -124,21 +142,20 @@ final class DamageMonitor {
                 endQuarantine();
             }
         } else if (current == null && wasDamaged && !isDamageShared) {
-            startQuarantine(false, "a table file is corrupt");
-        } else if (current != null && !current.divergent() && isDamageShared) {
+            startQuarantine(RepairArbiter.NO_DIFFERENCE, "a table file is corrupt");
+        } else if (current != null && !current.isDivergent() && isDamageShared) {
             endQuarantine();
         }
     }
 
-    private void startQuarantine(boolean divergent, String reason) {
+    private void startQuarantine(long differenceIndex, String reason) {
         LOG.error("quarantining this node: {}", reason);
-        suspendService(files.writeMarker(divergent, reason));
+        suspendService(files.writeMarker(differenceIndex, reason));
         context.recordEvent(
                 GroupEvent.Type.QUARANTINE, context.store().getAppliedIndex(), context.getNodeName(), reason);
     }
 
     private void suspendService(QuarantineFiles.Marker newMarker) {
-        repairStart = Deadline.after(newMarker.divergent() ? REPAIR_DELAY : Duration.ZERO);
         marker = newMarker;
         repair.suspendService("it is quarantined until its tables are repaired: " + newMarker.reason());
     }
@@ -152,36 +169,49 @@ final class DamageMonitor {
     /** If every node that could serve has a corrupt file, failing the reads of that file is better than failing all. */
     private boolean isDamageShared() {
         Set<String> voters = context.listMembers(Member::voter);
-        Collection<Response> responses =
-                service.callNodes(voters, new Request(false), RESPONSE_TIMEOUT).values();
-        return 2 * responses.size() > voters.size() && responses.stream().allMatch(Response::damaged);
+        Map<String, Boolean> damage = new HashMap<>(arbiter.fetchDamage());
+        damage.keySet().retainAll(voters);
+        return 2 * damage.size() > voters.size() && !damage.containsValue(false);
     }
 
-    /** A new primary does not know the lease that its predecessor granted. */
-    private boolean isAnyNodeRepairing() {
-        return context.store().getGroupVersion().isAtLeast(GroupVersion.V2)
-                && service
-                        .callNodes(context.listMembers(Member::voter), new Request(false), RESPONSE_TIMEOUT)
-                        .values()
-                        .stream()
-                        .anyMatch(Response::repairing);
-    }
-
-    private boolean acquireLease() {
-        if (!context.store().getGroupVersion().isAtLeast(GroupVersion.V2)) {
-            return true;
+    private final class LocalNode implements RepairArbiter.Host {
+        @Override
+        public String getNodeName() {
+            return context.getNodeName();
         }
-        NodeId primary = context.replica().getRoleState().primary();
-        return primary != null
-                && service.callNodes(List.of(primary.name()), new Request(true), RESPONSE_TIMEOUT).values().stream()
-                        .anyMatch(Response::repairPermitted);
-    }
 
-    private Response answerRequest(NodeId peer, Request request) {
-        boolean permitted = request.requestsRepair()
-                && context.commits().getWritableEpoch() != CommitService.NO_EPOCH
-                && !CheckState.readState(context.store()).openFindings().isProtected(peer.name())
-                && lease.tryAcquire(peer, System.nanoTime());
-        return new Response(context.store().isDamaged(), repair.isRunning(), permitted);
+        @Override
+        public long getNanos() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public boolean isDamaged() {
+            return context.store().isDamaged();
+        }
+
+        @Override
+        public boolean isRepairRunning() {
+            return repair.isRunning();
+        }
+
+        @Override
+        public @Nullable CheckState readStateAsPrimary() {
+            return context.commits().getWritableEpoch() == CommitService.NO_EPOCH
+                    ? null
+                    : CheckState.readState(context.store());
+        }
+
+        @Override
+        public Optional<Response> callPrimary(Request request) {
+            return Optional.ofNullable(context.replica().getRoleState().primary())
+                    .map(primary -> service.callNodes(List.of(primary.name()), request, RESPONSE_TIMEOUT)
+                            .get(primary.name()));
+        }
+
+        @Override
+        public Map<String, Response> callMembers(Request request) {
+            return service.callNodes(context.listMembers(_ -> true), request, RESPONSE_TIMEOUT);
+        }
     }
 }

@@ -45,7 +45,7 @@ record OpenFindings(List<Finding> findings) {
                 .anyMatch(finding -> isProtecting(finding) && finding.nodes().contains(node));
     }
 
-    private static boolean isProtecting(Finding finding) {
+    static boolean isProtecting(Finding finding) {
         return finding.kind() != Finding.Kind.INDEX_MISMATCH;
     }
 }

@@ -19,11 +19,16 @@ record QuarantineFiles(Path dataDirectory) {
     private static final String COPY_PREFIX = "tables-";
     private static final int MAX_COPY_COUNT = 2;
 
-    /** {@code divergent} tables can give wrong answers, while corrupt ones give errors. */
-    record Marker(int formatVersion, boolean divergent, String reason, long createdAtMillis) {}
+    /** {@code differenceIndex} is that of {@link RepairArbiter.Request}. */
+    record Marker(int formatVersion, long differenceIndex, String reason, long createdAtMillis) {
+        /** Divergent tables can give wrong answers, while corrupt ones give errors. */
+        boolean isDivergent() {
+            return differenceIndex != RepairArbiter.NO_DIFFERENCE;
+        }
+    }
 
     @Nullable
-    Marker readMarker() {
+    Marker readMarker(long appliedIndex) {
         if (!Files.exists(getMarkerFile())) {
             return null;
         }
@@ -35,12 +40,12 @@ record QuarantineFiles(Path dataDirectory) {
             }
             return marker;
         } catch (JacksonException e) {
-            return writeMarker(true, "its quarantine marker was unreadable");
+            return writeMarker(appliedIndex, "its quarantine marker was unreadable");
         }
     }
 
-    Marker writeMarker(boolean divergent, String reason) {
-        Marker marker = new Marker(FORMAT_VERSION, divergent, reason, System.currentTimeMillis());
+    Marker writeMarker(long differenceIndex, String reason) {
+        Marker marker = new Marker(FORMAT_VERSION, differenceIndex, reason, System.currentTimeMillis());
         AtomicFiles.writePrivateFile(getMarkerFile(), Json.formatIndented(marker));
         return marker;
     }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what the nodes' digests of one range at one log index mean. Free of I/O.
@@ -23,25 +24,33 @@ record RangeVerdict(Set<String> confirmedNodes, Map<Finding.Kind, List<String>> 
      * Compares {@code digests}, which must be exhaustive and detailed unless all are equal.
      *
      * @param voters every voter of the group, with or without a digest
+     * @param reference the node whose digest takes the place of the majority's, or null
      */
     static RangeVerdict compareDigests(
-            SortedMap<String, RangeDigest> digests, Set<String> voters, boolean isPrimaryKey) {
+            SortedMap<String, RangeDigest> digests,
+            Set<String> voters,
+            @Nullable String reference,
+            boolean isPrimaryKey) {
+        Set<String> decidingNodes = reference == null ? voters : Set.of(reference);
         RangeDigest majority = digests.values().stream()
-                .filter(candidate ->
-                        hasMajority(digests, voters, digest -> digest.entries().equals(candidate.entries())))
+                .filter(candidate -> hasMajority(
+                        digests, decidingNodes, digest -> digest.entries().equals(candidate.entries())))
                 .findFirst()
                 .orElse(null);
         if (majority == null) {
-            boolean differ = digests.values().stream()
-                            .map(RangeDigest::entries)
-                            .distinct()
-                            .count()
-                    > 1;
+            boolean differ = reference == null
+                    && digests.values().stream()
+                                    .map(RangeDigest::entries)
+                                    .distinct()
+                                    .count()
+                            > 1;
             return new RangeVerdict(
                     Set.of(), differ ? Map.of(Finding.Kind.NO_MAJORITY, List.copyOf(digests.keySet())) : Map.of());
         }
         boolean isMajorityIntact = hasMajority(
-                digests, voters, digest -> digest.entries().equals(majority.entries()) && digest.mismatchCount() == 0);
+                digests,
+                decidingNodes,
+                digest -> digest.entries().equals(majority.entries()) && digest.mismatchCount() == 0);
         Set<Long> majorityKeys = Set.copyOf(majority.keyHashes());
         RangeVerdict verdict = new RangeVerdict(new TreeSet<>(), new EnumMap<>(Finding.Kind.class));
         digests.forEach((node, digest) -> {
@@ -50,7 +59,7 @@ record RangeVerdict(Set<String> confirmedNodes, Map<Finding.Kind, List<String>> 
                 if (digest.mismatchCount() > 0) {
                     verdict.addNode(isMajorityIntact ? Finding.Kind.DIFFERS : Finding.Kind.INDEX_MISMATCH, node);
                 }
-            } else if (majorityKeys.containsAll(digest.keyHashes())) {
+            } else if (reference != null || majorityKeys.containsAll(digest.keyHashes())) {
                 verdict.addNode(Finding.Kind.DIFFERS, node);
             } else if (isPrimaryKey) {
                 // Extra index entries that match the node's rows are decided by the comparison of those rows.

@@ -50,6 +50,8 @@ public interface Replica {
 
     CompletableFuture<OperationResult> changeMembership(MembershipChange change);
 
+    CompletableFuture<OperationResult> recordRemoval();
+
     CompletableFuture<OperationResult> trustDisk();
 
     CompletableFuture<OperationResult> recoverGroup();

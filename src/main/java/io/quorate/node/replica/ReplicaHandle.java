@@ -124,6 +124,11 @@ final class ReplicaHandle implements Replica, FaultInjection {
     }
 
     @Override
+    public CompletableFuture<OperationResult> recordRemoval() {
+        return callProtocol(callback -> callback.accept(protocol.recordRemoval()));
+    }
+
+    @Override
     public CompletableFuture<OperationResult> trustDisk() {
         return callProtocol(callback -> callback.accept(protocol.trustDisk()));
     }

@@ -2,6 +2,7 @@ package io.quorate.node.replica;
 
 import io.quorate.cluster.Deadline;
 import io.quorate.node.snapshot.SnapshotInstaller;
+import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import io.quorate.store.Store;
@@ -68,12 +69,14 @@ public final class TableRepair {
         return running && replica.getRoleState().role() == Role.REPLICA;
     }
 
-    /** Starts an attempt in the background. */
-    public void startRepair() {
+    /** Starts an attempt in the background. It copies {@code source}, or any intact peer if that is null. */
+    public void startRepair(@Nullable String source) {
         LOG.warn("replacing the damaged tables with a snapshot of a peer");
         running = true;
         var _ = snapshots
-                .repairTables(replica.listSnapshotSources(List.of()), () -> !isApplyPaused())
+                .repairTables(
+                        source == null ? replica.listSnapshotSources(List.of()) : List.of(new NodeId(source)),
+                        () -> !isApplyPaused())
                 .whenComplete((repaired, failure) -> {
                     if (failure != null || !repaired) {
                         LOG.error("cannot repair the tables; retrying in {} s", RETRY_INTERVAL.toSeconds(), failure);

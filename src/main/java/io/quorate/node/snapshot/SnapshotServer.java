@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -81,6 +82,13 @@ public final class SnapshotServer implements AutoCloseable {
     /** Answers a request that arrived outside the peer network. Thread-safe. */
     public CompletableFuture<byte[]> submitRequest(NodeId client, byte[] request) {
         return CompletableFuture.supplyAsync(() -> answerEncodedRequest(client, request, false), executor);
+    }
+
+    /** Deletes every checkpoint. Thread-safe, and blocks. */
+    public void releaseSnapshots() {
+        CompletableFuture.runAsync(() -> Set.copyOf(snapshots.keySet()).forEach(this::releaseSnapshot), executor)
+                .join();
+        Directories.syncDirectory(directory);
     }
 
     /** Deletes each checkpoint that alone holds more than {@code maxPinnedBytes} of files. Thread-safe. */

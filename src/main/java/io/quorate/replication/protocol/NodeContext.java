@@ -37,6 +37,9 @@ final class NodeContext {
     Readiness hostReadiness = Readiness.READY;
     boolean longPauseExpected;
 
+    /** Affects reads only: the removal may be uncommitted, so the node still probes and votes. */
+    boolean removed;
+
     private final Transport transport;
     private long deprioritizedUntilMillis;
     private int failedCandidacyCount;

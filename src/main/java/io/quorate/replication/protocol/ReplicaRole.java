@@ -30,8 +30,6 @@ final class ReplicaRole implements RoleHandler {
     private @Nullable Prober earlyProber;
 
     private long earlyProbeDeadlineMillis;
-    /** Affects reads only: the removal may be uncommitted, so the node still probes and votes. */
-    private boolean removed;
 
     private String cause;
 
@@ -68,7 +66,7 @@ final class ReplicaRole implements RoleHandler {
             case ProbeReply reply when prober != null -> prober.onReply(sender, envelope.epoch(), reply);
             case ProbeReply reply when earlyProber != null -> earlyProber.onReply(sender, envelope.epoch(), reply);
             case Probe _ when prober != null -> prober.onPeerProbing(sender);
-            case NotMember _ when prober != null -> removed = true;
+            case NotMember _ when prober != null -> node.removed = true;
             case TailRequest request when promise != null -> promise.onTailRequest(request);
             case Nominate(boolean switchover)
             when current && (switchover || prober != null) -> {
@@ -91,7 +89,7 @@ final class ReplicaRole implements RoleHandler {
         lastContactMillis = node.nowMillis;
         promise = null;
         prober = null;
-        removed = false;
+        node.removed = false;
         return receiver;
     }
 
@@ -151,10 +149,6 @@ final class ReplicaRole implements RoleHandler {
         }
         node.send(nomination.nominee(), nomination.highestEpoch(), new Nominate(false));
         return this;
-    }
-
-    boolean isRemoved() {
-        return removed;
     }
 
     boolean hasLostPrimary() {

@@ -187,6 +187,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
                 primary.onStepDown();
             }
             role = nextRole;
+            node.removed &= !(role instanceof PrimaryRole);
             publishRoleState();
         }
     }
@@ -333,6 +334,13 @@ public final class ReplicationEngine implements ReplicationProtocol {
     }
 
     @Override
+    public OperationResult recordRemoval() {
+        node.removed = true;
+        publishExclusion();
+        return OperationResult.ofCompletion("node " + node.id + " serves no reads");
+    }
+
+    @Override
     public OperationResult trustDisk() {
         return node.trust.trustDisk();
     }
@@ -360,7 +368,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
         if (recovery.isRetired()) {
             return recovery.describeRetirement();
         }
-        return role instanceof ReplicaRole replica && replica.isRemoved()
+        return node.removed
                 ? "node %s was removed from its group; stop it, or run 'quorate node add %1$s'".formatted(node.id)
                 : null;
     }

@@ -4,6 +4,8 @@ import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.NodeConfig;
+import io.quorate.node.DataDirectory;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
@@ -151,19 +153,64 @@ class GroupCheckIT {
     }
 
     @Test
-    void onlyAlertsIfMinorityHoldsRowsThatMajorityLacks() throws Exception {
-        List<String> replicas = CLUSTER.listReplicas(GROUP);
+    void quarantinesMinorityWithExtraRowsUntilItIsChosenAsTheRightCopy() throws Exception {
+        List<String> nodes = table.listVoterIds();
         damage.runWithoutBackgroundCheck(
-                () -> replicas.subList(0, 3).forEach(node -> damage.truncateIndexes(node, "items", 0, 0, 1)));
+                () -> nodes.subList(0, 3).forEach(node -> damage.truncateIndexes(node, "items", 0, 0, 1)));
 
         assertThat(checkGroup().assertExitCode(1).stdout()).contains("rows that the majority lacks");
 
-        CLUSTER.runCommand("switchover", GROUP, "--yes").assertExitCode(0);
-        assertThat(listProblems()).contains("rows that the majority lacks").doesNotContain("quarantined");
+        for (String node : nodes.subList(3, 5)) {
+            table.waitForReadRefusal(CLUSTER.getConfig().getNode(node), "quarantined");
+            assertThat(CLUSTER.runCommand("switchover", GROUP, "--to", node, "--yes")
+                            .exitCode())
+                    .isNotZero();
+        }
+        waitUntil(
+                "another node is the primary",
+                () -> CLUSTER.runCommand("switchover", GROUP, "--yes").exitCode() == 0);
+        waitUntil("the new primary has the finding", () -> listProblems().contains("quorate group repair g1"));
         assertThat(countEvents("inconsistency")).isPositive();
-        assertThat(table.readRows(replicas.getLast())).hasSize(5000);
-        CLUSTER.executeSql(GROUP, "DROP TABLE shop.items");
+
+        repairGroupFrom(nodes.getLast());
+        table.assertCompleteOnEveryMember();
+    }
+
+    @Test
+    void replacesExtraRowsAndTheirCheckpointsOnceTheMajorityIsChosen() throws Exception {
+        List<String> nodes = table.listVoterIds();
+        NodeConfig minority = CLUSTER.getConfig().getNode(nodes.getLast());
+        Path outgoing = new DataDirectory(minority.dataDirectory()).getOutgoingSnapshotDirectory();
+        damage.runWithoutBackgroundCheck(() -> {
+            nodes.subList(0, 3).forEach(node -> damage.truncateIndexes(node, "items", 0, 0, 1));
+            // A restart adopts this directory as the checkpoint of an interrupted transfer.
+            Files.createDirectories(outgoing.resolve("%016x.%016x.absent-peer".formatted(1, 2)));
+            damage.restartNode(minority.id());
+        });
+        checkGroup().assertExitCode(1);
+        table.waitForReadRefusal(minority, "quarantined");
+        CLUSTER.runCommand("group", "repair", GROUP, "--from=unknown", "--yes").assertExitCode(2);
+
+        repairGroupFrom(nodes.getFirst());
+
+        table.waitForRowsOnEveryMember(List.of());
+        assertThat(outgoing).isDirectoryNotContaining("glob:**absent-peer");
+        assertThat(minority.dataDirectory().resolve("quarantine")).isDirectoryContaining("glob:**/tables-*");
+    }
+
+    private static void repairGroupFrom(String source) {
+        waitUntil(
+                "the repair has started",
+                () -> CLUSTER.runCommand("group", "repair", GROUP, "--from", source, "--yes")
+                                .exitCode()
+                        == 0);
+        waitUntil(
+                "the repair has ended",
+                () -> CLUSTER.readGroup(GROUP)
+                        .findPrimaryStatus()
+                        .filter(status -> !status.toString().matches(".*(repairing the nodes|majority).*"))
+                        .isPresent());
+        CLUSTER.waitUntilHealthy(GROUP);
         checkGroup().assertExitCode(0);
-        assertThat(listProblems()).doesNotContain("majority lacks");
     }
 }

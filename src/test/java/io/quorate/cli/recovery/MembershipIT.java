@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.GroupMember;
+import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
@@ -59,6 +60,28 @@ class MembershipIT {
             statement.execute(table.createInsert(1));
         }
         table.assertCompleteOnEveryMember();
+    }
+
+    @Test
+    void removedNodeRefusesReadsAlthoughItReachesNoPeer() throws Exception {
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        NodeConfig node =
+                cluster.getConfig().getNode(cluster.listReplicas(GROUP).getFirst());
+        List<String> peers = table.listVoterIds().stream()
+                .filter(id -> !id.equals(node.id()))
+                .toList();
+        cluster.getCluster()
+                .getClient()
+                .getAdminClient()
+                .call(
+                        node.httpAddress(),
+                        NodeApi.BLOCK_PEERS,
+                        new NodeApi.BlockPeersRequest(peers, 0),
+                        ClusterFixture.TIMEOUT);
+
+        cluster.runCommand("node", "remove", node.id(), "--yes").assertExitCode(0);
+
+        table.waitForReadRefusal(node, "was removed from its group");
     }
 
     @Test

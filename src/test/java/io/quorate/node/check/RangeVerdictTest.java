@@ -14,7 +14,7 @@ class RangeVerdictTest {
     private static final Set<String> VOTERS = Set.of("n1", "n2", "n3", "n4", "n5");
 
     /** A letter is a key and its case the value; '!' is an index mismatch, '0' no entry and '-' no response. */
-    private static RangeVerdict compareNodes(String contents, boolean isPrimaryKey) {
+    private static RangeVerdict compareNodes(String contents, String reference, boolean isPrimaryKey) {
         SortedMap<String, RangeDigest> digests = new TreeMap<>();
         int number = 0;
         for (String content : contents.split(" ", -1)) {
@@ -32,7 +32,17 @@ class RangeVerdictTest {
                                         .toList()));
             }
         }
-        return RangeVerdict.compareDigests(digests, VOTERS, isPrimaryKey);
+        return RangeVerdict.compareDigests(digests, VOTERS, reference, isPrimaryKey);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ab 0 0 0 ab    | {DIFFERS=[n2, n3, n4]}
+            a a a ab ab    | {DIFFERS=[n4, n5]}
+            - a a a ab     | {}
+            """)
+    void comparesWithTheReferenceInsteadOfTheMajority(String contents, String expected) {
+        assertThat(compareNodes(contents, "n1", true).inconsistentNodes()).hasToString(expected);
     }
 
     @ParameterizedTest
@@ -49,9 +59,9 @@ class RangeVerdictTest {
             ab ab ab ab ab!   | false | 5 | {DIFFERS=[n5]}
             ab! ab! ab! ab ab | false | 5 | {INDEX_MISMATCH=[n1, n2, n3]}
             """)
-    void quarantinesOnlyNodesThatAnIntactMajorityCanReplace(
+    void repairsOnlyNodesThatAnIntactMajorityCanReplace(
             String contents, boolean isPrimaryKey, int confirmedCount, String expected) {
-        RangeVerdict verdict = compareNodes(contents, isPrimaryKey);
+        RangeVerdict verdict = compareNodes(contents, null, isPrimaryKey);
         assertThat(verdict.confirmedNodes()).hasSize(confirmedCount);
         assertThat(verdict.inconsistentNodes()).hasToString(expected);
     }

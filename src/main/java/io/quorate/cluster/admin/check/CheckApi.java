@@ -18,7 +18,13 @@ public final class CheckApi {
     public static final Endpoint<Empty, Empty> VERIFY_FILES =
             Endpoint.ofCommand("check/verify-files", Empty.class, Empty.class);
 
+    /** Makes the group repair every node whose data differs from that of one node. */
+    public static final Endpoint<RepairRequest, Empty> REPAIR =
+            Endpoint.ofCommand("check/repair", RepairRequest.class, Empty.class);
+
     private CheckApi() {}
+
+    public record RepairRequest(String source) {}
 
     public record Plan(List<ScanPosition> positions) {}
 
@@ -40,5 +46,10 @@ public final class CheckApi {
      * @param confirmedNodes those whose entries equal a majority's
      */
     public record RangeResult(
-            long entryCount, Set<String> comparedNodes, Set<String> confirmedNodes, List<Finding> findings) {}
+            long entryCount, Set<String> comparedNodes, Set<String> confirmedNodes, List<Finding> findings) {
+        public boolean hasVerdictFor(String node) {
+            return (comparedNodes.contains(node) && !confirmedNodes.isEmpty())
+                    || findings.stream().anyMatch(finding -> finding.nodes().contains(node));
+        }
+    }
 }

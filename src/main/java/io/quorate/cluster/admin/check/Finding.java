@@ -9,14 +9,14 @@ public record Finding(Kind kind, List<String> nodes, long keyspaceId, String tab
         DIFFERS,
         /** The nodes cannot read a table file. They quarantine themselves. */
         CORRUPT,
-        /** The nodes hold rows that the majority lacks, so the majority may be the damaged part. */
+        /** The nodes hold rows that the majority lacks, so the majority may be the damaged part. They are quarantined, and not repaired. */
         EXTRA_ROWS,
         NO_MAJORITY,
         /** An index disagrees with its rows, and no majority is free of that. */
         INDEX_MISMATCH
     }
 
-    /** Returns whether the group changes nothing by itself. */
+    /** Returns whether the group repairs nothing by itself. */
     public boolean needsOperator() {
         return kind != Kind.DIFFERS && kind != Kind.CORRUPT;
     }
