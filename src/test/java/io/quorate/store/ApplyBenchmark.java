@@ -18,8 +18,9 @@ import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDateTime;
-import java.util.HexFormat;
+import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -70,8 +71,10 @@ final class ApplyBenchmark {
         List<CatalogChange> changes = List.of(
                 new CatalogChange.CreateDatabase(new DatabaseDefinition("shop", COLLATION)),
                 new CatalogChange.CreateTable(ORDERS, 0));
-        store.getApplier().apply(logIndex, new CatalogEntry(changes, List.of(), null).encode());
-        store.getApplier().writeBatch();
+        if (store.getAppliedIndex() == 0) {
+            store.getApplier().apply(logIndex, new CatalogEntry(changes, List.of(), null).encode());
+            store.getApplier().writeBatch();
+        }
         table = store.getCatalog().getTable("shop", "orders");
         codec = new RowCodec(table);
         revisions = new int[maxRowCount];
@@ -91,7 +94,7 @@ final class ApplyBenchmark {
 
     private void measureWrites(String phase, int writeCount, int batchSize, Supplier<byte[]> payloads)
             throws IOException {
-        long backgroundNanos = -readBackgroundCpuNanos();
+        long backgroundNanos = -readThreadsCpuNanos("rocksdb");
         long applyNanos = 0;
         long longestBatchNanos = 0;
         for (int written = 0; written < writeCount; written += CHUNK_SIZE) {
@@ -108,7 +111,7 @@ final class ApplyBenchmark {
             }
             applyNanos += readThreadCpuNanos();
         }
-        backgroundNanos += readBackgroundCpuNanos();
+        backgroundNanos += readThreadsCpuNanos("rocksdb");
         System.out.printf(
                 "%s: apply_ns=%d background_ns=%d longest_batch_ms=%d%n",
                 phase, applyNanos / writeCount, backgroundNanos / writeCount, longestBatchNanos / 1_000_000);
@@ -142,10 +145,14 @@ final class ApplyBenchmark {
     }
 
     byte[] createInsert() {
-        int id = rowCount++;
-        revisions[id] = 1;
-        customerIds[id] = chooseCustomer();
-        return createPayload(null, encodeRow(id));
+        return createPayload(null, encodeRow(addRow()));
+    }
+
+    /** Returns the id of a new row, whose values depend only on that id and {@code maxRowCount}. */
+    int addRow() {
+        revisions[rowCount] = 1;
+        customerIds[rowCount] = new SplittableRandom(-rowCount).nextInt(revisions.length / 10);
+        return rowCount++;
     }
 
     byte[] createMixedWrite() {
@@ -157,13 +164,9 @@ final class ApplyBenchmark {
         byte[] before = encodeRow(id);
         revisions[id] = percentile < 20 ? 0 : revisions[id] + 1;
         if (percentile >= 80) {
-            customerIds[id] = chooseCustomer();
+            customerIds[id] = random.nextInt(revisions.length / 10);
         }
         return createPayload(before, encodeRow(id));
-    }
-
-    private int chooseCustomer() {
-        return random.nextInt(revisions.length / 10);
     }
 
     /** Half of the ids are uniform; the others have a frequency inverse to their rank, and are scattered. */
@@ -179,22 +182,23 @@ final class ApplyBenchmark {
             return null;
         }
         SplittableRandom values = new SplittableRandom(id);
+        SplittableRandom indexedValues = new SplittableRandom(((long) customerIds[id] << Integer.SIZE) | id);
         return codec.encodeRow(new Object[] {
             (long) id,
             (long) customerIds[id],
-            1L,
-            BigDecimal.valueOf(revisions[id], 2),
+            indexedValues.nextLong(8),
+            BigDecimal.valueOf(values.nextLong(1_000_000) + revisions[id], 2),
             (long) revisions[id],
-            START_TIME.plusSeconds(id),
+            START_TIME.plus(Duration.ofMillis(indexedValues.nextLong(1L << 37))),
             createText(values, 16),
-            createText(values, 150)
+            createText(values, values.nextInt(104, 205))
         });
     }
 
     private static Text createText(SplittableRandom values, int length) {
-        byte[] bytes = new byte[length / 2];
+        byte[] bytes = new byte[length * 3 / 4];
         values.nextBytes(bytes);
-        return Text.of(HexFormat.of().formatHex(bytes));
+        return Text.of(Base64.getEncoder().encodeToString(bytes));
     }
 
     private byte[] createPayload(byte[] before, byte[] after) {
@@ -204,19 +208,20 @@ final class ApplyBenchmark {
         return builder.build(null);
     }
 
-    private static long readThreadCpuNanos() {
+    static long readThreadCpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
-    private static long readBackgroundCpuNanos() throws IOException {
+    /** Returns the user and system time of the running threads whose names start with {@code namePrefix}. */
+    static long readThreadsCpuNanos(String namePrefix) throws IOException {
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-            return threads.mapToLong(ApplyBenchmark::readRocksDbThreadNanos).sum();
+            return threads.mapToLong(thread -> readCpuNanos(thread, namePrefix)).sum();
         }
     }
 
-    private static long readRocksDbThreadNanos(Path thread) {
+    private static long readCpuNanos(Path thread, String namePrefix) {
         try {
-            return Files.readString(thread.resolve("comm")).startsWith("rocksdb")
+            return Files.readString(thread.resolve("comm")).startsWith(namePrefix)
                     ? Long.parseLong(
                             Files.readString(thread.resolve("schedstat")).split(" ", 2)[0])
                     : 0;
