@@ -3,59 +3,46 @@ package io.quorate.store.bulk;
 import io.quorate.store.Applier;
 import io.quorate.store.WriteTracker;
 import io.quorate.store.entry.KeyRange;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of one keyspace whose tombstones may be in a memtable, where no iterator shows them. If they exceed their
- * memory limit, the set is incomplete until those tombstones are flushed. The apply thread records writes; one other
- * thread at a time may call the other methods.
+ * The keys of one keyspace whose tombstones may be in a memtable, where no iterator shows them. Beyond its memory limit
+ * it discards the oldest keys, and is incomplete until their tombstones are flushed. The apply thread records writes; one
+ * other thread at a time may call the other methods.
  */
 final class RecentDeletions implements WriteTracker {
-    private static final int ENTRY_OVERHEAD_BYTES = 80;
     private static final long MAX_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 128, 16 << 20);
 
-    private record Deletion(byte[] key, long logIndex) {}
-
-    /** The keys with the log index of their last deletion. Deletions up to {@code missingIndex} may be absent. */
-    private static final class KeySet {
-        /** A reader sorts these, so that apply does not pay for it. */
-        final Queue<Deletion> unsorted = new ConcurrentLinkedQueue<>();
-
-        final TreeMap<byte[], Long> indexesByKey = new TreeMap<>(Arrays::compareUnsigned);
-        final AtomicLong byteCount = new AtomicLong();
-        final boolean isInitial;
-        volatile long missingIndex;
-
-        KeySet(long missingIndex, boolean isInitial) {
-            this.isInitial = isInitial;
-            this.missingIndex = missingIndex;
-        }
-
-        void releaseKey(byte[] key) {
-            byteCount.addAndGet(-key.length - ENTRY_OVERHEAD_BYTES);
-        }
-    }
+    /** Only the reading thread uses {@code keys}, so that apply does not pay for sorting them. */
+    private record FullChunk(KeyChunk keys, int memoryBytes, long lastLogIndex) {}
 
     private final Applier applier;
     private final WriteTracker nextTracker;
-
-    private volatile KeySet keys;
     private long changeCount;
-    private long lastFlushedIndex;
 
+    // The monitor guards the remaining fields.
+    private final Deque<FullChunk> fullChunks = new ArrayDeque<>();
+    private KeyChunk openChunk = new KeyChunk();
+    private long fullChunkBytes;
+    /** Deletions up to this log index can predate this object. */
+    private long initialIndex;
+    /** Deletions up to this log index may have been discarded. */
+    private long discardedIndex;
+
+    private long lastFlushedIndex;
     /** A flush can split the batch that ends at the flushed index, so only the previous flushed index is certain. */
     private long fullyFlushedIndex;
 
     RecentDeletions(Applier applier, WriteTracker nextTracker) {
-        this.nextTracker = nextTracker;
         this.applier = applier;
-        keys = new KeySet(applier.getCurrentIndex(), true);
+        this.nextTracker = nextTracker;
+        initialIndex = applier.getCurrentIndex();
     }
 
     @Override
@@ -65,14 +52,17 @@ final class RecentDeletions implements WriteTracker {
     }
 
     @Override
-    public void recordDeletion(byte[] array, int keyOffset, int keyLength) {
+    public synchronized void recordDeletion(byte[] array, int keyOffset, int keyLength) {
         nextTracker.recordDeletion(array, keyOffset, keyLength);
         changeCount++;
-        KeySet current = keys;
-        current.unsorted.add(
-                new Deletion(Arrays.copyOfRange(array, keyOffset, keyOffset + keyLength), applier.getCurrentIndex()));
-        if (current.byteCount.addAndGet(keyLength + ENTRY_OVERHEAD_BYTES) > MAX_BYTES) {
-            keys = new KeySet(applier.getCurrentIndex(), false);
+        openChunk.addKey(array, keyOffset, keyLength);
+        if (openChunk.isFull()) {
+            fullChunks.add(new FullChunk(openChunk, openChunk.getMemoryBytes(), applier.getCurrentIndex()));
+            fullChunkBytes += openChunk.getMemoryBytes();
+            openChunk = new KeyChunk();
+            while (fullChunkBytes > MAX_BYTES) {
+                discardOldestChunk();
+            }
         }
     }
 
@@ -82,45 +72,43 @@ final class RecentDeletions implements WriteTracker {
     }
 
     /** Records that no tombstone from before the creation of this object is in a memtable. */
-    void confirmInitialFlush() {
-        KeySet current = keys;
-        if (current.isInitial) {
-            current.missingIndex = 0;
-        }
+    synchronized void confirmInitialFlush() {
+        initialIndex = 0;
     }
 
-    void removeFlushedKeys(long flushedIndex) {
+    synchronized void removeFlushedKeys(long flushedIndex) {
         if (flushedIndex <= lastFlushedIndex) {
             return;
         }
         fullyFlushedIndex = lastFlushedIndex;
         lastFlushedIndex = flushedIndex;
-        KeySet current = keys;
-        while (!current.unsorted.isEmpty() && current.unsorted.element().logIndex() <= fullyFlushedIndex) {
-            current.releaseKey(current.unsorted.remove().key());
+        while (!fullChunks.isEmpty() && fullChunks.getFirst().lastLogIndex() <= fullyFlushedIndex) {
+            discardOldestChunk();
         }
-        current.indexesByKey.entrySet().removeIf(entry -> {
-            boolean isFlushed = entry.getValue() <= fullyFlushedIndex;
-            if (isFlushed) {
-                current.releaseKey(entry.getKey());
-            }
-            return isFlushed;
-        });
     }
 
-    /** Returns the keys in {@code range} in order, or null if the set is incomplete. */
+    /** Returns the distinct keys in {@code range} in order, or null if the set is incomplete. */
     @Nullable
     List<byte[]> listKeys(KeyRange range) {
-        KeySet current = keys;
-        for (Deletion deletion = current.unsorted.poll(); deletion != null; deletion = current.unsorted.poll()) {
-            if (current.indexesByKey.put(deletion.key(), deletion.logIndex()) != null) {
-                current.releaseKey(deletion.key());
+        List<FullChunk> chunks;
+        List<byte[]> newestKeys;
+        synchronized (this) {
+            if (Math.max(initialIndex, discardedIndex) > fullyFlushedIndex) {
+                return null;
             }
+            chunks = List.copyOf(fullChunks);
+            newestKeys = openChunk.copyKeys();
         }
-        return current.missingIndex > fullyFlushedIndex
-                ? null
-                : current.indexesByKey.tailMap(range.start()).keySet().stream()
-                        .takeWhile(key -> range.isBelowEnd(key, 0, key.length))
-                        .toList();
+        Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        newestKeys.removeIf(key -> !range.containsKey(key, key.length));
+        keys.addAll(newestKeys);
+        chunks.forEach(chunk -> chunk.keys().collectKeys(range, keys));
+        return List.copyOf(keys);
+    }
+
+    private void discardOldestChunk() {
+        FullChunk oldest = fullChunks.removeFirst();
+        fullChunkBytes -= oldest.memoryBytes();
+        discardedIndex = oldest.lastLogIndex();
     }
 }

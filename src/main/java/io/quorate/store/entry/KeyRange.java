@@ -18,6 +18,15 @@ public record KeyRange(byte[] start, byte @Nullable [] end) {
         return end == null || Arrays.compareUnsigned(array, from, to, end, 0, end.length) < 0;
     }
 
+    /** Like {@link #isBelowEnd}, for the start. */
+    public boolean isBelowStart(byte[] array, int from, int to) {
+        return Arrays.compareUnsigned(array, from, to, start, 0, start.length) < 0;
+    }
+
+    public boolean containsKey(byte[] array, int keyLength) {
+        return !isBelowStart(array, 0, keyLength) && isBelowEnd(array, 0, keyLength);
+    }
+
     /** Returns the smallest key that is greater than {@code key}. */
     public static byte[] getSuccessor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);
