@@ -15,6 +15,10 @@ public final class ByteWriter {
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final VarHandle NATIVE_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    private static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
+
     private byte[] array;
     private int length;
 
@@ -114,6 +118,20 @@ public final class ByteWriter {
     public void writeBytes(byte[] source, int sourceOffset, int count) {
         int offset = reserve(count);
         System.arraycopy(source, sourceOffset, array, offset, count);
+    }
+
+    /** Like {@link #writeBytes}, but faster if {@code count} is usually 16 or less. {@code source} must not be {@link #array()}. */
+    public void writeShortBytes(byte[] source, int sourceOffset, int count) {
+        byte[] target = array;
+        if (Integer.compareUnsigned(count, SHORT_COPY_BYTES) > 0
+                || sourceOffset > source.length - SHORT_COPY_BYTES
+                || length > target.length - SHORT_COPY_BYTES) {
+            writeBytes(source, sourceOffset, count);
+            return;
+        }
+        NATIVE_LONG.set(target, length, (long) NATIVE_LONG.get(source, sourceOffset));
+        NATIVE_LONG.set(target, length + Long.BYTES, (long) NATIVE_LONG.get(source, sourceOffset + Long.BYTES));
+        length += count;
     }
 
     /** Appends the length of {@code source}, then its bytes. */

@@ -8,7 +8,6 @@ import io.quorate.store.bulk.KeyspaceView;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.entry.LiveEntryCursor;
-import io.quorate.store.entry.MergingCursor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,7 +109,7 @@ final class PartLoader implements Pass {
         if (section != null) {
             cursors.add(section.cursorFactory().apply(execution.getRange()));
         }
-        try (EntryCursor entries = new LiveEntryCursor(new MergingCursor(cursors))) {
+        try (EntryCursor entries = new LiveEntryCursor(cursors)) {
             copyEntries(entries, execution);
         }
     }

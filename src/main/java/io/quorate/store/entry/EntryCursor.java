@@ -37,7 +37,10 @@ public abstract class EntryCursor implements Closeable {
 
     /** Makes the current entry of {@code source} the current entry of this cursor. */
     protected final void shareEntry(EntryCursor source) {
-        entry = source.entry;
+        // A reference store has a write barrier.
+        if (entry != source.entry) {
+            entry = source.entry;
+        }
         keyLength = source.keyLength;
         tombstone = source.tombstone;
     }

@@ -3,7 +3,6 @@ package io.quorate.store.sst;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.entry.LiveEntryCursor;
-import io.quorate.store.entry.MergingCursor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,10 +50,10 @@ public final class FlushedFiles {
                 }
             }
         } catch (IOException e) {
-            new MergingCursor(cursors).close();
+            new LiveEntryCursor(cursors).close();
             throw e;
         }
-        return new LiveEntryCursor(new MergingCursor(cursors));
+        return new LiveEntryCursor(cursors);
     }
 
     private static boolean overlapsRange(SstFileMetaData file, KeyRange range) {

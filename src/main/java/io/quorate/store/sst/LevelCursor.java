@@ -3,7 +3,6 @@ package io.quorate.store.sst;
 import static io.quorate.store.sst.SstFormat.KEY_TRAILER_BYTES;
 
 import io.quorate.schema.ByteReader;
-import io.quorate.schema.ByteWriter;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.sst.SstFormat.BlockHandle;
@@ -11,9 +10,10 @@ import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 
-/** Reads every version and tombstone up to a sequence number in a key range of consecutive table files, newest version first. */
+/** Reads the newest version or tombstone of each key, up to a sequence number, in a key range of consecutive table files. */
 final class LevelCursor extends EntryCursor {
     private static final VarHandle TRAILER =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -21,14 +21,16 @@ final class LevelCursor extends EntryCursor {
     private final List<SstFile> files;
     private final KeyRange range;
     private final long maxSequence;
-    /** The key with its trailer, of which the next key can share a part. */
-    private final ByteWriter storedKey = new ByteWriter();
 
     private int fileIndex = -1;
     private List<BlockHandle> blocks = List.of();
     private int nextBlockIndex;
     private ByteReader block = new ByteReader(new byte[0]);
     private boolean isBoundaryBlock;
+    /** The sequence number and type of the last decoded entry. */
+    private long trailer;
+    /** Whether a version of the last decoded key was at or below {@code maxSequence}. */
+    private boolean hasVisibleVersion;
 
     /** Takes ownership of {@code files}. */
     LevelCursor(List<SstFile> files, KeyRange range, long maxSequence) {
@@ -43,7 +45,7 @@ final class LevelCursor extends EntryCursor {
             if (!block.hasRemaining() && !readNextBlock()) {
                 return false;
             }
-        } while (readEntry() > maxSequence || (isBoundaryBlock && !isInRange()));
+        } while (!readEntry() || (isBoundaryBlock && !range.containsKey(entry.array(), keyLength)));
         return true;
     }
 
@@ -54,30 +56,56 @@ final class LevelCursor extends EntryCursor {
         }
     }
 
-    private boolean isInRange() {
-        return compareKey(range.start(), range.start().length) >= 0 && range.isBelowEnd(entry.array(), 0, keyLength);
-    }
-
-    /** Returns the sequence number of the entry. */
-    private long readEntry() throws IOException {
-        storedKey.truncate(block.readVarInt());
-        int suffixLength = block.readVarInt();
-        int valueLength = block.readVarInt();
-        int suffixOffset = block.skip(suffixLength + valueLength);
-        storedKey.writeBytes(block.array(), suffixOffset, suffixLength);
-        keyLength = storedKey.length() - KEY_TRAILER_BYTES;
-        entry.reset();
-        entry.writeBytes(storedKey.array(), 0, keyLength);
-        if (valueLength > 0) {
-            entry.writeBytes(block.array(), suffixOffset + suffixLength, valueLength);
+    /** Decodes the next entry of the block, and returns whether it is the newest visible version of its key. */
+    private boolean readEntry() throws IOException {
+        ByteReader source = block;
+        int sharedLength = source.readVarInt();
+        int suffixLength = source.readVarInt();
+        int valueLength = source.readVarInt();
+        int suffixOffset = source.skip(suffixLength + valueLength);
+        byte[] array = source.array();
+        int nextKeyLength = sharedLength + suffixLength - KEY_TRAILER_BYTES;
+        if (sharedLength < Math.min(keyLength, nextKeyLength) && array[suffixOffset] != entry.array()[sharedLength]) {
+            entry.truncate(sharedLength);
+            entry.writeShortBytes(array, suffixOffset, suffixLength - KEY_TRAILER_BYTES);
+            trailer = (long) TRAILER.get(array, suffixOffset + suffixLength - KEY_TRAILER_BYTES);
+            hasVisibleVersion = false;
+        } else {
+            readPossiblyRepeatedKey(sharedLength, array, suffixOffset, nextKeyLength);
         }
-        long trailer = (long) TRAILER.get(storedKey.array(), keyLength);
+        keyLength = nextKeyLength;
+        if (hasVisibleVersion || trailer >>> Byte.SIZE > maxSequence) {
+            return false;
+        }
+        hasVisibleVersion = true;
+        if (valueLength > 0) {
+            entry.writeBytes(array, suffixOffset + suffixLength, valueLength);
+        }
         int entryType = (byte) trailer;
         tombstone = entryType == SstFormat.ENTRY_DELETION;
         if (!tombstone && entryType != SstFormat.ENTRY_VALUE) {
             throw files.get(fileIndex).createError("unsupported entry type " + entryType);
         }
-        return trailer >>> Byte.SIZE;
+        return true;
+    }
+
+    /** Handles restart points, and shared prefixes that extend into a trailer. */
+    private void readPossiblyRepeatedKey(int sharedLength, byte[] array, int suffixOffset, int nextKeyLength) {
+        hasVisibleVersion &= nextKeyLength == keyLength
+                && (sharedLength >= keyLength
+                        || Arrays.equals(
+                                entry.array(),
+                                sharedLength,
+                                keyLength,
+                                array,
+                                suffixOffset,
+                                suffixOffset + keyLength - sharedLength));
+        entry.truncate(keyLength);
+        entry.writeLong(Long.reverseBytes(trailer));
+        entry.truncate(sharedLength);
+        entry.writeBytes(array, suffixOffset, nextKeyLength + KEY_TRAILER_BYTES - sharedLength);
+        trailer = (long) TRAILER.get(entry.array(), nextKeyLength);
+        entry.truncate(nextKeyLength);
     }
 
     private boolean readNextBlock() throws IOException {

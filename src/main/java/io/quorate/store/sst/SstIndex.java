@@ -65,7 +65,7 @@ final class SstIndex {
             int keyEnd = keyStart + storedKeyLength - keyTrailerBytes;
             long blockOffset = index.readVarLong();
             int blockLength = index.readVarInt();
-            if (Arrays.compareUnsigned(index.array(), keyStart, keyEnd, range.start(), 0, range.start().length) >= 0) {
+            if (!range.isBelowStart(index.array(), keyStart, keyEnd)) {
                 blocks.add(new BlockHandle(blockOffset, blockLength));
                 if (!range.isBelowEnd(index.array(), keyStart, keyEnd)) {
                     break;
