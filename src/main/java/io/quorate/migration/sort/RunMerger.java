@@ -161,6 +161,6 @@ public final class RunMerger {
 
     private EntryCursor openRuns(List<SortedRun> runs, KeyRange range) {
         return new MergingCursor(
-                runs.stream().map(run -> new RunCursor(run, range, framePool)).toList());
+                runs.stream().map(run -> new RunCursor(run, range, framePool)).toList(), range);
     }
 }

@@ -42,7 +42,7 @@ public final class KeyPrefix {
         int suffixLength = source.readVarInt();
         int storedLength = suffixLength + source.readVarInt();
         int keyLength = entry.length() + suffixLength;
-        entry.writeBytes(source.array(), source.skip(storedLength), storedLength);
+        entry.writeShortBytes(source.array(), source.skip(storedLength), storedLength);
         return keyLength;
     }
 
