@@ -41,12 +41,10 @@ public final class RunWriter implements EntrySink, Closeable {
         }
         int sharedLength = KeyPrefix.countCommonBytes(lastKey, array, offset, keyLength);
         int suffixLength = keyLength - sharedLength;
-        frame.writeVarInt(sharedLength);
-        frame.writeVarInt(suffixLength);
-        frame.writeVarInt(valueLength);
-        frame.writeBytes(array, offset + sharedLength, suffixLength + valueLength);
-        lastKey.truncate(sharedLength);
-        lastKey.writeBytes(array, offset + sharedLength, suffixLength);
+        KeyPrefix.writeEntryLengths(sharedLength, suffixLength, valueLength, frame);
+        frame.writeShortBytes(array, offset + sharedLength, suffixLength + valueLength);
+        lastKey.reset();
+        lastKey.writeShortBytes(array, offset, keyLength);
         if (frame.length() >= frameLimit) {
             frameLimit = FRAME_BYTES;
             writeFrame();

@@ -48,7 +48,7 @@ public final class SortBuffer implements EntrySink {
         }
         order[entryCount++] = position;
         data.writeLong(((long) keyLength << Integer.SIZE) | valueLength);
-        data.writeBytes(array, offset, keyLength + valueLength);
+        data.writeShortBytes(array, offset, keyLength + valueLength);
         data.reserve(-data.length() & (ALIGNMENT - 1));
     }
 

@@ -63,7 +63,12 @@ public final class IndexKeyEncoder {
         for (int i = 0; i < ids.length; i++) {
             int start = row.getOffset(ids[i]);
             hasNull |= bytes[start] == Fields.NULL;
-            indexParts[i].appendField(bytes, start, row.getOffset(ids[i] + 1), output);
+            int end = row.getOffset(ids[i] + 1);
+            if (indexParts[i].copiesFields()) {
+                output.writeShortBytes(bytes, start, end - start);
+            } else {
+                indexParts[i].appendField(bytes, start, end, output);
+            }
         }
         return hasNull ? HAS_NULL : output.length() - keyStart;
     }

@@ -69,6 +69,11 @@ public final class KeyPart {
         return type;
     }
 
+    /** Returns whether the key form of every field is the field itself. */
+    boolean copiesFields() {
+        return collationKeys == null && !isFloatingPoint && !descending;
+    }
+
     public boolean isDescending() {
         return descending;
     }

@@ -24,7 +24,10 @@ final class ParsedRow {
     }
 
     void setRow(byte[] row, int offset, int length) {
-        bytes = row;
+        // A reference store has a write barrier, and a scan passes one array for all rows.
+        if (bytes != row) {
+            bytes = row;
+        }
         int position = offset;
         for (int id = 0; id < initialFields.length; id++) {
             if (position >= offset + length) {

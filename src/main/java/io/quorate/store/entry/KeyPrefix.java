@@ -46,6 +46,17 @@ public final class KeyPrefix {
         return keyLength;
     }
 
+    /** Appends the lengths that start an entry for {@link #readPrefixCompressedEntry}. */
+    public static void writeEntryLengths(int sharedLength, int suffixLength, int valueLength, ByteWriter output) {
+        if ((sharedLength | suffixLength | valueLength) <= Byte.MAX_VALUE) {
+            output.writeLowBytes((sharedLength << Short.SIZE) | (suffixLength << Byte.SIZE) | valueLength, 3);
+        } else {
+            output.writeVarInt(sharedLength);
+            output.writeVarInt(suffixLength);
+            output.writeVarInt(valueLength);
+        }
+    }
+
     /**
      * Returns the first eight of {@code length} bytes in big-endian order, padded with zeros.
      */

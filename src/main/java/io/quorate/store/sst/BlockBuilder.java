@@ -1,6 +1,7 @@
 package io.quorate.store.sst;
 
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.entry.KeyPrefix;
 
 /**
  * Appends blocks to a buffer. A block is a sequence of entries, each without the key prefix that it shares with the
@@ -58,9 +59,7 @@ final class BlockBuilder {
     }
 
     private void writeLengths(int sharedLength, int keyLength, int valueLength) {
-        output.writeVarInt(sharedLength);
-        output.writeVarInt(keyLength - sharedLength);
-        output.writeVarInt(valueLength);
+        KeyPrefix.writeEntryLengths(sharedLength, keyLength - sharedLength, valueLength, output);
         entryCount++;
     }
 }

@@ -102,10 +102,10 @@ public final class SstWriter implements Closeable {
             finishDataBlock();
         }
         int sharedLength = block.startEntry(commonLength, length + KEY_TRAILER_BYTES, valueLength);
-        buffer.writeBytes(array, offset + sharedLength, length - sharedLength);
+        buffer.writeShortBytes(array, offset + sharedLength, length - sharedLength);
         buffer.writeLong(Long.reverseBytes(entryType));
         lastKey.reset();
-        lastKey.writeBytes(array, offset, length);
+        lastKey.writeShortBytes(array, offset, length);
         entryCount++;
         keyBytes += length + KEY_TRAILER_BYTES;
         return true;
