@@ -8,6 +8,7 @@ import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.shadow.ShadowBuilder;
 import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.platform.Threads;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.ddl.DdlParser;
 import java.io.IOException;
@@ -64,6 +65,16 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
             applyWrites(Math.min(LOAD_BATCH_SIZE, rowCount - count), writes::createInsert);
         }
         store.flush();
+        waitForCompactions();
+    }
+
+    private void waitForCompactions() {
+        while (store.getGeneration().database().getKeyspaces().listColumnFamilies().stream()
+                .anyMatch(keyspace -> keyspace.readProperty("rocksdb.compaction-pending")
+                                + keyspace.readProperty("rocksdb.num-running-compactions")
+                        > 0)) {
+            Threads.sleepUninterruptibly(Duration.ofMillis(100));
+        }
     }
 
     static void main(String[] arguments) throws IOException, InterruptedException {
@@ -149,7 +160,7 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     }
 
     private Interval applyWritesFor(Duration duration, int writesPerSecond) throws InterruptedException {
-        long endNanos = System.nanoTime() + duration.toNanos();
+        long endNanos = System.nanoTime() + (writesPerSecond == 0 ? 0 : duration.toNanos());
         return applyWritesUntil(() -> System.nanoTime() - endNanos >= 0, writesPerSecond);
     }
 

@@ -3,18 +3,19 @@ package io.quorate.migration.pacing;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.quorate.platform.AlignedBuffers;
+import io.quorate.platform.FileAccess;
 import io.quorate.platform.Writeback;
 import io.quorate.store.sst.OutputFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntSupplier;
 
 /** A new file that reaches the disk in small steps, so that its writeback never delays a log fsync for long.
@@ -23,29 +24,27 @@ public final class PacedFile implements OutputFile {
 
     private static final String TEMPORARY_PREFIX = "partial-";
 
-    /** Only a garbage collection frees a direct buffer, so they are reused. */
-    private static final Queue<ByteBuffer> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
-
     private final Path path;
     private final Path temporaryPath;
     private final FileChannel channel;
     private final Writeback writeback;
-    private final ByteBuffer buffer;
+    private final FileAccess access;
     private final IntSupplier rangeBytes;
     private CompletableFuture<?> lastWriteback = CompletableFuture.completedFuture(true);
+    private ByteBuffer buffer;
     private long writtenBytes;
     private long submittedBytes;
     private boolean closed;
 
-    PacedFile(Path path, IntSupplier rangeBytes) throws IOException {
+    PacedFile(Path path, FileAccess access, IntSupplier rangeBytes) throws IOException {
+        this.access = access;
         this.rangeBytes = rangeBytes;
         this.path = path;
         temporaryPath = path.resolveSibling(TEMPORARY_PREFIX + path.getFileName());
         Files.deleteIfExists(temporaryPath);
-        channel = FileChannel.open(temporaryPath, CREATE_NEW, WRITE);
+        channel = access.openChannel(temporaryPath, CREATE_NEW, WRITE);
         writeback = new Writeback(temporaryPath);
-        buffer = Objects.requireNonNullElseGet(
-                IDLE_BUFFERS.poll(), () -> ByteBuffer.allocateDirect(WritebackQueue.MIN_RANGE_BYTES));
+        buffer = acquireBuffer();
     }
 
     public static boolean isIncomplete(Path file) {
@@ -70,24 +69,30 @@ public final class PacedFile implements OutputFile {
             source.position(source.position() + count);
             if (!buffer.hasRemaining()) {
                 writeBuffer();
-                submitFullRange();
             }
         }
     }
 
     @Override
     public void sync() throws IOException {
+        long size = getSize();
         writeBuffer();
-        lastWriteback.join();
-        channel.force(false);
+        try {
+            lastWriteback.join();
+        } catch (CompletionException e) {
+            throw new IOException("cannot write " + path + ": " + e.getCause(), e);
+        }
+        channel.truncate(size);
+        // In this order one journal commit covers both, and the directory's fsync needs no other.
         Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        channel.force(false);
     }
 
     @Override
     public void close() throws IOException {
         if (!closed) {
             closed = true;
-            IDLE_BUFFERS.add(buffer.clear());
+            AlignedBuffers.releaseBuffer(buffer);
             var _ = lastWriteback.whenComplete((_, _) -> writeback.close());
             channel.close();
         }
@@ -96,16 +101,41 @@ public final class PacedFile implements OutputFile {
     private void submitFullRange() {
         int length = (int) (writtenBytes - submittedBytes);
         if (length >= rangeBytes.getAsInt()) {
-            lastWriteback = WritebackQueue.submitRange(writeback, submittedBytes, length);
+            long offset = submittedBytes;
+            lastWriteback = WritebackQueue.submitRange(length, () -> writeback.writeRange(offset, length));
             submittedBytes = writtenBytes;
         }
     }
 
     private void writeBuffer() throws IOException {
-        buffer.flip();
-        while (buffer.hasRemaining()) {
-            writtenBytes += channel.write(buffer);
+        ByteBuffer filled = buffer.flip();
+        long offset = writtenBytes;
+        writtenBytes += filled.limit();
+        buffer = acquireBuffer();
+        if (access == FileAccess.CACHED) {
+            writeAndRelease(filled, offset);
+            submitFullRange();
+        } else {
+            filled.limit(access.alignLength(filled.limit()));
+            lastWriteback = CompletableFuture.allOf(
+                    lastWriteback, WritebackQueue.submitRange(filled.limit(), () -> writeAndRelease(filled, offset)));
         }
-        buffer.clear();
+    }
+
+    private void writeAndRelease(ByteBuffer filled, long offset) {
+        try {
+            while (filled.hasRemaining()) {
+                channel.write(filled, offset + filled.position());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            AlignedBuffers.releaseBuffer(filled);
+        }
+    }
+
+    private ByteBuffer acquireBuffer() {
+        ByteBuffer empty = AlignedBuffers.acquireBuffer();
+        return access == FileAccess.CACHED ? empty.limit(WritebackQueue.MIN_RANGE_BYTES) : empty;
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.quorate.platform.BackgroundScheduler;
+import io.quorate.platform.FileAccess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
@@ -35,6 +36,7 @@ public final class Throttle {
     private final RowBudget rowBudget = new RowBudget();
     private volatile boolean cancelled;
     private volatile boolean isDiskSpaceLow;
+    private volatile FileAccess fileAccess = FileAccess.CACHED;
     private int runningTaskCount;
 
     public Throttle(Pacer pacer) {
@@ -62,6 +64,15 @@ public final class Throttle {
     /** While disk space is low no task starts, even if the build is urgent. */
     public void setDiskSpaceLow(boolean isLow) {
         isDiskSpaceLow = isLow;
+    }
+
+    public void setFileAccess(FileAccess access) {
+        fileAccess = access;
+    }
+
+    /** Returns how the tasks read table files and write their outputs. */
+    public FileAccess getFileAccess() {
+        return fileAccess;
     }
 
     /** Returns the row limit, or 0 if there is none. */
@@ -187,7 +198,9 @@ public final class Throttle {
         /** Creates an output file of the task, replacing that of an interrupted attempt. */
         public PacedFile createFile(Path path) throws IOException {
             return new PacedFile(
-                    path, () -> WritebackQueue.computeRangeBytes(isUrgent() ? 1 : pacer.getBudgetSurplus()));
+                    path,
+                    fileAccess,
+                    () -> WritebackQueue.computeRangeBytes(isUrgent() ? 1 : pacer.getBudgetSurplus()));
         }
 
         /** Records that the task processed one entry of {@code byteCount} bytes. */

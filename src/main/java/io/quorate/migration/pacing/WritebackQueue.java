@@ -1,13 +1,12 @@
 package io.quorate.migration.pacing;
 
-import io.quorate.platform.Writeback;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 
 /**
- * Writes the files of all builds from the page cache to the disk, one small range at a time. An fsync of the log thus
+ * Writes the files of all builds to the disk, one small range at a time. An fsync of the log thus
  * waits for at most one range, however many workers run (journal/background-scheduling.md). Thread-safe.
  */
 final class WritebackQueue {
@@ -29,9 +28,8 @@ final class WritebackQueue {
     }
 
     /** Blocks while the queue is full. Ranges complete in the order of submission. */
-    static CompletableFuture<?> submitRange(Writeback file, long offset, int length) {
+    static CompletableFuture<?> submitRange(int length, Runnable rangeWriter) {
         FREE_BYTES.acquireUninterruptibly(length);
-        return CompletableFuture.runAsync(() -> file.writeRange(offset, length), EXECUTOR)
-                .whenComplete((_, _) -> FREE_BYTES.release(length));
+        return CompletableFuture.runAsync(rangeWriter, EXECUTOR).whenComplete((_, _) -> FREE_BYTES.release(length));
     }
 }

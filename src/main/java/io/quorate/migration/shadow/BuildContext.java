@@ -2,6 +2,7 @@ package io.quorate.migration.shadow;
 
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.sort.StepRunner;
+import io.quorate.platform.FileAccess;
 import io.quorate.schema.ByteReader;
 import io.quorate.store.ReadView;
 import io.quorate.store.bulk.KeyspaceView;
@@ -34,6 +35,15 @@ record BuildContext(
 
     ReadView openReadView() {
         return environment.store().openReadView();
+    }
+
+    /** A shadow table that fits in memory is cached at the cut-over. A larger one would only evict the readers' pages. */
+    FileAccess selectFileAccess() {
+        long totalBytes =
+                environment.store().estimateTableBytes() + keyspaces.source().estimateBytes();
+        return totalBytes <= limits().maxCachedBytes()
+                ? FileAccess.CACHED
+                : FileAccess.selectDirectIfSupported(manifest.getPath());
     }
 
     long getTaskBytes() {

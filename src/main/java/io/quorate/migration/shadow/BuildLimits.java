@@ -1,6 +1,7 @@
 package io.quorate.migration.shadow;
 
 import io.quorate.migration.sort.MergeLimits;
+import io.quorate.platform.NativeMemory;
 
 /**
  * The sizes that bound the memory of a build, its pauses of apply, and the work that a restart repeats.
@@ -12,6 +13,7 @@ import io.quorate.migration.sort.MergeLimits;
  * @param maxDrainEntries the most delta entries that the apply thread copies between two batches
  * @param maxTaskSuspects the most suspects that a task holds in memory and in the manifest
  * @param maxConflicts the number of conflicts at which the build waits for their resolution
+ * @param maxCachedBytes the size of all tables and the shadow table above which the build bypasses the page cache
  */
 record BuildLimits(
         long minTaskBytes,
@@ -20,7 +22,8 @@ record BuildLimits(
         int mergeFanIn,
         int maxDrainEntries,
         int maxTaskSuspects,
-        int maxConflicts) {
+        int maxConflicts,
+        long maxCachedBytes) {
     private static final long MIB = 1 << 20;
 
     /** Ten tasks can be open at once, and a restart should repeat at most 1% of the table. */
@@ -28,7 +31,8 @@ record BuildLimits(
 
     static BuildLimits createDefault(int workerCount) {
         long sortBufferBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 12 / workerCount, MIB / 2, 24 * MIB);
-        return new BuildLimits(4 * MIB, 64 * MIB, sortBufferBytes, 2048, 512, 1000, 10_000);
+        return new BuildLimits(
+                4 * MIB, 64 * MIB, sortBufferBytes, 2048, 512, 1000, 10_000, NativeMemory.getMachineBytes() / 2);
     }
 
     /** A merge reuses the memory of the sort buffers, whose arrays take up to twice the size of their entries. */

@@ -34,6 +34,7 @@ final class BuildPipeline {
      * @param unmergedResults the value of {@link Capture#restoreTasks}
      */
     void run(List<TaskResult> unmergedResults) throws IOException {
+        environment.throttle().setFileAccess(context.selectFileAccess());
         recoverTasks(unmergedResults);
         InitialSource initialSource = InitialSource.measureOnce(context);
         try (ConflictMonitor conflictMonitor = new ConflictMonitor(context)) {

@@ -74,7 +74,7 @@ final class TaskExecution {
         if (usesIterator) {
             reader.readWithIterator(view, getRange(), consumer);
         } else {
-            reader.readRange(view, getRange(), consumer);
+            reader.readRange(view, getRange(), context.environment().throttle().getFileAccess(), consumer);
         }
     }
 

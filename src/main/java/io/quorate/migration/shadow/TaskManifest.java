@@ -89,6 +89,10 @@ final class TaskManifest implements StepRunner, Closeable {
         }
     }
 
+    Path getPath() {
+        return directory.resolve(FILE_NAME);
+    }
+
     Path getDirectory() {
         return directory;
     }

@@ -1,5 +1,6 @@
 package io.quorate.store.bulk;
 
+import io.quorate.platform.FileAccess;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
@@ -69,7 +70,7 @@ public final class BulkReader implements AutoCloseable {
     }
 
     /** {@code view} must have been opened after this reader. */
-    public void readRange(ReadView view, KeyRange range, RangeConsumer consumer) throws IOException {
+    public void readRange(ReadView view, KeyRange range, FileAccess access, RangeConsumer consumer) throws IOException {
         Sources sources = keyspace.isShared() ? null : openSources(view, range);
         if (sources == null) {
             readWithIterator(view, range, consumer);
@@ -83,7 +84,8 @@ public final class BulkReader implements AutoCloseable {
                     .openCursor(
                             List.of(memtables, tombstones),
                             range,
-                            view.getSnapshot().getSequenceNumber())) {
+                            view.getSnapshot().getSequenceNumber(),
+                            access)) {
                 consumer.consumeEntries(entries);
             }
         } catch (BlockChecksumException e) {

@@ -1,5 +1,6 @@
 package io.quorate.store.sst;
 
+import io.quorate.platform.FileAccess;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.entry.LiveEntryCursor;
@@ -34,7 +35,8 @@ public final class FlushedFiles {
      * replace those of the files. If a compaction has replaced one of the files, this method can throw
      * {@link java.nio.file.NoSuchFileException}, and the cursor {@link java.io.EOFException}.
      */
-    public EntryCursor openCursor(List<EntryCursor> newerCursors, KeyRange range, long maxSequence) throws IOException {
+    public EntryCursor openCursor(List<EntryCursor> newerCursors, KeyRange range, long maxSequence, FileAccess access)
+            throws IOException {
         List<EntryCursor> cursors = new ArrayList<>(newerCursors);
         try {
             for (List<SstFileMetaData> level : levels) {
@@ -45,7 +47,7 @@ public final class FlushedFiles {
                     List<SstFile> files = new ArrayList<>();
                     cursors.add(new LevelCursor(files, range, maxSequence));
                     for (SstFileMetaData file : overlapping) {
-                        files.add(new SstFile(Path.of(file.path(), file.fileName()), file.size()));
+                        files.add(new SstFile(Path.of(file.path(), file.fileName()), file.size(), access));
                     }
                 }
             }

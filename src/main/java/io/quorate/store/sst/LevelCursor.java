@@ -117,7 +117,7 @@ final class LevelCursor extends EntryCursor {
             nextBlockIndex = 0;
         }
         isBoundaryBlock = nextBlockIndex == 0 || nextBlockIndex == blocks.size() - 1;
-        block = files.get(fileIndex).readEntries(blocks.get(nextBlockIndex++));
+        block = files.get(fileIndex).readEntries(blocks.get(nextBlockIndex++), blocks.getLast());
         return true;
     }
 }

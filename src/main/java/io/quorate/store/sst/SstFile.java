@@ -5,6 +5,8 @@ import static io.quorate.store.sst.SstFormat.FOOTER_BYTES;
 import static io.quorate.store.sst.SstFormat.FOOTER_VERSION_OFFSET;
 import static io.quorate.store.sst.SstFormat.readFixedInt;
 
+import io.quorate.platform.AlignedBuffers;
+import io.quorate.platform.FileAccess;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.store.sst.SstFormat.BlockHandle;
@@ -20,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class SstFile implements Closeable {
     private static final int MIN_FORMAT_VERSION = 5;
     private static final int MAX_FORMAT_VERSION = 7;
-    private static final int READAHEAD_BYTES = 64 << 10;
+    private static final int CACHED_READAHEAD_BYTES = 64 << 10;
+    /** Usually includes the blocks that the footer refers to. */
+    private static final int TAIL_BYTES = 8 << 10;
     // Footer fields from format version 6 on.
     private static final int CHECKSUM_SALT_OFFSET = 9;
     private static final int META_INDEX_LENGTH_OFFSET = 13;
@@ -34,22 +38,25 @@ final class SstFile implements Closeable {
 
     private final Path path;
     private final long size;
+    private final FileAccess access;
     private final FileChannel channel;
     private ByteBuffer window = ByteBuffer.allocate(0);
     private final ByteWriter decompressed = new ByteWriter(0);
     private long windowOffset;
     private int checksumSalt;
 
-    SstFile(Path path, long size) throws IOException {
+    SstFile(Path path, long size, FileAccess access) throws IOException {
+        this.access = access;
         this.size = size;
         this.path = path;
-        channel = FileChannel.open(path);
+        channel = access.openChannel(path);
     }
 
     /** Must precede the first read of a block. */
     Footer readFooter() throws IOException {
         long footerOffset = size - FOOTER_BYTES;
-        int start = loadWindow(footerOffset, FOOTER_BYTES);
+        loadWindow(Math.max(0, size - TAIL_BYTES), FOOTER_BYTES, size);
+        int start = loadWindow(footerOffset, FOOTER_BYTES, size);
         byte[] array = window.array();
         ByteReader tail = new ByteReader(array, start + FOOTER_VERSION_OFFSET, FOOTER_BYTES - FOOTER_VERSION_OFFSET);
         int version = Integer.reverseBytes(tail.readInt());
@@ -71,7 +78,15 @@ final class SstFile implements Closeable {
 
     /** Returns the entries of a block, which are valid until the next call. */
     ByteReader readEntries(BlockHandle handle) throws IOException {
-        int start = loadWindow(handle.offset(), handle.length() + BLOCK_TRAILER_BYTES);
+        return readEntries(handle, handle);
+    }
+
+    /** Like {@link #readEntries(BlockHandle)}, and reads ahead toward {@code lastBlock}. */
+    ByteReader readEntries(BlockHandle handle, BlockHandle lastBlock) throws IOException {
+        int start = loadWindow(
+                handle.offset(),
+                handle.length() + BLOCK_TRAILER_BYTES,
+                lastBlock.offset() + lastBlock.length() + BLOCK_TRAILER_BYTES);
         byte[] array = window.array();
         int compressionType = Byte.toUnsignedInt(array[start + handle.length()]);
         int salt = checksumSalt == 0
@@ -121,17 +136,19 @@ final class SstFile implements Closeable {
     }
 
     /** Returns the position in the window of {@code length} bytes at {@code offset} in the file. */
-    private int loadWindow(long offset, int length) throws IOException {
+    private int loadWindow(long offset, int length, long readaheadEnd) throws IOException {
         if (offset < windowOffset || offset + length > windowOffset + window.position()) {
-            window = length <= window.capacity()
-                    ? window.clear()
-                    : ByteBuffer.allocate(Math.max(length, READAHEAD_BYTES));
-            window.limit(Math.max(length, READAHEAD_BYTES));
+            int maxReadaheadBytes = access == FileAccess.DIRECT
+                    ? AlignedBuffers.BUFFER_BYTES - FileAccess.ALIGNMENT_BYTES
+                    : CACHED_READAHEAD_BYTES;
+            int windowBytes = (int) Math.max(length, Math.min(maxReadaheadBytes, readaheadEnd - offset));
+            window = windowBytes <= window.capacity()
+                    ? window.clear().limit(windowBytes)
+                    : ByteBuffer.allocate(windowBytes);
             windowOffset = offset;
-            while (window.position() < length) {
-                if (channel.read(window, offset + window.position()) < 0) {
-                    throw new EOFException("table file " + path + " ends before offset " + (offset + length));
-                }
+            access.readFully(channel, offset, window);
+            if (window.position() < length) {
+                throw new EOFException("table file " + path + " ends before offset " + (offset + length));
             }
         }
         return (int) (offset - windowOffset);

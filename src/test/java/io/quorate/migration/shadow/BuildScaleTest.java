@@ -50,7 +50,7 @@ class BuildScaleTest {
 
     private static final int DRAIN_ENTRIES = 16;
     private static final BuildLimits LIMITS =
-            new BuildLimits(TASK_BYTES, 2 * TASK_BYTES, 256 << 10, 32, DRAIN_ENTRIES, 10, 10);
+            new BuildLimits(TASK_BYTES, 2 * TASK_BYTES, 256 << 10, 32, DRAIN_ENTRIES, 10, 10, 0);
     private static final StoreOptions STORE_OPTIONS = new StoreOptions(2 << 20, 16 << 20, 1 << 20, 2);
     private static final int WORKER_COUNT = 2;
     private static final int RESTART_COUNT = 6;

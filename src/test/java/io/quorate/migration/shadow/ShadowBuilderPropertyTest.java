@@ -156,7 +156,8 @@ class ShadowBuilderPropertyTest {
                 2 + random.nextInt(4),
                 random.nextBoolean() ? 4 : 1000,
                 queuesSuspectsEarly ? 2 : 1000,
-                random.nextBoolean() ? 3 : 1000);
+                random.nextBoolean() ? 3 : 1000,
+                table.columns().size() % 2 == 0 ? 0 : Long.MAX_VALUE);
         scenario.writer.insertRows(random.nextInt(10) == 0 ? 0 : 800);
         scenario.node.getStore().flush();
         openBuilder();

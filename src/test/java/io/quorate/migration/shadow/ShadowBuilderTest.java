@@ -126,7 +126,7 @@ class ShadowBuilderTest {
         writeChange(encodeRow(500, 500), new ModelTable(node.getSource()).encodeRow(Map.of(0, "500")));
         writeChange(encodeRow(900, 900), encodeRow(900, 100));
         node.getStore().flush();
-        BuildLimits limits = new BuildLimits(1 << 10, 1 << 10, 1 << 10, 2, 1, 1, 1);
+        BuildLimits limits = new BuildLimits(1 << 10, 1 << 10, 1 << 10, 2, 1, 1, 1, Long.MAX_VALUE);
         Optional<List<Conflict>> conflicts = Optional.empty();
         int callCount = 0;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
+import io.quorate.platform.FileAccess;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
@@ -104,6 +105,7 @@ class TableFilesTest {
                     reader.readRange(
                             openViews.get(viewNumber),
                             KeyRange.ALL_KEYS,
+                            FileAccess.CACHED,
                             cursor -> assertThat(readEntries(cursor)).isEqualTo(expectedByView.get(viewNumber)));
                 }
             }
@@ -145,7 +147,12 @@ class TableFilesTest {
 
     private List<Map.Entry<String, String>> readEntries(KeyRange range) throws IOException {
         try (EntryCursor cursor = new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle())
-                .openCursor(List.of(), range, Long.MAX_VALUE)) {
+                .openCursor(
+                        List.of(),
+                        range,
+                        Long.MAX_VALUE,
+                        FileAccess.selectDirectIfSupported(
+                                Path.of(keyspace.getRocksDb().getName(), "CURRENT")))) {
             return readEntries(cursor);
         }
     }
