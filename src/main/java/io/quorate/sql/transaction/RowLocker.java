@@ -100,9 +100,22 @@ public final class RowLocker {
                 mode.lockWait());
     }
 
+    /** Locks the key that {@code row} has in a unique index. The row's lock determines its value, which spares a seek. */
+    KeyLock lockKeyOfRow(int indexNumber, byte[] key, LockedRow row) {
+        byte[] value = indexNumber == TableLayout.PRIMARY
+                ? row.getImage()
+                : requireNonNull(row.lock).key.bytes();
+        return requireNonNull(lockKey(indexNumber, key, LockMode.EXCLUSIVE, LockWait.WAIT, value));
+    }
+
     /** Locks a key of a unique index and reads its value. Returns null if the key is skipped. */
     @Nullable
     KeyLock lockKey(int indexNumber, byte[] key, LockMode mode, LockWait lockWait) {
+        return lockKey(indexNumber, key, mode, lockWait, null);
+    }
+
+    private @Nullable KeyLock lockKey(
+            int indexNumber, byte[] key, LockMode mode, LockWait lockWait, byte @Nullable [] knownValue) {
         int lockPosition = transaction.getLockPosition();
         while (true) {
             KeyLock lock = keyLocks.acquireLock(new LockTable.Request(
@@ -111,7 +124,7 @@ public final class RowLocker {
                 return null;
             }
             if (lock.submittedValue == null) {
-                byte[] stored = readStoredValue(indexNumber, lock.key);
+                byte[] stored = knownValue != null ? knownValue : readStoredValue(indexNumber, lock.key);
                 lock.submittedValue = stored;
                 transaction.addMemory(stored.length);
             }

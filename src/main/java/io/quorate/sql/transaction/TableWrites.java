@@ -124,8 +124,7 @@ public final class TableWrites {
     public void deleteRow(LockedRow row) {
         @Nullable KeyLock[] removed = new @Nullable KeyLock[table.getIndexCount()];
         for (int number = 1; number < removed.length; number++) {
-            removed[number] =
-                    table.getIndex(number).unique() ? lockUniqueKey(number, row.getValues(), LockMode.EXCLUSIVE) : null;
+            removed[number] = table.getIndex(number).unique() ? lockRemovedKey(number, row) : null;
         }
         // A deletion adds no key to any range, so it cannot fail.
         var _ = tryWrite(
@@ -149,9 +148,8 @@ public final class TableWrites {
                     && !(samePrimaryKey
                             && table.haveSameValues(
                                     number, requireNonNull(previous).getValues(), values))) {
-                removed[number] =
-                        lockUniqueKey(number, previous == null ? null : previous.getValues(), LockMode.EXCLUSIVE);
-                KeyLock lock = lockUniqueKey(number, values, mode);
+                removed[number] = previous == null ? null : lockRemovedKey(number, previous);
+                KeyLock lock = lockAddedKey(number, values, mode);
                 added[number] = lock;
                 if (lock != null && !lock.equals(removed[number]) && lock.getValue().length > 0) {
                     return number;
@@ -291,7 +289,12 @@ public final class TableWrites {
         }
     }
 
-    private @Nullable KeyLock lockUniqueKey(int indexNumber, @Nullable Object @Nullable [] values, LockMode mode) {
+    private @Nullable KeyLock lockRemovedKey(int indexNumber, LockedRow row) {
+        byte[] key = table.encodeUniqueKey(indexNumber, row.getValues());
+        return key == null ? null : getLocker().lockKeyOfRow(indexNumber, key, row);
+    }
+
+    private @Nullable KeyLock lockAddedKey(int indexNumber, @Nullable Object[] values, LockMode mode) {
         byte[] key = table.encodeUniqueKey(indexNumber, values);
         return key == null ? null : getLocker().lockKey(indexNumber, key, mode, Statement.LockWait.WAIT);
     }
