@@ -2,9 +2,9 @@ package io.quorate.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -19,6 +19,36 @@ final class BatchRecords {
     private static final int DELETE_TAG = 0x4;
     private static final int PUT_TAG = 0x5;
     private static final int MAX_RETAINED_BYTES = 4 << 20;
+    private static final int STRIPE_RECORD_COUNT = 64;
+
+    /** The offsets of a record. {@code keyPrefix} is the first eight bytes of its key, padded with zeros. */
+    private record RecordLocation(int columnFamilyId, long keyPrefix, int start, int keyStart, int keyEnd, int end) {
+        static RecordLocation read(ByteReader reader) {
+            int start = reader.position();
+            int tag = reader.readByte();
+            int columnFamilyId = reader.readVarInt();
+            int keyStart = reader.skip(reader.readVarInt());
+            int keyEnd = reader.position();
+            long keyPrefix = 0;
+            for (int offset = keyStart; offset < keyStart + Long.BYTES; offset++) {
+                keyPrefix =
+                        keyPrefix << Byte.SIZE | (offset < keyEnd ? Byte.toUnsignedLong(reader.array()[offset]) : 0);
+            }
+            if (tag == PUT_TAG) {
+                reader.skip(reader.readVarInt());
+            }
+            return new RecordLocation(columnFamilyId, keyPrefix, start, keyStart, keyEnd, reader.position());
+        }
+
+        int compareKeys(RecordLocation other, byte[] array) {
+            if (columnFamilyId != other.columnFamilyId) {
+                return Integer.compare(columnFamilyId, other.columnFamilyId);
+            }
+            return keyPrefix != other.keyPrefix
+                    ? Long.compareUnsigned(keyPrefix, other.keyPrefix)
+                    : Arrays.compareUnsigned(array, keyStart, keyEnd, array, other.keyStart, other.keyEnd);
+        }
+    }
 
     private ByteWriter records = new ByteWriter();
     private int recordCount;
@@ -63,23 +93,23 @@ final class BatchRecords {
     }
 
     /**
-     * Appends each record to one of {@code targets}, chosen by its key, so that the changes of a key stay in order. The
-     * last byte of the key is ignored, which keeps consecutive keys together.
+     * Appends the last change of each key to {@code targets} in key order, {@link #STRIPE_RECORD_COUNT} at a time to
+     * each in turn. An insert into a memtable then finds most of its search path in the processor's cache.
      */
-    void distributeRecords(List<BatchRecords> targets) {
+    void distributeSortedRecords(List<BatchRecords> targets) {
         byte[] array = records.array();
-        for (ByteReader reader = new ByteReader(array, HEADER_BYTES, getSizeBytes()); reader.hasRemaining(); ) {
-            int start = reader.position();
-            int tag = reader.readByte();
-            reader.readVarInt();
-            int keyLength = reader.readVarInt();
-            int hash = Hashing.komihash5_0().hashBytesToInt(array, reader.skip(keyLength), Math.max(0, keyLength - 1));
-            if (tag == PUT_TAG) {
-                reader.skip(reader.readVarInt());
+        RecordLocation[] locations = new RecordLocation[recordCount];
+        ByteReader reader = new ByteReader(array, HEADER_BYTES, getSizeBytes());
+        Arrays.setAll(locations, _ -> RecordLocation.read(reader));
+        // The sort is stable, so the changes of one key stay in order.
+        Arrays.sort(locations, (first, second) -> first.compareKeys(second, array));
+        for (int index = 0; index < locations.length; index++) {
+            RecordLocation location = locations[index];
+            if (index + 1 == locations.length || location.compareKeys(locations[index + 1], array) != 0) {
+                BatchRecords target = targets.get(index / STRIPE_RECORD_COUNT % targets.size());
+                target.records.writeBytes(array, location.start(), location.end() - location.start());
+                target.recordCount++;
             }
-            BatchRecords target = targets.get(Math.floorMod(hash, targets.size()));
-            target.records.writeBytes(array, start, reader.position() - start);
-            target.recordCount++;
         }
     }
 
@@ -100,7 +130,7 @@ final class BatchRecords {
         records.writeBytes(key, keyOffset, keyLength);
     }
 
-    private void clearRecords() {
+    void clearRecords() {
         if (records.length() > MAX_RETAINED_BYTES) {
             records = new ByteWriter();
         }

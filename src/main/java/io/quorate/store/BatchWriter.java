@@ -101,7 +101,10 @@ final class BatchWriter {
                         <= Math.min(MAX_PARALLEL_BYTES, (long) records.getRecordCount() * MAX_PARALLEL_BYTES_PER_RECORD)
                 && PROCESSOR_COUNT > WRITER_COUNT;
         if (!isWorthPartitioning || !atomicityLock.writeLock().tryLock()) {
-            writeAtomically(records);
+
+            records.distributeSortedRecords(List.of(ownPartition));
+            records.clearRecords();
+            writeAtomically(ownPartition);
             return;
         }
         try {
@@ -112,7 +115,7 @@ final class BatchWriter {
     }
 
     private void writePartitions(BatchRecords records) {
-        records.distributeRecords(shares);
+        records.distributeSortedRecords(shares);
         records.putMetadata(REDO_KEY, records.drainBytes());
         writeAtomically(records);
         CompletableFuture<?> concurrentWrites = CompletableFuture.allOf(writerPartitions.stream()

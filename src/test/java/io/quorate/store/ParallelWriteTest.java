@@ -8,15 +8,19 @@ import io.quorate.schema.value.Text;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every batch here is large enough to be partitioned, and rewrites all rows with its log index as the category. */
 class ParallelWriteTest {
     private static final int ROW_COUNT = 1000;
 
@@ -58,6 +62,35 @@ class ParallelWriteTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {500, 20_000})
+    void keepsLastChangeOfKeysThatDifferOnlyInLengthOrAfterEightBytes(int changeCount) {
+        Random random = new Random(changeCount);
+        Map<String, Long> expectedValues = new HashMap<>();
+        try (StoreFixture fixture = new StoreFixture(directory.resolve("store"))) {
+            Applier applier = fixture.getStore().getApplier();
+            for (long change = 0; change < changeCount; change++) {
+                String suffix = "\0".repeat(random.nextInt(10)) + "\u00e9".repeat(random.nextInt(20));
+                if (random.nextInt(3) == 0) {
+                    applier.getBatch().deleteMetadata("k/" + suffix);
+                    expectedValues.remove(suffix);
+                } else {
+                    applier.getBatch().putMetadata("k/" + suffix, change);
+                    expectedValues.put(suffix, change);
+                }
+            }
+            applier.writeBatch();
+
+            Map<String, Long> values = new HashMap<>();
+            fixture.getStore()
+                    .getGeneration()
+                    .database()
+                    .listMetadata("k/")
+                    .forEach((suffix, value) -> values.put(suffix, Database.decodeNumber(value)));
+            assertThat(values).isEqualTo(expectedValues);
+        }
+    }
+
     private static void writeDuring(StoreFixture fixture, Runnable action) {
         rewriteRows(fixture);
         CompletableFuture<?> running =
@@ -68,6 +101,7 @@ class ParallelWriteTest {
         running.join();
     }
 
+    /** Writes a batch that is large enough to be partitioned, and gives all rows its log index as the category. */
     private static void rewriteRows(StoreFixture fixture) {
         long previousIndex = fixture.getStore().getAppliedIndex();
         RowCodec codec = new RowCodec(fixture.getTable());
