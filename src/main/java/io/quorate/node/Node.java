@@ -237,7 +237,7 @@ public final class Node implements AutoCloseable {
         resources.register(store::flush);
         resources.register(applyLoop);
         resources.register(driver);
-        driver.start(engine::isMemoryUsageHigh, engine::areWorkersSaturated);
+        driver.start(engine::isMemoryUsageHigh, engine::areWorkersSaturated, engine::hasTableHolds);
         resources.register(GroupUpgrader.start(store, driver.getReplica(), driver.getCommitService(), network));
         network.startListening(options.config().peerAddress());
     }

@@ -37,6 +37,11 @@ public final class SqlEngine implements AutoCloseable {
         return services.getTransactions().holdCommits(tableId);
     }
 
+    /** Returns whether a schema change or a session holds any table. */
+    public boolean hasTableHolds() {
+        return services.getTransactions().getGate().hasHolds();
+    }
+
     /** Starts {@code switchover} once the open transactions have ended, or shortly after {@code timeout}. */
     public <T> CompletableFuture<T> runAfterOpenTransactions(
             Duration timeout, Supplier<CompletableFuture<T>> switchover) {

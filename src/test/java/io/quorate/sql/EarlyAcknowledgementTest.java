@@ -21,10 +21,8 @@ class EarlyAcknowledgementTest extends EngineTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             SELECT n FROM t WHERE id = 3; 7
-            SELECT id FROM t WHERE n = 7 FOR UPDATE; 3
             UPDATE t SET n = 8 WHERE n = 7; ok 1
             DELETE FROM t WHERE name = 'c'; ok 1
-            INSERT INTO t VALUES (4, 'c', 0); error 1062
             INSERT INTO t SELECT 4, 'd', n FROM t WHERE id > 2; ok 1
             """)
     void waitsForApplyBeforeDependingOnAppliedData(String statement, String expected) {
@@ -33,6 +31,20 @@ class EarlyAcknowledgementTest extends EngineTestBase {
         assertNoReply(reply);
         log.resumeCommits();
         assertThat(getSummary(reply)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            SELECT id FROM t WHERE n = 7 FOR UPDATE; 3
+            INSERT INTO t VALUES (4, 'c', 0); error 1062
+            """)
+    void answersFromPendingImageAndDelaysTheNextRead(String statement, String expected) {
+        assertThat(second.execute(statement)).isEqualTo(expected);
+
+        var read = second.startStatement("SELECT n FROM t WHERE id = 3");
+        assertNoReply(read);
+        log.resumeCommits();
+        assertThat(getSummary(read)).isEqualTo("7");
     }
 
     @Test

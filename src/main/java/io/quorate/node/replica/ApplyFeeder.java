@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes committed entries from the log to the apply thread, within a memory limit. Runs on the replication thread. */
 final class ApplyFeeder {
-    private static final int MAX_QUEUED_BYTES = 2 << 20;
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final int MAX_BATCH_BYTES = 128 << 10;
     private static final long COMMIT_TIME_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 

@@ -30,7 +30,15 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     /** Answering a large batch in parts lets its first clients send their next writes while the rest is applied. */
     static final int MAX_COMMITS_PER_WRITE = 48;
 
-    private static final int MAX_WRITE_BYTES = 256 << 10;
+    private static final int MAX_WRITE_BYTES = 2 << 20;
+
+    /**
+     * A large write costs less for each entry. Deferring the next one by this long for each entry of the last makes
+     * writes grow to the maximum deferral above 10,000 entries/s, and delays nothing well below that rate.
+     */
+    private static final long DEFERRAL_NANOS_PER_ENTRY = TimeUnit.MICROSECONDS.toNanos(100);
+
+    private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long BLOCKED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** One task follows a shorter write. After a longer one, tasks get as much time as it took, so that they do not starve. */
@@ -55,6 +63,12 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     private final Thread thread = Thread.ofPlatform().name("apply").daemon().unstarted(this::runLoop);
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private Runnable progressListener = () -> {};
+    private long deferralEndNanos = System.nanoTime();
+    private volatile boolean deferralAllowed;
+
+    /** While true, the thread wakes by its timeout, and a new batch need not wake it. */
+    private volatile boolean deferring;
+
     private volatile long delayNanos;
     private volatile boolean reportsLag;
     private volatile boolean blocked;
@@ -91,7 +105,19 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     void queueBatch(CommittedBatch batch) {
         queuedBytes.addAndGet(batch.byteCount());
         batches.add(batch);
-        LockSupport.unpark(thread);
+        if (!deferring) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    /** While {@code allowed}, entries that arrive at a high rate wait a few milliseconds for one common write. */
+    void setDeferralAllowed(boolean allowed) {
+        if (deferralAllowed != allowed) {
+            deferralAllowed = allowed;
+            if (deferring) {
+                LockSupport.unpark(thread);
+            }
+        }
     }
 
     long getQueuedBytes() {
@@ -180,11 +206,18 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
 
     /** Applies entries with one write, and returns how long to wait before the next call. */
     private long applyDueBatches() {
+        long startNanos = System.nanoTime();
+        // Set before the other field is read, so that setDeferralAllowed either is seen or wakes this thread.
+        deferring = startNanos - deferralEndNanos < 0;
+        if (deferring && deferralAllowed) {
+            return deferralEndNanos - startNanos;
+        }
+        deferring = false;
         CommittedBatch oldest = batches.peek();
         if (oldest == null) {
             return Long.MAX_VALUE;
         }
-        long dueNanos = System.nanoTime() - delayNanos;
+        long dueNanos = startNanos - delayNanos;
         if (!isDue(oldest, dueNanos)) {
             return oldest.commitNanos() - dueNanos;
         }
@@ -193,7 +226,7 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         long byteCount = 0;
         for (CommittedBatch batch = oldest;
                 batch != null
-                        && byteCount < MAX_WRITE_BYTES
+                        && Math.max(byteCount, applier.getBatch().getSizeBytes()) < MAX_WRITE_BYTES
                         && (outcomes.size() < MAX_COMMITS_PER_WRITE
                                 || outcomes.getLast().commit().isAnswered())
                         && isDue(batch, dueNanos);
@@ -209,8 +242,11 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         queuedBytes.addAndGet(-byteCount);
         completeCommits();
         if (index > previousIndex && reportsLag) {
-            pacer.recordApplyLag(Math.max(0, dueNanos - oldest.commitNanos()));
+            long deferredNanos = Math.clamp(deferralEndNanos - oldest.commitNanos(), 0, MAX_DEFERRAL_NANOS);
+            pacer.recordApplyLag(Math.max(0, dueNanos - oldest.commitNanos() - deferredNanos));
         }
+        deferralEndNanos =
+                startNanos + Math.min(MAX_DEFERRAL_NANOS, (index - previousIndex - 1) * DEFERRAL_NANOS_PER_ENTRY);
         progressListener.run();
         return blocked ? BLOCKED_RETRY_NANOS : 0;
     }

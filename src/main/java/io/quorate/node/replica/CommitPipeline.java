@@ -237,6 +237,13 @@ final class CommitPipeline implements CommitService {
         return !confirmedReads.isEmpty();
     }
 
+    /** Returns whether further writes are in progress, and no client waits for apply or is about to. */
+    boolean allowsApplyDeferral() {
+        return holdTimer != null
+                && !replies.hasCommitsAwaitingApply()
+                && unconfirmedReads.stream().noneMatch(read -> read.request().awaitsApply());
+    }
+
     void confirmTickets(long ticket, long readIndex) {
         while (!unconfirmedReads.isEmpty() && unconfirmedReads.element().threshold() <= ticket) {
             Request request = unconfirmedReads.remove().request();

@@ -54,6 +54,10 @@ final class CommitReplies {
         return !unqueued.isEmpty();
     }
 
+    boolean hasCommitsAwaitingApply() {
+        return !awaitingApply.isEmpty();
+    }
+
     void addCommit(long index, long appendNanos, byte[] payload, CommitService.Callback callback) {
         unqueued.add(
                 new PendingCommit(index, appendNanos, TableHeader.findHeaders(payload), callback, latencyRecorder));

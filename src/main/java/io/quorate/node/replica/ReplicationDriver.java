@@ -72,6 +72,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private long snapshotIndex;
     private BooleanSupplier isMemoryUsageHigh = () -> false;
     private BooleanSupplier areWorkersSaturated = () -> false;
+    private BooleanSupplier hasTableHolds = () -> false;
     private volatile BooleanSupplier isWarmingUp = () -> false;
     private volatile Participation participation = Participation.NORMAL;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
@@ -108,10 +109,13 @@ public final class ReplicationDriver implements AutoCloseable {
      * @param isMemoryUsageHigh whether a garbage collection could currently outlast the replicas' timeout
      * @param areWorkersSaturated whether long statements are queued. Their collections outlast that timeout only on a
      *     saturated host, which recent stalls indicate (journal/small-profile.md)
+     * @param hasTableHolds whether a schema change or a table lock may be waiting for the apply of earlier writes
      */
-    public void start(BooleanSupplier isMemoryUsageHigh, BooleanSupplier areWorkersSaturated) {
+    public void start(
+            BooleanSupplier isMemoryUsageHigh, BooleanSupplier areWorkersSaturated, BooleanSupplier hasTableHolds) {
         this.isMemoryUsageHigh = isMemoryUsageHigh;
         this.areWorkersSaturated = areWorkersSaturated;
+        this.hasTableHolds = hasTableHolds;
         applyLoop.start(() -> {
             if (awaitingApply) {
                 executor.execute(executor::requestPoll);
@@ -200,10 +204,16 @@ public final class ReplicationDriver implements AutoCloseable {
                 || !state.isServingReads()
                 || feeder.hasUnqueuedEntries()
                 || commits.hasReadsAwaitingApply();
+        applyLoop.setDeferralAllowed(!awaitingApply && mayDeferApply(role));
         if (awaitingApply && applyLoop.getAppliedIndex() > appliedIndex) {
             executor.requestPoll();
         }
         return delayMillis;
+    }
+
+    private boolean mayDeferApply(Role role) {
+        return role == Role.REPLICA
+                || (role == Role.PRIMARY && commits.allowsApplyDeferral() && !hasTableHolds.getAsBoolean());
     }
 
     private boolean mayStartServingReads(Role role, long appliedIndex) {

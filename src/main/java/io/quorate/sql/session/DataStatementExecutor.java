@@ -165,7 +165,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 result,
                 null,
                 transactions.isMultiStatement()
-                        ? transaction.drainAcknowledgements()
+                        ? transaction.drainDependencies()
                         : transactions.commit(execution.createSessionResult(result), execution.createLockRequester()));
     }
 

@@ -3,10 +3,8 @@ package io.quorate.sql.transaction;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A submitted commit, as the later holders of its locks see it. Both futures fail if the commit does. */
+/** A submitted commit, as the later holders of its locks see it.  */
 final class PendingCommit {
-    /** Completes once the entry is committed and every new read waits for its apply. */
+    /** Completes once the entry is committed and every new read waits for its apply. Fails if the commit does. */
     final CompletableFuture<@Nullable Void> acknowledged = new CompletableFuture<>();
-
-    final CompletableFuture<@Nullable Void> applied = new CompletableFuture<>();
 }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -314,25 +313,16 @@ public final class Transaction {
         return missedWrite;
     }
 
-    /** Returns a future of the pending commits whose locks were acquired since the last call. */
-    public CompletableFuture<@Nullable Void> drainDependencies() {
-        return drainDependencies(commit -> commit.applied);
-    }
-
     /**
-     * Like {@link #drainDependencies()}, but does not wait for their apply, which would lengthen every hold of a hot
-     * row's lock. It suffices at the end of a statement, because the next one waits for the writes acknowledged before
-     * it.
+     * Returns a future of the pending commits whose locks were acquired since the last call. A reply need not wait for
+     * their apply, because the next statement waits for the writes that were acknowledged before it.
      */
-    public CompletableFuture<@Nullable Void> drainAcknowledgements() {
-        return drainDependencies(commit -> commit.acknowledged);
-    }
-
-    private CompletableFuture<@Nullable Void> drainDependencies(Function<PendingCommit, CompletableFuture<?>> stage) {
+    public CompletableFuture<@Nullable Void> drainDependencies() {
         if (dependencies == null) {
             return ExecutionControl.COMPLETED;
         }
-        CompletableFuture<?>[] commits = dependencies.stream().map(stage).toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<?>[] commits =
+                dependencies.stream().map(commit -> commit.acknowledged).toArray(CompletableFuture<?>[]::new);
         dependencies = null;
         return CompletableFuture.allOf(commits).exceptionally(_ -> {
             // The outcome of the other commit may be unknown, but this transaction has submitted nothing.
@@ -421,19 +411,16 @@ public final class Transaction {
         return true;
     }
 
-    private void finishCommit(PendingCommit commit, @Nullable SqlException error) {
-        synchronized (this) {
-            removeRanges();
-            releaseMemory();
-            leaveTables();
-            // A failed commit stays pending until its epoch's locks are discarded, so every reader of its images fails.
-            if (error == null) {
-                for (KeyLock lock : locks) {
-                    requireNonNull(epochState).locks().finishCommit(lock, commit);
-                }
+    private synchronized void finishCommit(PendingCommit commit, @Nullable SqlException error) {
+        removeRanges();
+        releaseMemory();
+        leaveTables();
+        // A failed commit stays pending until its epoch's locks are discarded, so every reader of its images fails.
+        if (error == null) {
+            for (KeyLock lock : locks) {
+                requireNonNull(epochState).locks().finishCommit(lock, commit);
             }
         }
-        ExecutionControl.completeFuture(commit.applied, error);
     }
 
     /** The ranges of a commit remain until it is applied, and make those who pass them depend on it. */

@@ -104,6 +104,20 @@ class ApplyLoopTest {
     }
 
     @Test
+    void appliesDeferredEntriesWithoutFurtherInput() {
+        applyLoop.setDeferralAllowed(true);
+        for (long index = 500; index <= 10_000; index += 500) {
+            feeder.advanceCommitIndex(index);
+            feeder.queueEntries(0);
+            while (store.getAppliedIndex() < index) {
+                Thread.onSpinWait();
+            }
+        }
+
+        assertThat(store.getAppliedIndex()).isEqualTo(10_000);
+    }
+
+    @Test
     void runsSeveralTasksAfterLongWrite() {
         CompletableFuture<Long> indexAtThirdTask = new CompletableFuture<>();
         replies.addCommit(1, System.nanoTime(), GroupVersion.V2.encodeEntry(), _ -> {
