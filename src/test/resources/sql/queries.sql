@@ -235,9 +235,9 @@ SELECT id FROM t LIMIT 1 INTO @x
 SELECT id FROM t INTO OUTFILE 'x'
 --> error 1235
 SELECT b->>'$.a' FROM t
---> error 1235
+--> error 3141
 SELECT JSON_EXTRACT(b, '$.a') FROM t
---> error 1235
+--> error 3141
 SELECT STDDEV(a) FROM t
 --> error 1235
 SELECT id FROM t WHERE MATCH (b) AGAINST ('a')

@@ -58,7 +58,7 @@ public final class ConversionNoteScan {
         for (int position = 0; position < selected.length; position++) {
             Column source = plan.source().columns().get(position);
             Column target = plan.target().findColumnById(source.id()).orElse(source);
-            if (CoercionNotes.mayGiveNote(source.type(), target.type())) {
+            if (!target.isGenerated() && CoercionNotes.mayGiveNote(source.type(), target.type())) {
                 selected[position] = true;
                 columns.add(new RoundedColumn(position, source.type(), target));
             }

@@ -86,10 +86,13 @@ public record RowExpressions(List<Column> generatedColumns, List<CheckConstraint
         return generatedColumns.stream().anyMatch(column -> column.id() == columnId);
     }
 
-    public boolean readsColumn(int columnId) {
+    public Stream<StoredExpression> listExpressions() {
         return Stream.concat(
-                        generatedColumns.stream().flatMap(column -> column.findExpression().stream()),
-                        checks.stream().map(CheckConstraint::condition))
-                .anyMatch(expression -> expression.columnIds().contains(columnId));
+                generatedColumns.stream().flatMap(column -> column.findExpression().stream()),
+                checks.stream().map(CheckConstraint::condition));
+    }
+
+    public boolean readsColumn(int columnId) {
+        return listExpressions().anyMatch(expression -> expression.columnIds().contains(columnId));
     }
 }

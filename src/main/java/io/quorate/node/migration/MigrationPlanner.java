@@ -17,6 +17,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.ddl.AlterPlan;
 import io.quorate.sql.ddl.AlterTable;
+import io.quorate.sql.ddl.CheckNames;
 import io.quorate.sql.ddl.DdlParser;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
@@ -85,6 +86,7 @@ final class MigrationPlanner {
                 .planChange(RowNumberColumn.removeFrom(source), time, spec.zone());
         InternalDatabase.checkUserDatabase(plan.target().database());
         checkNameIsAvailable(catalog, plan.target());
+        CheckNames.checkAvailable(plan.target(), catalog.listTables());
         store.getGroupVersion().checkTable(plan.target());
         if (new TableChange(source, plan.target()).addsFirstAutoIncrementColumn()) {
             TableDefinition numbered = RowNumberColumn.addTo(source);

@@ -1,7 +1,6 @@
 package io.quorate.schema.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
@@ -101,8 +100,18 @@ public final class JsonText {
         return text.contains(".") || text.contains("e") ? text : text + ".0";
     }
 
-    private static String quoteString(String value) {
-        return value.codePoints().mapToObj(JsonText::escapeCodePoint).collect(joining("", "\"", "\""));
+    /** Returns the characters of the valid JSON string {@code quoted}. */
+    public static Text unquoteString(Text quoted) {
+        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), quoted.toString())) {
+            parser.nextToken();
+            return Text.of(parser.getString());
+        }
+    }
+
+    public static String quoteString(String value) {
+        StringBuilder quoted = new StringBuilder("\"");
+        value.codePoints().forEach(codePoint -> quoted.append(escapeCodePoint(codePoint)));
+        return quoted.append('"').toString();
     }
 
     private static String escapeCodePoint(int codePoint) {

@@ -34,6 +34,7 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         });
         Collation collation = clauses.resolveCollation(source.collation());
         List<Column> columns = new ColumnListEditor(source, clauses, collation, zone).editColumns();
+        GeneratedColumnRules.checkChange(source, columns);
         IndexListEditor indexEditor = new IndexListEditor(columns, clauses);
         indexEditor.inheritIndexes(source);
         TableValidator.validateColumns(columns);
@@ -51,7 +52,8 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         List<Column> completedColumns = TableValidator.completeTable(edited, clauses).columns().stream()
                 .map(column -> assignInitialValue(source, column, now, zone))
                 .toList();
-        TableDefinition target = new TableChange(source, edited.withColumns(completedColumns))
+        TableDefinition target = new TableChange(
+                        source, CheckListEditor.alterChecks(source, edited.withColumns(completedColumns), clauses))
                 .planTarget(clauses.contains(TableClause.ForceRewrite.class)
                         || clauses.contains(TableClause.SetEngine.class));
         if (clauses.contains(TableClause.RequireInstant.class)
@@ -64,6 +66,9 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
     }
 
     private static Column assignInitialValue(TableDefinition source, Column column, Instant now, ZoneId zone) {
+        if (column.isGenerated()) {
+            return column;
+        }
         Optional<Column> previous = source.findColumnById(column.id());
 
         if (previous.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.quorate.sql.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.RowNumberColumn;
@@ -52,7 +54,9 @@ final class CatalogChangePlanner {
             case CreateTable create -> planCreateTable(create);
             case DdlStatement.CreateTableLike(TableName table, boolean ifNotExists, TableName source) ->
                 planCreateTable(
-                        RowNumberColumn.removeFrom(getTable(source)).withName(table.database(), table.name()),
+                        CheckNames.deriveAllNames(RowNumberColumn.removeFrom(getTable(source))
+                                .withId(0)
+                                .withName(table.database(), table.name())),
                         0,
                         ifNotExists);
             case DdlStatement.DropTables drop -> planDropTables(drop);
@@ -116,9 +120,11 @@ final class CatalogChangePlanner {
     }
 
     private List<CatalogChange> planCreateTable(TableDefinition table, long autoIncrement, boolean ifNotExists) {
-        return catalog.findTable(table.database(), table.name()) == null
-                ? List.of(new CatalogChange.CreateTable(table, autoIncrement))
-                : skipOrThrow(ifNotExists, ErrorCode.TABLE_EXISTS, "Table '" + table.name() + "' already exists");
+        if (catalog.findTable(table.database(), table.name()) != null) {
+            return skipOrThrow(ifNotExists, ErrorCode.TABLE_EXISTS, "Table '" + table.name() + "' already exists");
+        }
+        CheckNames.checkAvailable(table, catalog.listTables(table.database()));
+        return List.of(new CatalogChange.CreateTable(table, autoIncrement));
     }
 
     private List<CatalogChange> planDropTables(DdlStatement.DropTables drop) {
@@ -155,6 +161,13 @@ final class CatalogChangePlanner {
             changes.add(new CatalogChange.RenameTable(
                     tableId, rename.target().database(), rename.target().name()));
         }
+        List<TableDefinition> renamedTables = tableIds.entrySet().stream()
+                .map(entry -> requireNonNull(catalog.findTable(entry.getValue()))
+                        .withName(entry.getKey().database(), entry.getKey().name()))
+                .toList();
+        renamedTables.stream()
+                .filter(table -> !table.equals(catalog.findTable(table.id())))
+                .forEach(table -> CheckNames.checkAvailable(table, renamedTables));
         return changes;
     }
 

@@ -1,43 +1,27 @@
 package io.quorate.sql.ddl;
 
-import io.quorate.schema.SqlException;
+import io.quorate.sql.parse.StatementParser;
 import io.quorate.sql.parse.TokenCursor;
 import io.quorate.sql.syntax.Node;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Parses the only CHECK constraint that needs no enforcement: that an unsigned column is not negative. */
+/** Parses CHECK constraints. */
 final class CheckParser {
     private CheckParser() {}
 
-    /** Reads {@code (column >= 0)} in one or more parentheses, or throws error 1235. */
-    static TableClause.CheckNonNegative readCondition(TokenCursor cursor) {
-        TableClause.CheckNonNegative check = readParenthesized(cursor);
-        if (cursor.acceptKeywords("NOT", "ENFORCED")) {
-            throw SqlException.unsupported("CHECK constraints that are NOT ENFORCED");
-        }
-        cursor.acceptKeywords("ENFORCED");
-        return check;
+    /** Reads what follows the keyword CHECK; {@code columnName} is null unless that is an attribute of a column. */
+    static TableClause.AddCheck readCheck(TokenCursor cursor, @Nullable String name, @Nullable String columnName) {
+        Node condition = cursor.readParenthesized(() -> StatementParser.readExpression(cursor));
+        boolean enforced = cursor.acceptKeywords("ENFORCED") || !cursor.acceptKeywords("NOT", "ENFORCED");
+        return new TableClause.AddCheck(name, condition, enforced, columnName);
     }
 
-    private static TableClause.CheckNonNegative readParenthesized(TokenCursor cursor) {
-        cursor.expectKeywords("(");
-        TableClause.CheckNonNegative check =
-                cursor.peekToken(0).hasText("(") ? readParenthesized(cursor) : readComparison(cursor);
-        if (!cursor.acceptKeywords(")")) {
-            throw TableClause.CheckNonNegative.createUnsupportedError();
-        }
-        return check;
-    }
-
-    private static TableClause.CheckNonNegative readComparison(TokenCursor cursor) {
-        if (TokenCursor.isIdentifier(cursor.peekToken(0))) {
-            String columnName = cursor.readIdentifier();
-            if (cursor.acceptKeywords(">=")
-                    && cursor.readToken().value() instanceof Node.Literal literal
-                    && Objects.equals(literal.value(), 0L)) {
-                return new TableClause.CheckNonNegative(columnName);
-            }
-        }
-        throw TableClause.CheckNonNegative.createUnsupportedError();
+    /** Reads what follows ALTER in {@code ALTER CHECK} or {@code ALTER CONSTRAINT}. */
+    static TableClause.SetEnforcement readEnforcementChange(TokenCursor cursor) {
+        boolean namesCheck = cursor.readKeyword("CHECK", "CONSTRAINT").equals("CHECK");
+        String name = cursor.readIdentifier();
+        boolean enforced = !cursor.acceptKeywords("NOT");
+        cursor.expectKeywords("ENFORCED");
+        return new TableClause.SetEnforcement(name, enforced, namesCheck);
     }
 }

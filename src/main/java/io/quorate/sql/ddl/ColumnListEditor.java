@@ -92,11 +92,16 @@ final class ColumnListEditor {
                 if (clause != null && column.isAutoIncrement()) {
                     throw SqlException.unsupported("SET DEFAULT on an AUTO_INCREMENT column");
                 }
+                if (clause != null && column.isGenerated()) {
+                    throw GeneratedColumnRules.createDefaultError(column.name());
+                }
                 if (clause != null) {
                     DefaultClause.checkAcceptsDefault(column);
                     yield column.withDefault(clause.resolveDefault(column, zone));
                 }
-                yield column.isAutoIncrement() ? column : column.withDefault(new ColumnDefault.Dropped());
+                yield column.isAutoIncrement() || column.isGenerated()
+                        ? column
+                        : column.withDefault(new ColumnDefault.Dropped());
             }
         };
     }

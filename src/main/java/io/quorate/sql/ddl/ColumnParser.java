@@ -6,7 +6,9 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.sql.parse.CollationNames;
 import io.quorate.sql.parse.ReservedWords;
+import io.quorate.sql.parse.StatementParser;
 import io.quorate.sql.parse.TokenCursor;
+import io.quorate.sql.syntax.Node;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,6 +33,7 @@ final class ColumnParser {
     private @Nullable Boolean nullable;
     private @Nullable DefaultClause defaultValue;
     private DefaultClause.@Nullable CurrentTimestamp onUpdate;
+    private DefaultClause.@Nullable Generation generation;
     private boolean autoIncrement;
     private boolean primaryKey;
     private boolean uniqueKey;
@@ -56,6 +59,12 @@ final class ColumnParser {
         if (uniqueKey) {
             constraints.accept(TableClause.AddIndex.ofColumnAttribute(null, name));
         }
+        if (generation != null) {
+            if (defaultValue != null || onUpdate != null || autoIncrement) {
+                throw GeneratedColumnRules.createDefaultError(name);
+            }
+            defaultValue = generation;
+        }
         return new ColumnSpecification(name, type, collation, nullable, defaultValue, onUpdate, autoIncrement, comment);
     }
 
@@ -72,12 +81,18 @@ final class ColumnParser {
         TypeParser typeParser = new TypeParser(cursor);
         type = typeParser.readType();
         collation = typeParser.getCollation();
+        acceptCollation();
+        if (cursor.acceptKeywords("GENERATED", "ALWAYS", "AS") || cursor.acceptKeywords("AS")) {
+            Node expression = cursor.readParenthesized(() -> StatementParser.readExpression(cursor));
+            generation = new DefaultClause.Generation(
+                    expression, !cursor.acceptKeywords("VIRTUAL") && cursor.acceptKeywords("STORED"));
+        }
         return true;
     }
 
     private boolean acceptAttribute(Consumer<TableClause> constraints) {
         cursor.refuseKeywords("column attribute", UNSUPPORTED_ATTRIBUTES);
-        cursor.refuseAny("generated columns", "GENERATED", "AS");
+
         if (cursor.acceptKeywords("NOT", "SECONDARY")) {
             throw SqlException.unsupported("column attribute NOT SECONDARY");
         }
@@ -127,11 +142,11 @@ final class ColumnParser {
     private boolean acceptCheck(Consumer<TableClause> constraints) {
         boolean accepted = cursor.isNextAnyOf("CONSTRAINT", "CHECK");
         if (accepted) {
-            if (cursor.acceptKeywords("CONSTRAINT") && !cursor.isNextAnyOf("CHECK")) {
-                cursor.readIdentifier();
-            }
+            String checkName = cursor.acceptKeywords("CONSTRAINT") && !cursor.isNextAnyOf("CHECK")
+                    ? cursor.readIdentifier()
+                    : null;
             cursor.expectKeywords("CHECK");
-            constraints.accept(CheckParser.readCondition(cursor));
+            constraints.accept(CheckParser.readCheck(cursor, checkName, name));
         }
         return accepted;
     }

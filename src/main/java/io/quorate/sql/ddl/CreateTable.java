@@ -1,10 +1,13 @@
 package io.quorate.sql.ddl;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.stored.ExpressionOwner;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -22,7 +25,7 @@ public record CreateTable(TableName table, boolean ifNotExists, TableClauses cla
         TableValidator.validateColumns(columns);
         List<IndexDefinition> indexes = new IndexListEditor(columns, clauses).addIndexes();
         List<Column> storedColumns = RowIdColumn.completeColumns(columns, indexes.getFirst());
-        return TableValidator.completeTable(
+        TableDefinition definition = TableValidator.completeTable(
                 new TableDefinition(
                         0,
                         table.database(),
@@ -33,6 +36,7 @@ public record CreateTable(TableName table, boolean ifNotExists, TableClauses cla
                         collation,
                         clauses.resolveComment("")),
                 clauses);
+        return CheckListEditor.createChecks(definition, clauses);
     }
 
     /** Returns the steps of {@link #buildDefinition} that can fail independently, followed by the whole of it. */
@@ -43,8 +47,9 @@ public record CreateTable(TableName table, boolean ifNotExists, TableClauses cla
             validations.add(() -> columns.add(clause.column()
                     .buildColumn(columns.size(), clauses.resolveCollation(Collation.DEFAULT), ZoneOffset.UTC)));
         }
-        clauses.listAll(TableClause.CheckNonNegative.class)
-                .forEach(check -> validations.add(() -> TableValidator.validateCheck(columns, check)));
+        clauses.listAll(TableClause.AddCheck.class)
+                .forEach(check -> validations.add(() -> ExpressionOwner.ofCheck(requireNonNullElse(check.name(), ""))
+                        .createUnresolved(check.condition())));
         validations.add(() -> buildDefinition(Collation.DEFAULT, ZoneOffset.UTC));
         return validations;
     }

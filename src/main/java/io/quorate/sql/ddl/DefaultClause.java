@@ -5,16 +5,18 @@ import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.Numbers;
+import io.quorate.sql.stored.ExpressionOwner;
+import io.quorate.sql.syntax.Node;
 import java.math.BigInteger;
 import java.time.ZoneId;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
-/** The operand of DEFAULT or ON UPDATE, before it is checked against its column. */
+/** The operand of DEFAULT, ON UPDATE or GENERATED ALWAYS AS, before it is checked against its column. */
 public sealed interface DefaultClause {
     /** Returns the default of {@code column}, or throws error 1067 or 1101 if this clause is invalid for it. */
     ColumnDefault resolveDefault(Column column, ZoneId zone);
@@ -61,6 +63,15 @@ public sealed interface DefaultClause {
         }
     }
 
+    /** The expression of a generated column. {@link GeneratedColumnRules} resolves it once all columns are known. */
+    record Generation(Node expression, boolean stored) implements DefaultClause {
+        @Override
+        public ColumnDefault resolveDefault(Column column, ZoneId zone) {
+            return new ColumnDefault.Generated(
+                    ExpressionOwner.ofColumn(column.name()).createUnresolved(expression), stored);
+        }
+    }
+
     /** A function call in parentheses. */
     record Call(ColumnDefault.Function function, int scale) implements DefaultClause {
         @Override
@@ -88,8 +99,7 @@ public sealed interface DefaultClause {
     record HexExpression(Binary value) implements DefaultClause {
         @Override
         public ColumnDefault resolveDefault(Column column, ZoneId zone) {
-            String text =
-                    value.bytes().length == 0 ? "X''" : "0x" + HexFormat.of().formatHex(value.bytes());
+            String text = SqlQuoting.quoteBytes(value.bytes());
             return new ConstantExpression(text, interpretBytes(value, column)).resolveDefault(column, zone);
         }
     }

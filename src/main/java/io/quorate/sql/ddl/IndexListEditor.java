@@ -49,9 +49,9 @@ final class IndexListEditor {
             }
         }
         for (TableClause.DropConstraint drop : clauses.listAll(TableClause.DropConstraint.class)) {
-            if (!indexes.removeIf(index -> index.unique() && index.name().equalsIgnoreCase(drop.name()))) {
-                throw new SqlException(
-                        ErrorCode.UNKNOWN_CONSTRAINT, "Constraint '" + drop.name() + "' does not exist.");
+            if (!CheckListEditor.isCheck(source, drop.name())
+                    && !indexes.removeIf(index -> index.unique() && index.name().equalsIgnoreCase(drop.name()))) {
+                throw CheckListEditor.createUnknownConstraintError(drop.name());
             }
         }
         for (TableClause.RenameIndex rename : clauses.listAll(TableClause.RenameIndex.class)) {

@@ -34,7 +34,7 @@ final class IndexParser {
         boolean isConstraint = cursor.acceptKeywords("CONSTRAINT");
         String name = isConstraint ? acceptIdentifier().orElse(null) : null;
         if (cursor.acceptKeywords("CHECK")) {
-            return Optional.of(CheckParser.readCondition(cursor));
+            return Optional.of(CheckParser.readCheck(cursor, name, null));
         }
         DdlTokens.refuseFeatures(cursor, TableClauseParser.UNSUPPORTED_ELEMENTS);
         if (cursor.acceptKeywords("PRIMARY", "KEY")) {

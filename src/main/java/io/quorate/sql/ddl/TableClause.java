@@ -1,6 +1,6 @@
 package io.quorate.sql.ddl;
 
-import io.quorate.schema.SqlException;
+import io.quorate.sql.syntax.Node;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ public sealed interface TableClause {
 
     record SetIndexVisibility(String name, boolean visible) implements TableClause {}
 
-    /** Drops a primary key or unique index, the only constraints that a table can have. */
+    /** Drops a primary key, a unique index or a CHECK constraint. */
     record DropConstraint(String name) implements TableClause {}
 
     record DropIndex(String name) implements TableClause {}
@@ -66,12 +66,17 @@ public sealed interface TableClause {
 
     record SetEngine(String name) implements TableClause {}
 
-    /** CHECK (column >= 0), which Django adds to every unsigned column. */
-    record CheckNonNegative(String columnName) implements TableClause {
-        static SqlException createUnsupportedError() {
-            return SqlException.unsupported("CHECK constraints");
-        }
-    }
+    /** A null {@code name} is derived from the table's. {@code columnName} is null unless this is a column's attribute. */
+    record AddCheck(
+            @Nullable String name,
+            Node condition,
+            boolean enforced,
+            @Nullable String columnName) implements TableClause {}
+
+    record DropCheck(String name) implements TableClause {}
+
+    /** ALTER CHECK if {@code namesCheck}, and otherwise ALTER CONSTRAINT. */
+    record SetEnforcement(String name, boolean enforced, boolean namesCheck) implements TableClause {}
 
     record SetComment(String comment) implements TableClause {}
 

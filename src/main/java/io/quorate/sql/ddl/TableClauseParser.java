@@ -24,8 +24,6 @@ final class TableClauseParser {
     static final Map<String, String> UNSUPPORTED_ELEMENTS = Map.of(
             "FOREIGN",
             "foreign keys",
-            "CHECK",
-            "CHECK constraints",
             "FULLTEXT",
             "FULLTEXT indexes",
             "SPATIAL",
@@ -35,7 +33,7 @@ final class TableClauseParser {
     private static final Set<String> QUERY_KEYWORDS =
             ReservedWords.splitWords("AS SELECT IGNORE REPLACE WITH TABLE VALUES (");
     private static final Set<String> UNSUPPORTED_ACTIONS = ReservedWords.splitWords("""
-            ORDER DISCARD IMPORT COALESCE REORGANIZE EXCHANGE ANALYZE OPTIMIZE REBUILD REPAIR REMOVE TRUNCATE WITH
+            CHECK ORDER DISCARD IMPORT COALESCE REORGANIZE EXCHANGE ANALYZE OPTIMIZE REBUILD REPAIR REMOVE TRUNCATE WITH
             WITHOUT SECONDARY_LOAD SECONDARY_UNLOAD""");
     private static final Set<String> UNSUPPORTED_OPTIONS = ReservedWords.splitWords("""
             DATA INDEX CONNECTION UNION INSERT_METHOD PASSWORD STORAGE ENGINE_ATTRIBUTE SECONDARY_ENGINE
@@ -122,7 +120,7 @@ final class TableClauseParser {
             cursor.acceptKeywords("COLUMN");
             clauses.add(new TableClause.ChangeColumn(cursor.readIdentifier(), readColumn(), acceptPosition()));
         } else if (cursor.acceptKeywords("ALTER")) {
-            clauses.add(cursor.acceptKeywords("INDEX") ? readAlterIndex() : readAlterColumn());
+            clauses.add(readAlter());
         } else if (cursor.acceptKeywords("RENAME")) {
             clauses.add(readRename(tableNameReader));
         } else if (cursor.acceptKeywords("CONVERT", "TO")) {
@@ -187,6 +185,9 @@ final class TableClauseParser {
 
     private TableClause readDrop() {
         DdlTokens.refuseFeatures(cursor, UNSUPPORTED_ELEMENTS);
+        if (cursor.acceptKeywords("CHECK")) {
+            return new TableClause.DropCheck(cursor.readIdentifier());
+        }
         if (cursor.acceptKeywords("CONSTRAINT")) {
             return new TableClause.DropConstraint(cursor.readIdentifier());
         }
@@ -202,6 +203,13 @@ final class TableClauseParser {
         return new TableClause.DropColumn(name);
     }
 
+    private TableClause readAlter() {
+        if (cursor.isNextAnyOf("CHECK", "CONSTRAINT")) {
+            return CheckParser.readEnforcementChange(cursor);
+        }
+        return cursor.acceptKeywords("INDEX") ? readAlterIndex() : readAlterColumn();
+    }
+
     private TableClause readAlterIndex() {
         String name = cursor.readIdentifier();
         boolean visible = cursor.acceptKeywords("VISIBLE");
@@ -212,7 +220,7 @@ final class TableClauseParser {
     }
 
     private TableClause readAlterColumn() {
-        cursor.refuseKeywords("ALTER TABLE ... ALTER", Set.of("CHECK", "CONSTRAINT"));
+
         cursor.acceptKeywords("COLUMN");
         String name = cursor.readIdentifier();
         if (cursor.acceptKeywords("DROP", "DEFAULT")) {

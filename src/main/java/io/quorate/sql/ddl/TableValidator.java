@@ -5,6 +5,7 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
+import io.quorate.schema.RowExpressions;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -20,6 +21,7 @@ final class TableValidator {
     private static final int MAX_KEY_PART_COUNT = 16;
     private static final int MAX_KEY_BYTES = 3072;
     private static final int MAX_ROW_BYTES = 65_535;
+    private static final int MAX_EXPRESSION_LENGTH = 128 << 10;
 
     private TableValidator() {}
 
@@ -62,7 +64,7 @@ final class TableValidator {
                 .toList());
 
         validateAutoIncrement(table);
-        clauses.listAll(TableClause.CheckNonNegative.class).forEach(check -> validateCheck(table.columns(), check));
+
         long nullBitmapSize =
                 Math.ceilDiv(table.columns().stream().filter(Column::nullable).count(), Byte.SIZE);
         long rowSize = nullBitmapSize
@@ -74,14 +76,18 @@ final class TableValidator {
                 MAX_ROW_BYTES,
                 ErrorCode.ROW_TOO_LARGE,
                 "Row size in bytes, not counting TEXT and BLOB columns, is too large");
-        return table;
+        return GeneratedColumnRules.resolveColumns(table);
     }
 
-    static void validateCheck(List<Column> columns, TableClause.CheckNonNegative check) {
-        if (columns.stream()
-                .noneMatch(column -> column.name().equalsIgnoreCase(check.columnName())
-                        && column.type().unsigned())) {
-            throw TableClause.CheckNonNegative.createUnsupportedError();
+    /** Limits the memory of a table's bound expressions, and the operations that one row needs. */
+    static void validateExpressionLength(TableDefinition table) {
+        if (RowExpressions.of(table)
+                        .listExpressions()
+                        .mapToLong(expression -> expression.text().length())
+                        .sum()
+                > MAX_EXPRESSION_LENGTH) {
+            throw SqlException.unsupported("more than " + MAX_EXPRESSION_LENGTH
+                    + " characters in the generated columns and CHECK constraints of one table");
         }
     }
 

@@ -43,7 +43,7 @@ public final class Binding {
     }
 
     public Collation getConnectionCollation() {
-        return context.getSessionAccess().getConnectionCollation();
+        return context.getConnectionCollation();
     }
 
     public List<TypeGuard> getGuards() {

@@ -9,7 +9,6 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Coercion;
-import io.quorate.schema.value.JsonText;
 import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
@@ -25,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Casts {
     private Casts() {}
 
-    public static Expression bindCast(Expression operand, ColumnType type) {
+    public static Expression bindCast(Expression source, ColumnType type) {
         checkTargetType(type);
+        Expression operand = JsonConversions.toScalar(source, type.kind());
         return switch (type.kind()) {
             case BIGINT -> bindIntegerCast(operand, type);
             case DECIMAL ->
@@ -72,7 +72,8 @@ public final class Casts {
         return Conversions.toStringOf(operand, collation).withCoercibility(Coercibility.EXPLICIT);
     }
 
-    private static void checkTargetType(ColumnType type) {
+    /** Throws if the precision or scale of {@code type} is out of range. */
+    public static void checkTargetType(ColumnType type) {
         boolean decimal = type.kind() == TypeKind.DECIMAL;
         if (decimal && type.scale() > type.length()) {
             throw new SqlException(ErrorCode.SCALE_EXCEEDS_PRECISION, "For decimal(M,D), M must be >= D");
@@ -108,9 +109,7 @@ public final class Casts {
         if (!operand.getKind().isText() && operand.getKind() != TypeKind.JSON && !operand.isNullLiteral()) {
             throw SqlException.unsupported("CAST of " + operand.getKind() + " to JSON");
         }
-        return operand.mapValue(
-                ColumnType.JSON,
-                (value, _) -> JsonText.normalizeDocument(value.toString(), "argument 1 to function cast_as_json"));
+        return JsonConversions.toDocument(operand, "CAST_AS_JSON", 1).withCoercibility(Coercibility.IMPLICIT);
     }
 
     private static Expression bindStringCast(Expression operand, int length, Collation collation) {

@@ -43,7 +43,7 @@ public record Comparison(Domain domain, Collation collation, String operation) {
         }
         List<Expression> operands =
                 allOperands.stream().filter(operand -> !operand.isNullLiteral()).toList();
-        operands.forEach(operand -> Conversions.refuseJson(operand, "comparing JSON values"));
+        operands.forEach(operand -> Conversions.refuseJson(operand, operation + " of JSON values without CAST"));
         if (operands.stream().allMatch(operand -> Types.isStringLike(operand.type()))
                 || comparesTimeAsString(operands)) {
             return new Comparison(

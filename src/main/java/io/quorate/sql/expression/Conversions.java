@@ -75,7 +75,7 @@ public final class Conversions {
                         return type.scale() == 0 ? (Object) number.longValue() : padFraction(number);
                     });
         }
-        refuseJson(operand, "JSON values as numbers");
+        refuseJson(operand, "a JSON value as a number or condition here without CAST");
 
         return operand.mapValue(
                         ColumnType.DOUBLE,
@@ -320,6 +320,7 @@ public final class Conversions {
     private static Expression toTemporal(
             Expression operand, TypeKind kind, BiFunction<Object, EvaluationContext, @Nullable Object> converter) {
         refuseBitOrYear(operand, "a date or time");
+        refuseJson(operand, "a JSON value as a date or time without CAST");
         return operand.getKind() == kind
                 ? operand
                 : operand.mapValue(ColumnType.of(kind, 0, Types.getTemporalScale(operand.type())), (value, context) -> {

@@ -1,5 +1,6 @@
 package io.quorate.sql.expression;
 
+import io.quorate.schema.Collation;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.SqlMode;
 import io.quorate.sql.runtime.StatementMemory;
@@ -36,4 +37,8 @@ public interface EvaluationContext {
     StatementMemory getStatementMemory();
 
     SessionAccess getSessionAccess();
+
+    default Collation getConnectionCollation() {
+        return getSessionAccess().getConnectionCollation();
+    }
 }

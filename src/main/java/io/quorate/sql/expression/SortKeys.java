@@ -7,6 +7,8 @@ import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Text;
+import io.quorate.sql.json.JsonComparison;
+import io.quorate.sql.json.JsonValue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -20,7 +22,7 @@ public final class SortKeys {
 
     /** Returns the key for ORDER BY, GROUP BY and DISTINCT. */
     public static Expression createKey(Expression operand) {
-        Conversions.refuseJson(operand, "comparing, sorting and grouping JSON values");
+        Conversions.refuseJson(operand, "sorting and grouping JSON values");
         ColumnType type = operand.type();
         return switch (type.kind().getFamily()) {
             case TEXT -> {
@@ -54,6 +56,7 @@ public final class SortKeys {
             case LocalDateTime dateTime -> dateTime.compareTo((LocalDateTime) right);
             case Double number -> number.compareTo((Double) right);
             case Number number -> Numbers.toDecimal(number).compareTo(Numbers.toDecimal((Number) right));
+            case JsonValue json -> JsonComparison.compareValues(json, (JsonValue) right);
             case LocalDate date -> date.compareTo((LocalDate) right);
             case Instant instant -> instant.compareTo((Instant) right);
             default -> ((Duration) left).compareTo((Duration) right);

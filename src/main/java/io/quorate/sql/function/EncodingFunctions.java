@@ -7,7 +7,6 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Uuids;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.expression.Coercibility;
@@ -63,7 +62,6 @@ final class EncodingFunctions {
                                         INTEGER)
                         : bindEncoder(call, HEX.withUpperCase()::formatHex));
         registry.define("CONV", 3, EncodingFunctions::bindRadixConversion);
-        registry.define("JSON_EXTRACT", 2, FunctionRegistry.UNLIMITED, EncodingFunctions::bindJsonExtraction);
         registry.define("UNHEX", 1, call -> call.bindFunction(BYTE_STRING, EncodingFunctions::parseHex, BYTES));
         registry.define(
                 "TO_BASE64",
@@ -107,13 +105,6 @@ final class EncodingFunctions {
     private static Expression bindEncoder(FunctionCall call, Function<byte[], String> encoder) {
         return call.bindStringFunction(arguments -> encoder.apply(arguments.getBytes(0)), BYTES)
                 .withCoercibility(Coercibility.COERCIBLE);
-    }
-
-    /** Fails at evaluation instead of planning, because mysqldump calls it on the empty table COLUMN_STATISTICS. */
-    private static Expression bindJsonExtraction(FunctionCall call) {
-        return call.createResult(ColumnType.of(TypeKind.JSON), (_, _) -> {
-            throw SqlException.unsupported("function JSON_EXTRACT");
-        });
     }
 
     private static Expression bindRadixConversion(FunctionCall call) {

@@ -37,6 +37,11 @@ public final class ExpressionBinder {
         this.resolver = resolver;
     }
 
+    /** Throws unless the function of {@code call} exists and accepts its number of arguments. */
+    public static void checkSignature(Node.Call call) {
+        FunctionRegistry.getDefinition(call);
+    }
+
     /** Binds a node for {@link Expression#isTrue}; an absent condition is true. */
     public Expression bindCondition(@Nullable Node node) {
         return Conversions.toNumber(bindNode(node == null ? Node.Literal.of(Conversions.TRUE) : node));

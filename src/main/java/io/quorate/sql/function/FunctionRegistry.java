@@ -3,6 +3,7 @@ package io.quorate.sql.function;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.expression.Expression;
+import io.quorate.sql.syntax.Node;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,7 +14,7 @@ final class FunctionRegistry {
     static final int UNLIMITED = Integer.MAX_VALUE;
     private static final FunctionRegistry INSTANCE = new FunctionRegistry();
 
-    private record Definition(int minArgumentCount, int maxArgumentCount, Function<FunctionCall, Expression> binder) {}
+    record Definition(int minArgumentCount, int maxArgumentCount, Function<FunctionCall, Expression> binder) {}
 
     private final Map<String, Definition> definitions = new HashMap<>();
 
@@ -25,27 +26,33 @@ final class FunctionRegistry {
         StringFunctions.registerAll(this);
         StringSearchFunctions.registerAll(this);
         EncodingFunctions.registerAll(this);
+        JsonFunctions.registerAll(this);
         ClockFunctions.registerAll(this);
         TemporalFunctions.registerAll(this);
         Intervals.registerAll(this);
         SessionFunctions.registerAll(this);
     }
 
-    static Expression bindCall(FunctionCall call) {
-        Definition definition = INSTANCE.definitions.get(call.getName());
+    static Definition getDefinition(Node.Call call) {
+        Definition definition = INSTANCE.definitions.get(call.name());
         if (definition == null) {
-            throw SqlException.unsupported("function " + call.getName());
+            throw SqlException.unsupported("function " + call.name());
         }
         if (call.arguments().size() < definition.minArgumentCount()
                 || call.arguments().size() > definition.maxArgumentCount()) {
             throw new SqlException(
                     ErrorCode.INCORRECT_PARAMETER_COUNT,
-                    "Incorrect parameter count in the call to native function '" + call.getName() + "'");
+                    "Incorrect parameter count in the call to native function '" + call.name() + "'");
         }
+        return definition;
+    }
+
+    static Expression bindCall(FunctionCall call) {
+        Definition definition = getDefinition(call.syntax());
         call.checkCharacterSets();
 
-        return call.markConstantString(call.addAccounting(
-                ResultDigits.narrowType(call.getName(), definition.binder().apply(call))));
+        return call.markConstantString(call.addAccounting(ResultDigits.narrowType(
+                call.getName(), definition.binder().apply(JsonOperands.convertArithmeticOperands(call)))));
     }
 
     /** Defines a function under each of the comma-separated {@code names}. */

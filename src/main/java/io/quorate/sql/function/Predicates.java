@@ -75,6 +75,10 @@ final class Predicates {
     }
 
     private static Expression[] createKeys(FunctionCall call) {
+        // MySQL's BETWEEN does not compare JSON values as such.
+        if (JsonOperands.hasJsonOperand(call) && !call.getName().equals("BETWEEN")) {
+            return JsonOperands.createKeys(call);
+        }
         Expression[] keys = createKeys(call.arguments(), call.getName());
         for (int index = 0; index < keys.length; index++) {
             checkDateLiteral(call, index, keys[index]);
@@ -136,6 +140,10 @@ final class Predicates {
      * otherwise in order.
      */
     private static Expression bindIn(FunctionCall call) {
+        if (JsonOperands.hasJsonOperand(call)) {
+            List<Expression> keys = List.of(JsonOperands.createKeys(call));
+            return bindKeyMembership(keys.getFirst(), keys.subList(1, keys.size()));
+        }
         call.refuseComputedTextAsBytes();
         List<Expression> list = call.arguments().subList(1, call.arguments().size());
         boolean isConstantList = list.stream().allMatch(Expression::constant);
@@ -192,10 +200,13 @@ final class Predicates {
 
     private static Expression bindMembership(Expression operand, List<Expression> candidates, Comparison comparison) {
         List<Expression> keys = candidates.stream().map(comparison::createKey).toList();
+        return bindKeyMembership(comparison.createKey(operand), keys);
+    }
+
+    private static Expression bindKeyMembership(Expression operandKey, List<Expression> keys) {
         Evaluator keySet = (row, context) ->
                 KeySet.of(keys.stream().map(key -> key.evaluate(row, context)).toArray());
-        return KeySet.bindMembership(
-                comparison.createKey(operand), Expression.deriveFrom(candidates, ColumnType.BIGINT, keySet));
+        return KeySet.bindMembership(operandKey, Expression.deriveFrom(keys, ColumnType.BIGINT, keySet));
     }
 
     /** Binds OR if {@code decisiveValue} is true, and otherwise AND. */

@@ -41,6 +41,7 @@ record SystemRows(Store store, ReadView view, StatementContext context) {
             case "information_schema.key_column_usage" ->
                 tableRows.flatMap(rows -> rows.describeIndexColumns(IndexDefinition::unique));
             case "information_schema.table_constraints" -> tableRows.flatMap(TableRows::describeConstraints);
+            case "information_schema.check_constraints" -> tableRows.flatMap(TableRows::describeChecks);
             case "information_schema.character_sets" ->
                 Arrays.stream(CharacterSet.values()).map(SystemRows::describeCharacterSet);
             case "information_schema.collations", "information_schema.collation_character_set_applicability" ->

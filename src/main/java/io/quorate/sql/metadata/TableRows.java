@@ -64,7 +64,11 @@ record TableRows(TableDefinition table) {
                         .set("EXTRA", describeExtra(column))
                         .set("PRIVILEGES", role == Role.READER ? "select" : "select,insert,update,references")
                         .set("COLUMN_COMMENT", column.comment())
-                        .set("GENERATION_EXPRESSION", ""));
+                        .set(
+                                "GENERATION_EXPRESSION",
+                                column.findExpression()
+                                        .map(expression -> escapeExpression(expression.text()))
+                                        .orElse("")));
     }
 
     /** Returns one row for each column of each index that passes {@code filter}. */
@@ -76,12 +80,26 @@ record TableRows(TableDefinition table) {
     }
 
     Stream<MetadataRow> describeConstraints() {
-        return table.declaredIndexes().stream()
+        Stream<MetadataRow> keys = table.declaredIndexes().stream()
                 .filter(IndexDefinition::unique)
                 .map(index -> createRow()
                         .set("CONSTRAINT_NAME", index.name())
                         .set("CONSTRAINT_TYPE", index.isDeclaredPrimary() ? "PRIMARY KEY" : "UNIQUE")
                         .set("ENFORCED", "YES"));
+        return Stream.concat(keys, describeChecks());
+    }
+
+    Stream<MetadataRow> describeChecks() {
+        return table.checks().stream()
+                .map(check -> createRow()
+                        .set("CONSTRAINT_NAME", check.name())
+                        .set("CONSTRAINT_TYPE", "CHECK")
+                        .set("CHECK_CLAUSE", escapeExpression(check.condition().text()))
+                        .set("ENFORCED", check.enforced() ? "YES" : "NO"));
+    }
+
+    private static String escapeExpression(String text) {
+        return text.replace("\\", "\\\\").replace("'", "\\'");
     }
 
     private MetadataRow describeIndexColumn(IndexDefinition index, Column column) {
@@ -141,8 +159,7 @@ record TableRows(TableDefinition table) {
             case ColumnDefault.Constant(Text text) -> new Text(CharacterSet.UTF8MB3.encodeText(text)).toString();
             case ColumnDefault.Constant(Object value) ->
                 DefinitionFormatter.formatDefaultValue(value, column.type(), zone);
-            case ColumnDefault.ConstantExpression expression ->
-                expression.text().replace("\\", "\\\\").replace("'", "\\'");
+            case ColumnDefault.ConstantExpression expression -> escapeExpression(expression.text());
             case ColumnDefault.Call call -> call.toSql();
             case ColumnDefault.CurrentTimestamp() -> DefinitionFormatter.formatCurrentTimestamp(column.type());
             default -> null;
@@ -176,6 +193,9 @@ record TableRows(TableDefinition table) {
                 || column.defaultValue() instanceof ColumnDefault.ConstantExpression
                 || column.defaultValue() instanceof ColumnDefault.Call) {
             extra.add("DEFAULT_GENERATED");
+        }
+        if (column.defaultValue() instanceof ColumnDefault.Generated generated) {
+            extra.add(generated.getStorageKeyword() + " GENERATED");
         }
         if (column.onUpdateCurrentTimestamp()) {
             extra.add("on update " + DefinitionFormatter.formatCurrentTimestamp(column.type()));

@@ -8,13 +8,16 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Text;
 import io.quorate.sql.syntax.Node;
 import java.util.Set;
 
-/** Parses what follows {@code operand} in a call of CAST or CONVERT. */
+/** Parses what follows {@code operand} in a call of CAST, CONVERT or JSON_VALUE. */
 record CastParser(TokenCursor cursor, Node operand) {
     static final int NO_LENGTH = -1;
     private static final int DEFAULT_DECIMAL_PRECISION = 10;
+    private static final int DEFAULT_JSON_VALUE_LENGTH = 512;
+    private static final int MAX_JSON_VALUE_LENGTH = (1 << 30) - 1;
     private static final Set<String> UNSUPPORTED_TYPES = ReservedWords.splitWords("""
             YEAR POINT LINESTRING POLYGON MULTIPOINT MULTILINESTRING MULTIPOLYGON GEOMETRYCOLLECTION GEOMCOLLECTION""");
 
@@ -42,6 +45,36 @@ record CastParser(TokenCursor cursor, Node operand) {
                         operand,
                         NO_LENGTH,
                         CollationNames.readCharacterSet(cursor).getDefaultCollation());
+    }
+
+    /** Returns a call on the document, the path, and a NULL literal that has the type of the result. */
+    Node readJsonValue() {
+        cursor.expectKeywords(",");
+        Token pathToken = cursor.peekToken(0);
+        if (!(cursor.readValue() instanceof Node.Literal path && path.value() instanceof Text)) {
+            throw cursor.createSyntaxError(pathToken);
+        }
+        ColumnType type = cursor.acceptKeywords("RETURNING")
+                ? readReturnedType()
+                : ColumnType.ofVarchar(DEFAULT_JSON_VALUE_LENGTH, Collation.UTF8MB4_0900_BIN);
+        cursor.acceptKeywords("NULL", "ON", "EMPTY");
+        cursor.acceptKeywords("NULL", "ON", "ERROR");
+        cursor.refuseAny("JSON_VALUE with a response other than NULL ON EMPTY and NULL ON ERROR", "DEFAULT", "ERROR");
+        return Node.Call.of("JSON_VALUE", operand, path, new Node.Literal(null, type));
+    }
+
+    private ColumnType readReturnedType() {
+        Node.Cast cast = (Node.Cast) readTarget();
+        ColumnType type = cast.type();
+        if (!type.kind().isString()) {
+            return type;
+        }
+        if (!type.collation().isCaseInsensitive()) {
+            throw SqlException.unsupported("JSON_VALUE with BINARY in its RETURNING type");
+        }
+        return ColumnType.ofVarchar(
+                type.length() == NO_LENGTH ? MAX_JSON_VALUE_LENGTH : type.length(),
+                cast.usesConnectionCollation() ? Collation.UTF8MB4_0900_BIN : type.collation());
     }
 
     private Node readTarget() {

@@ -20,7 +20,7 @@ record FunctionParser(TokenCursor cursor, ExpressionParser expressions) {
 
     /** The unsupported functions whose names are reserved, or whose arguments are not a list of expressions. */
     private static final Set<String> UNSUPPORTED_FUNCTIONS = ReservedWords.splitWords("""
-            CHAR CHARACTER CUME_DIST DENSE_RANK FIRST_VALUE GET_FORMAT GROUPING INSERT JSON_ARRAYAGG JSON_OBJECTAGG JSON_VALUE
+            CHAR CHARACTER CUME_DIST DENSE_RANK FIRST_VALUE GET_FORMAT GROUPING INSERT JSON_ARRAYAGG JSON_OBJECTAGG
             LAG LAST_VALUE LEAD NTH_VALUE NTILE PERCENT_RANK RANK ROW_NUMBER STD STDDEV STDDEV_POP STDDEV_SAMP ST_COLLECT
             VARIANCE VAR_POP VAR_SAMP WEIGHT_STRING""");
 
@@ -54,6 +54,7 @@ record FunctionParser(TokenCursor cursor, ExpressionParser expressions) {
             case "CAST" -> new CastParser(cursor, expressions.readExpression()).readCast();
             case "CONVERT" -> new CastParser(cursor, expressions.readExpression()).readConversion();
             case "DEFAULT", "VALUES" -> Node.Call.of(name, OperandParser.readColumn(cursor));
+            case "JSON_VALUE" -> new CastParser(cursor, expressions.readExpression()).readJsonValue();
             case "TRIM" -> readTrimArguments();
             case "SUBSTRING", "SUBSTR", "MID" -> readSubstringArguments(name);
             case "POSITION" -> Node.Call.of("LOCATE", expressions.readArithmetic(), readArgumentAfter("IN"));

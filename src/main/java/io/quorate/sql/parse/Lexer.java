@@ -89,6 +89,11 @@ final class Lexer {
         return type == TokenType.SYMBOL && text[start] == symbol && position == start + 1;
     }
 
+    /** Returns whether the token is {@code ->} or {@code ->>}. */
+    boolean isJsonOperator() {
+        return type == TokenType.SYMBOL && text[start] == '-' && position > start + 1;
+    }
+
     boolean isWord(String upperCaseWord) {
         if (type != TokenType.WORD || position - start != upperCaseWord.length()) {
             return false;

@@ -2,7 +2,6 @@ package io.quorate.sql.parse;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.sql.syntax.Node;
@@ -11,8 +10,6 @@ import java.util.List;
 
 /** Parses the operands of operators: literals, variables, columns, calls, CASE and whatever is in parentheses. */
 record OperandParser(TokenCursor cursor, ExpressionParser expressions) {
-    /** Unlike an integer, a literal with a type is not a column position in ORDER BY. */
-    private static final ColumnType TRUTH_VALUE_TYPE = ColumnType.ofComputedInteger(1, false);
 
     /** Reads {@code [[database.]table.]column}. */
     static Node.ColumnName readColumn(TokenCursor cursor) {
@@ -37,7 +34,7 @@ record OperandParser(TokenCursor cursor, ExpressionParser expressions) {
             return Node.Literal.NULL;
         }
         if (cursor.acceptAny("TRUE", "FALSE")) {
-            return new Node.Literal(token.hasText("TRUE") ? 1L : 0L, TRUTH_VALUE_TYPE);
+            return token.hasText("TRUE") ? Node.Literal.TRUE : Node.Literal.FALSE;
         }
         if (cursor.isNextAnyOf("DATE", "TIME", "TIMESTAMP")
                 && cursor.peekToken(1).isPlainString()) {
@@ -74,8 +71,12 @@ record OperandParser(TokenCursor cursor, ExpressionParser expressions) {
         if (column.database() == null && column.table() != null && cursor.isNextAnyOf("(")) {
             throw SqlException.unsupported("stored functions");
         }
-        cursor.refuseAny("the JSON operators -> and ->>", "->", "->>");
-        return column;
+        boolean unquotes = cursor.isNextAnyOf("->>");
+        if (!cursor.acceptAny("->", "->>")) {
+            return column;
+        }
+        Node extraction = addLevel(Node.Call.of("JSON_EXTRACT", column, Node.Literal.ofText(cursor.readString())));
+        return unquotes ? addLevel(Node.Call.of("JSON_UNQUOTE", extraction)) : extraction;
     }
 
     private Node readParenthesized() {
@@ -110,7 +111,7 @@ record OperandParser(TokenCursor cursor, ExpressionParser expressions) {
             cursor.expectKeywords("THEN");
             arguments.add(expressions.readExpression());
         } while (cursor.acceptKeywords("WHEN"));
-        arguments.add(requireNonNullElse(expressions.acceptClause("ELSE"), Node.Literal.NULL));
+        arguments.add(requireNonNullElse(expressions.acceptClause("ELSE"), Node.Literal.OMITTED));
         cursor.expectKeywords("END");
         return addLevel(new Node.Call(hasOperand ? "SIMPLE CASE" : "CASE", arguments));
     }

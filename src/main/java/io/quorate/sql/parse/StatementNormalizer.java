@@ -54,7 +54,8 @@ public final class StatementNormalizer {
                 "ROUND",
                 "TRUNCATE",
                 "UNIX_TIMESTAMP",
-                "TIMEDIFF");
+                "TIMEDIFF",
+                "JSON_VALUE");
 
         private final String keywords;
 
@@ -258,7 +259,7 @@ public final class StatementNormalizer {
                 }
             }
         }
-        return Action.NONE;
+        return lexer.isJsonOperator() ? Action.KEEP_OPERANDS : Action.NONE;
     }
 
     private void flushPendingText(int nextStart) {

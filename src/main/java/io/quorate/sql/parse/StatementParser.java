@@ -1,6 +1,7 @@
 package io.quorate.sql.parse;
 
 import io.quorate.schema.SqlException;
+import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
 import java.util.ArrayList;
@@ -176,5 +177,17 @@ public final class StatementParser {
             }
         } while (cursor.acceptKeywords(","));
         return new Statement.LockTables(readTables, writeTables, local);
+    }
+
+    /** Parses a text that consists of one expression. */
+    public static Node parseExpression(String text) {
+        TokenCursor cursor = TokenCursor.of(text);
+        Node expression = readExpression(cursor);
+        cursor.expectEnd();
+        return expression;
+    }
+
+    public static Node readExpression(TokenCursor cursor) {
+        return new ExpressionParser(cursor).readExpression();
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.sql.plan;
 
+import io.quorate.schema.Column;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +89,7 @@ record GroupingRules(
                         .findFirst();
     }
 
-    /** Returns the grouping expressions and the columns that they determine through equalities and unique keys. */
+    /** Returns the grouping expressions and the columns that they determine through equalities, generated columns and unique keys. */
     private List<Node> listDependentColumns() {
         List<Node> determined = new ArrayList<>(groupBy);
         Node where = query.selection().where();
@@ -100,6 +102,9 @@ record GroupingRules(
                     addEqualColumn(equality.arguments().reversed(), determined);
                 }
             }
+            if (table != null) {
+                addGeneratedColumns(table.getDefinition(), determined);
+            }
         } while (determined.size() > previousCount);
         if (table != null && determinesRow(table.getDefinition(), determined)) {
             table.getDefinition()
@@ -107,6 +112,22 @@ record GroupingRules(
                     .forEach(column -> determined.add(new Node.ColumnName(null, null, column.name())));
         }
         return determined;
+    }
+
+    private void addGeneratedColumns(TableDefinition definition, List<Node> determined) {
+        Predicate<Column> isDetermined =
+                column -> findFreeColumn(new Node.ColumnName(null, null, column.name()), determined)
+                        .isEmpty();
+        for (Column column : definition.columns()) {
+            if (column.findExpression()
+                            .filter(expression -> expression.columnIds().stream()
+                                    .allMatch(id -> isDetermined.test(
+                                            definition.findColumnById(id).orElseThrow())))
+                            .isPresent()
+                    && !isDetermined.test(column)) {
+                determined.add(new Node.ColumnName(null, null, column.name()));
+            }
+        }
     }
 
     private void addEqualColumn(List<Node> sides, List<Node> determined) {

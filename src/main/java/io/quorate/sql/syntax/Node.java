@@ -2,9 +2,12 @@ package io.quorate.sql.syntax;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,22 @@ public sealed interface Node {
         return false;
     }
 
+    /** Returns this node and its descendants, parents first, without entering subqueries. */
+    default List<Node> listNodes() {
+        List<Node> nodes = new ArrayList<>(List.of(this));
+        for (int index = 0; index < nodes.size(); index++) {
+            nodes.addAll(nodes.get(index).getChildren());
+        }
+        return nodes;
+    }
+
+    /** Returns whether MySQL treats the value as a truth value, and not as any other integer. */
+    default boolean isPredicate() {
+        return this instanceof Call call
+                ? Call.PREDICATES.contains(call.name())
+                : equals(Literal.TRUE) || equals(Literal.FALSE);
+    }
+
     /** Returns the operands if this is a call of the associative {@code operator}, and otherwise this node. */
     default List<Node> splitOperands(String operator) {
         return this instanceof Call call && call.name().equals(operator)
@@ -39,6 +58,13 @@ public sealed interface Node {
     /** A constant; {@code type} is null where the value implies it. */
     record Literal(@Nullable Object value, @Nullable ColumnType type) implements Node {
         public static final Literal NULL = new Literal(null, null);
+
+        /** The NULL of a CASE without ELSE. */
+        public static final Literal OMITTED = new Literal(null, ColumnType.of(TypeKind.VARBINARY));
+
+        // Unlike an integer, a literal with a type is not a column position in ORDER BY.
+        public static final Literal TRUE = new Literal(1L, ColumnType.ofComputedInteger(1, false));
+        public static final Literal FALSE = new Literal(0L, TRUE.type);
 
         public static Literal of(Object value) {
             return new Literal(value, null);
@@ -65,6 +91,10 @@ public sealed interface Node {
 
     /** A function or an operator, by its upper-case name. */
     record Call(String name, List<Node> arguments) implements Node {
+        private static final Set<String> PREDICATES = Set.of("""
+    =, <>, <, <=, >, >=, <=>, BETWEEN, IN, AND, OR, XOR, NOT, ISNULL, IS TRUE, IS FALSE, LIKE, REGEXP_LIKE,
+    STRCMP, JSON_VALID, JSON_CONTAINS, JSON_CONTAINS_PATH""".split(",\\s+"));
+
         public static Call of(String name, Node... arguments) {
             return new Call(name, List.of(arguments));
         }

@@ -7,6 +7,7 @@ import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowCodec;
+import io.quorate.sql.stored.TableExpressions;
 import io.quorate.store.ReadView;
 import io.quorate.store.StoreException;
 import io.quorate.store.catalog.Catalog;
@@ -27,6 +28,7 @@ public final class TableLayout {
     private final int[][] columnPositions;
     private final int autoIncrementPosition;
     private final int rowIdPosition;
+    private final @Nullable TableExpressions expressions;
 
     public TableLayout(Catalog catalog, TableDefinition storedDefinition) {
         definition = RowNumberColumn.removeFrom(storedDefinition);
@@ -43,6 +45,7 @@ public final class TableLayout {
                 .toArray(int[][]::new);
         autoIncrementPosition = definition.findAutoIncrementPosition();
         rowIdPosition = RowIdColumn.isIn(definition) ? columnPositions[PRIMARY][0] : -1;
+        expressions = TableExpressions.findFor(storedDefinition);
     }
 
     public TableDefinition getDefinition() {
@@ -71,6 +74,11 @@ public final class TableLayout {
     @Nullable
     Object readRowNumber(byte[] image) {
         return numberedRowCodec == null ? null : numberedRowCodec.decodeRow(image)[getColumnCount()];
+    }
+
+    /** Returns the generated columns and enforced CHECK constraints, or null if there are none. */
+    public @Nullable TableExpressions getExpressions() {
+        return expressions;
     }
 
     public KeyCodec getKeyCodec(int indexNumber) {

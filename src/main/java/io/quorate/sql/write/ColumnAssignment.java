@@ -3,18 +3,16 @@ package io.quorate.sql.write;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.Utf8;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.ResultColumn;
+import io.quorate.sql.expression.AssignmentConversion;
 import io.quorate.sql.expression.ClientText;
-import io.quorate.sql.expression.Coercibility;
-import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Evaluator;
-import io.quorate.sql.expression.Expression;
 import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.plan.Scope;
 import io.quorate.sql.syntax.Node;
@@ -50,6 +48,26 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
         });
     }
 
+    /** Throws error 3105 if one of {@code assignments} gives a generated column a value other than DEFAULT. */
+    static void checkTargets(TableLayout table, List<ColumnAssignment> assignments) {
+        for (ColumnAssignment assignment : assignments) {
+            if (assignment.source != null) {
+                checkNotGenerated(table, assignment.position);
+            }
+        }
+    }
+
+    static void checkNotGenerated(TableLayout table, int position) {
+        if (table.getColumn(position).isGenerated()) {
+            throw new SqlException(
+                    ErrorCode.GENERATED_COLUMN_ASSIGNED,
+                    "The value specified for generated column '%s' in table '%s' is not allowed."
+                            .formatted(
+                                    table.getColumn(position).name(),
+                                    table.getDefinition().name()));
+        }
+    }
+
     static List<ColumnAssignment> bindAll(
             List<Statement.Assignment> assignments, Scope targets, ExpressionBinder binder) {
         return assignments.stream()
@@ -70,7 +88,7 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
             // Coercion accepts any value, so the plan does not depend on the type of this parameter.
             case Node.Parameter(int index) -> (_, context) -> context.getParameter(index);
             default ->
-                convertSource(
+                AssignmentConversion.convertSource(
                                 binder.bindNode(value),
                                 targets.bindColumn(position).type())
                         .evaluator();
@@ -92,18 +110,6 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
         return value instanceof LocalDateTime || value instanceof Duration
                 ? Text.of(ValueFormat.format(value, 0, ZoneOffset.UTC))
                 : value;
-    }
-
-    /** Applies the conversions that depend on the type of the expression, which its values do not carry. */
-    static Expression convertSource(Expression source, ColumnType target) {
-        if (target.kind().isNumeric() && source.coercibility() == Coercibility.HEXADECIMAL) {
-            return Conversions.toNumber(source);
-        }
-        return (target.kind().isString() && source.getKind().isTemporal())
-                        || (source.getKind() == TypeKind.SET && target.kind() == TypeKind.ENUM)
-                        || (source.getKind().isBitOrYear() && !target.kind().isNumeric())
-                ? Conversions.toStringOf(source, target.collation())
-                : source;
     }
 
     private static Evaluator bindStringParameter(int index, ColumnType columnType) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.UpdateResult;
+import io.quorate.sql.expression.AssignmentConversion;
 import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.function.ExpressionBinder;
@@ -43,6 +44,11 @@ public record InsertPlan(
         boolean ignore,
         boolean replace)
         implements WritePlan {
+    public InsertPlan {
+        rows.forEach(assignments -> ColumnAssignment.checkTargets(table, assignments));
+        ColumnAssignment.checkTargets(table, onDuplicate);
+    }
+
     public static InsertPlan of(Statement.Insert statement, PlanningContext planning) {
         TableLayout table = planning.resolveUserTable(statement.table());
         List<Scope.Entry> columns =
@@ -77,7 +83,7 @@ public record InsertPlan(
         QueryPlan plan = QueryPlanner.planInsertSource(query, planning);
         checkValueCount(plan.outputs().size(), positions.length, 0);
         List<Expression> values = IntStream.range(0, positions.length)
-                .mapToObj(index -> ColumnAssignment.convertSource(
+                .mapToObj(index -> AssignmentConversion.convertSource(
                         plan.outputs().get(index).withEvaluator(new Evaluator.ColumnValue(index)),
                         targets.bindColumn(positions[index]).type()))
                 .toList();
@@ -141,6 +147,11 @@ public record InsertPlan(
         // The query ends before the first write, so it never reads an inserted row.
         List<@Nullable Object[]> valueRows =
                 query == null ? context.getAdditionalRows() : query.rows().collectRows(context, Long.MAX_VALUE);
+        if (query != null || !valueRows.isEmpty()) {
+            for (int position : positions) {
+                ColumnAssignment.checkNotGenerated(table, position);
+            }
+        }
         int rowCount = rows.size();
         for (@Nullable Object[] values : valueRows) {
             checkValueCount(values.length, positions.length, rowCount++);

@@ -11,6 +11,7 @@ import io.quorate.sql.UpdateResult;
 import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.runtime.Suspension;
+import io.quorate.sql.stored.TableExpressions;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.transaction.LockedRow;
 import io.quorate.sql.transaction.TableLayout;
@@ -119,7 +120,9 @@ final class Insertion {
     }
 
     private @Nullable Object getDefaultValue(int position) {
-        return position == counterPosition ? null : RowEditor.getDefaultValue(table.getColumn(position), context);
+        return position == counterPosition || table.getColumn(position).isGenerated()
+                ? null
+                : RowEditor.getDefaultValue(table.getColumn(position), context);
     }
 
     private @Nullable Object coerceValue(@Nullable Object value, int position) {
@@ -138,6 +141,15 @@ final class Insertion {
 
     private void insertRow(@Nullable Object[] row, int rowIndex) {
         fillPerRowDefaults(row);
+        TableExpressions expressions = table.getExpressions();
+        if (expressions != null) {
+            expressions.computeColumns(row, null, context, this::coerceValue);
+            if (!editor.checkConstraints(expressions, row)) {
+                duplicateCount++;
+                editor.finishRow();
+                return;
+            }
+        }
         generatedId = 0;
         if (counterPosition >= 0
                 && (row[counterPosition] == null

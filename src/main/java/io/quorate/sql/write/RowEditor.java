@@ -14,12 +14,14 @@ import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.ValueAccounting;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.stored.TableExpressions;
 import io.quorate.sql.transaction.LockedRow;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -33,7 +35,7 @@ final class RowEditor {
     enum Outcome {
         CHANGED,
         UNCHANGED,
-        DUPLICATE_IGNORED
+        IGNORED
     }
 
     private final TableLayout table;
@@ -118,20 +120,31 @@ final class RowEditor {
     Outcome updateRow(LockedRow current, @Nullable Object[] row, List<ColumnAssignment> assignments) {
         for (ColumnAssignment assignment : assignments) {
             int position = assignment.position();
-            row[position] = assignment.source() == null
-                    ? getDefaultValue(table.getColumn(position), context)
-                    : coerceValue(assignment.source().evaluate(row, context), position);
+            if (assignment.source() != null) {
+                row[position] = coerceValue(assignment.source().evaluate(row, context), position);
+            } else if (!table.getColumn(position).isGenerated()) {
+                row[position] = getDefaultValue(table.getColumn(position), context);
+            }
         }
         @Nullable
         Object[] values = row.length == table.getColumnCount() ? row : Arrays.copyOf(row, table.getColumnCount());
+        TableExpressions expressions = table.getExpressions();
+        if (expressions != null) {
+            BitSet assignedPositions = new BitSet();
+            assignments.forEach(assignment -> assignedPositions.set(assignment.position()));
+            expressions.computeColumns(values, assignedPositions, context, this::coerceValue);
+        }
         if (Arrays.equals(values, current.getValues())) {
             return Outcome.UNCHANGED;
         }
         setUpdateTimestamps(values, assignments);
+        if (expressions != null && !checkConstraints(expressions, values)) {
+            return Outcome.IGNORED;
+        }
         TableWrites.Conflict conflict = writes.writeRow(current, values, false);
         if (conflict != null) {
             reportDuplicate(conflict, values);
-            return Outcome.DUPLICATE_IGNORED;
+            return Outcome.IGNORED;
         }
         int counterPosition = table.getAutoIncrementPosition();
         if (counterPosition >= 0 && !Objects.equals(values[counterPosition], current.getValues()[counterPosition])) {
@@ -151,6 +164,19 @@ final class RowEditor {
                 "Duplicate entry '" + entry + "' for key '"
                         + table.getDefinition().name() + "."
                         + table.getIndex(conflict.indexNumber()).name() + "'");
+        reportRejectedRow(error);
+    }
+
+    /** Returns whether the row satisfies its CHECK constraints. Without IGNORE, a violation is error 3819. */
+    boolean checkConstraints(TableExpressions expressions, @Nullable Object[] values) {
+        SqlException violation = expressions.findViolation(values, context);
+        if (violation != null) {
+            reportRejectedRow(violation);
+        }
+        return violation == null;
+    }
+
+    private void reportRejectedRow(SqlException error) {
         if (!ignore) {
             throw error;
         }
@@ -163,6 +189,12 @@ final class RowEditor {
             if (column.onUpdateCurrentTimestamp()
                     && assignments.stream().map(ColumnAssignment::position).noneMatch(Predicate.isEqual(position))) {
                 values[position] = getCurrentTimestamp(column.type(), context);
+                TableExpressions expressions = table.getExpressions();
+                if (expressions != null) {
+                    BitSet assignedPositions = new BitSet();
+                    assignedPositions.set(position);
+                    expressions.computeColumns(values, assignedPositions, context, this::coerceValue);
+                }
             }
         }
     }

@@ -23,6 +23,7 @@ public final class UpdatePlan implements WritePlan {
         selector = new RowSelector(table, statement.table(), statement.selection(), scope, true);
         assignments = ColumnAssignment.bindAll(
                 statement.assignments(), scope, ColumnAssignment.createBinder(scope, scope, table));
+        ColumnAssignment.checkTargets(table, assignments);
         ignore = statement.ignore();
     }
 

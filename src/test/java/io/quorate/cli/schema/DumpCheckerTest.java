@@ -60,8 +60,8 @@ class DumpCheckerTest {
         DumpChecker.Report report = checkDump("""
                 CREATE TABLE t (
                   price int ZEROFILL INVISIBLE REFERENCES storage (id) ON UPDATE CASCADE,
-                  total int GENERATED ALWAYS AS (price * 2) STORED, year year(2),
-                  KEY (total), CONSTRAINT positive CHECK (price >= 0)
+                  total int GENERATED ALWAYS AS (EXP(price)) STORED, year year(2),
+                  KEY (total), CONSTRAINT positive CHECK (LN(price) >= 0)
                 ) ENGINE=CSV DATA DIRECTORY='/data' PARTITION BY HASH (price)""");
 
         assertThat(report.problems())
@@ -70,12 +70,12 @@ class DumpCheckerTest {
                         "'column attribute ZEROFILL'",
                         "'column attribute INVISIBLE'",
                         "'foreign keys'",
-                        "'generated columns'",
                         "'ENGINE=CSV'",
                         "'table option DATA'",
                         "'partitioning'",
+                        "'function EXP in a generated column or CHECK constraint'",
                         "'data type YEAR(2)'",
-                        "'CHECK constraints'");
+                        "'function LN in a generated column or CHECK constraint'");
     }
 
     private static DumpChecker.Report checkDump(String dump) throws IOException {

@@ -74,11 +74,9 @@ class AlterTableTest {
     @ValueSource(
             strings = {
                 "ADD c INT ZEROFILL",
-                "ADD c INT AS (id + 1)",
+                "ADD c INT AS (EXP(amount))",
                 "ADD c INT DEFAULT (1 + 1)",
-                "ADD c INT CHECK (c >= 0)",
-                "ADD c INT UNSIGNED CHECK (c > 0)",
-                "ADD c INT UNSIGNED, ADD CHECK ((c >= 0) AND (c < 9))",
+                "ADD c TIMESTAMP CHECK (c >= 0)",
                 "ADD c INT REFERENCES other (id)",
                 "ADD c FLOAT(5,2)",
                 "ADD c POINT",

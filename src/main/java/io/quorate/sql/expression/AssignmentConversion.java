@@ -1,0 +1,23 @@
+package io.quorate.sql.expression;
+
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.TypeKind;
+
+/** The conversions of an assigned value that depend on the type of its expression, which the value does not carry. */
+public final class AssignmentConversion {
+    private AssignmentConversion() {}
+
+    public static Expression convertSource(Expression source, ColumnType target) {
+        if (target.kind().isNumeric() && source.coercibility() == Coercibility.HEXADECIMAL) {
+            return Conversions.toNumber(source);
+        }
+        if (source.getKind() == TypeKind.JSON) {
+            return JsonConversions.toAssignedValue(source, target.kind());
+        }
+        return (target.kind().isString() && source.getKind().isTemporal())
+                        || (source.getKind() == TypeKind.SET && target.kind() == TypeKind.ENUM)
+                        || (source.getKind().isBitOrYear() && !target.kind().isNumeric())
+                ? Conversions.toStringOf(source, target.collation())
+                : source;
+    }
+}

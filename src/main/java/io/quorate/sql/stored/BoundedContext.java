@@ -1,0 +1,91 @@
+package io.quorate.sql.stored;
+
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.runtime.MemoryAdmission;
+import io.quorate.sql.runtime.StatementMemory;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates in strict mode, within limits that are equal on every node. Exceeding one is error 1041. Not thread-safe. */
+final class BoundedContext implements SessionlessContext {
+    /** One evaluation may use three quarters of its private pool. */
+    private static final long POOL_BYTES = 32L << 20;
+
+    private static final long MAX_WORK_UNITS = 200_000;
+
+    private final StatementMemory memory;
+    private final IdentityHashMap<Evaluator, @Nullable Object> constants = new IdentityHashMap<>();
+
+    /** The work of the current row, and of each earlier row that has added to {@link #constants}. */
+    private long workUnits;
+
+    private long retainedWorkUnits;
+    private int retainedConstantCount;
+
+    private BoundedContext(long poolBytes) {
+        memory = new StatementMemory(
+                new MemoryAdmission(MemoryAccount.createPool(poolBytes)),
+                new ExecutionControl(),
+                () -> false,
+                () -> {});
+    }
+
+    /** Returns a context for one evaluation. Its outcome there defines whether an evaluation is within the limits. */
+    static BoundedContext createSingleUse() {
+        return new BoundedContext(POOL_BYTES);
+    }
+
+    /**
+     * Returns a context that keeps its constants from row to row. Its memory limit leaves room for computing them again,
+     * so a row that is within its limits is also within those of {@link #createSingleUse}.
+     */
+    static BoundedContext createReusable() {
+        return new BoundedContext(POOL_BYTES / 2);
+    }
+
+    void startRow() {
+        if (constants.size() > retainedConstantCount) {
+            retainedConstantCount = constants.size();
+            retainedWorkUnits = workUnits;
+        }
+        workUnits = retainedWorkUnits;
+    }
+
+    @Override
+    public void addWarning(SqlException condition) {}
+
+    @Override
+    public void reportInvalidData(SqlException condition) {
+        throw condition;
+    }
+
+    @Override
+    public Map<Evaluator, @Nullable Object> getConstantCache() {
+        return constants;
+    }
+
+    @Override
+    public void recordWork(int units) {
+        workUnits += units;
+        if (workUnits > MAX_WORK_UNITS) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES,
+                    "The generated columns and CHECK constraints of one row need too much work: limit=%d units; use simpler expressions or smaller values"
+                            .formatted(MAX_WORK_UNITS));
+        }
+    }
+
+    /** The length of a table's expressions already limits their number of operands. */
+    @Override
+    public void recordEvaluations(int count) {}
+
+    @Override
+    public StatementMemory getStatementMemory() {
+        return memory;
+    }
+}

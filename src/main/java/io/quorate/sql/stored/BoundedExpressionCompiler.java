@@ -1,0 +1,64 @@
+package io.quorate.sql.stored;
+
+import io.quorate.schema.Column;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.ExpressionCompiler;
+import io.quorate.schema.RowExpressions;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.value.Coercion;
+import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.runtime.StatementMemory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates stored expressions for migrations, with the same outcome for a row on every node and thread. */
+public final class BoundedExpressionCompiler implements ExpressionCompiler {
+    private static final class BoundedEvaluator implements RowEvaluator {
+        private final List<Column> columns;
+        private final TableExpressions expressions;
+        private BoundedContext reusedContext = BoundedContext.createReusable();
+
+        BoundedEvaluator(TableDefinition table, RowExpressions selected) {
+            columns = table.columns();
+            expressions = new TableExpressions(table, selected);
+        }
+
+        @Override
+        public void completeRow(@Nullable Object[] values) {
+            try {
+                reusedContext.startRow();
+                evaluateRow(values, reusedContext);
+            } catch (SqlException e) {
+                if (e.getCode() != ErrorCode.OUT_OF_RESOURCES) {
+                    throw e;
+                }
+                // Earlier rows can be the cause, and they differ among nodes.
+                reusedContext = BoundedContext.createReusable();
+                evaluateRow(values, BoundedContext.createSingleUse());
+            }
+        }
+
+        private void evaluateRow(@Nullable Object[] values, BoundedContext context) {
+            StatementMemory memory = context.getStatementMemory();
+            long mark = memory.openScope();
+            try {
+                expressions.computeColumns(values, null, context, (value, position) -> {
+                    memory.addScopeBytes(MemoryAccount.getStringLength(value));
+                    return Coercion.coerce(value, columns.get(position), context.getTimeZone(), 0);
+                });
+                SqlException violation = expressions.findViolation(values, context);
+                if (violation != null) {
+                    throw violation;
+                }
+            } finally {
+                memory.closeScope(mark);
+            }
+        }
+    }
+
+    @Override
+    public RowEvaluator compileExpressions(TableDefinition table, RowExpressions expressions) {
+        return new BoundedEvaluator(table, expressions);
+    }
+}

@@ -1,0 +1,104 @@
+package io.quorate.sql.stored;
+
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.expression.AssignmentConversion;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.Types;
+import io.quorate.sql.parse.ReservedWords;
+import io.quorate.sql.syntax.Node;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Refuses the operands with which a deterministic function depends on the time zone, the date or the thread's stack. */
+record DeterminismRules(TableDefinition table) {
+    private static final Set<String> COMPARISONS = ReservedWords.splitWords("= <> < <= > >= <=> BETWEEN ISNULL");
+
+    /** These functions, and comparisons, add the current date to a TIME only if another operand has a date. */
+    private static final Set<String> TIME_FUNCTIONS = ReservedWords.splitWords(
+            "HOUR MINUTE SECOND MICROSECOND TIME_TO_SEC TIMEDIFF IN IF IFNULL COALESCE CASE CONCAT CONCAT_WS");
+
+    /** The matcher recurses for each repetition of a group, and can do so for each of a counted repetition. */
+    private static final Pattern RECURSIVE_PART = Pattern.compile("(?s)\\(.*\\)[*+{]|\\{\\d*,\\d{4,}}");
+
+    /** Limits the product of the lengths of the subject and of the recursive part, and so the depth of the stack. */
+    private static final int MAX_MATCH_DEPTH = 4096;
+
+    /** Also throws every error that binding {@code syntax} gives. */
+    void checkExpression(Node syntax) {
+        getType(syntax);
+        for (Node node : syntax.listNodes()) {
+            List<TypeKind> operandKinds = node.getChildren().stream()
+                    .map(operand -> getType(operand).kind())
+                    .toList();
+            String function = node instanceof Node.Call call ? call.name() : "";
+            if (operandKinds.contains(TypeKind.TIMESTAMP)
+                    && !(COMPARISONS.contains(function)
+                            && operandKinds.stream().allMatch(TypeKind.TIMESTAMP::equals))) {
+                throw createTimeZoneError();
+            }
+            if (operandKinds.contains(TypeKind.TIME)) {
+                boolean acceptsTime = node instanceof Node.Cast cast
+                        ? !hasDate(cast.type().kind())
+                        : COMPARISONS.contains(function) || TIME_FUNCTIONS.contains(function);
+                if (!acceptsTime
+                        || (!function.startsWith("CONCAT")
+                                && operandKinds.stream().anyMatch(DeterminismRules::hasDate))) {
+                    throw createCurrentDateError();
+                }
+            }
+            if (function.equals("REGEXP_LIKE")) {
+                checkRegularExpression(
+                        node.getChildren().getFirst(), node.getChildren().getLast());
+            }
+        }
+    }
+
+    void checkAssignment(Node syntax, ColumnType target) {
+        Expression source = TableExpressions.bindSyntax(syntax, table);
+        AssignmentConversion.convertSource(source, target);
+        if ((source.getKind() == TypeKind.TIMESTAMP) != (target.kind() == TypeKind.TIMESTAMP)) {
+            throw createTimeZoneError();
+        }
+        if (source.getKind() == TypeKind.TIME && hasDate(target.kind())) {
+            throw createCurrentDateError();
+        }
+    }
+
+    private void checkRegularExpression(Node subject, Node pattern) {
+        if (!(pattern instanceof Node.Literal literal && literal.value() instanceof Text text)) {
+            throw StoredFunctions.createUnsupportedError("a regular expression that is not a string literal");
+        }
+        long recursiveLength = RECURSIVE_PART
+                .matcher(text.toString())
+                .results()
+                .mapToLong(part -> part.end() - part.start())
+                .sum();
+        if (recursiveLength * Types.getTextLength(getType(subject)) > MAX_MATCH_DEPTH) {
+            throw StoredFunctions.createUnsupportedError(
+                    "matching more than %d characters against the repeated groups of this regular expression"
+                            .formatted(MAX_MATCH_DEPTH / recursiveLength));
+        }
+    }
+
+    private ColumnType getType(Node node) {
+        return TableExpressions.bindSyntax(node, table).type();
+    }
+
+    private static boolean hasDate(TypeKind kind) {
+        return kind == TypeKind.YEAR || (kind.isTemporal() && kind != TypeKind.TIME);
+    }
+
+    private static SqlException createTimeZoneError() {
+        return StoredFunctions.createUnsupportedError(
+                "a conversion to or from TIMESTAMP, which depends on the time zone,");
+    }
+
+    private static SqlException createCurrentDateError() {
+        return StoredFunctions.createUnsupportedError("an operation on a TIME that can depend on the current date");
+    }
+}

@@ -1,0 +1,142 @@
+package io.quorate.sql.stored;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.quorate.schema.Column;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.RowExpressions;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.StoredExpression;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.expression.AssignmentConversion;
+import io.quorate.sql.expression.Binding;
+import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.sql.expression.Expression;
+import io.quorate.sql.function.ExpressionBinder;
+import io.quorate.sql.parse.StatementParser;
+import io.quorate.sql.syntax.Node;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The bound generated columns and enforced CHECK constraints of one layout of a table. Thread-safe. */
+public final class TableExpressions {
+    /** Converts a computed value to the type of the column at {@code position}. */
+    @FunctionalInterface
+    public interface ColumnCoercion {
+        @Nullable
+        Object coerceValue(@Nullable Object value, int position);
+    }
+
+    private record GeneratedColumn(int position, BitSet operandPositions, Expression value) {}
+
+    private record Check(String name, Expression condition) {}
+
+    /** MySQL reports an error in a condition as a violation. These errors say nothing about the row. */
+    private static final Set<ErrorCode> UNDECIDED_ERRORS = EnumSet.of(
+            ErrorCode.NOT_SUPPORTED,
+            ErrorCode.OUT_OF_RESOURCES,
+            ErrorCode.OUT_OF_SORT_MEMORY,
+            ErrorCode.TRANSACTION_TOO_LARGE,
+            ErrorCode.QUERY_INTERRUPTED,
+            ErrorCode.QUERY_TIMEOUT,
+            ErrorCode.PATTERN_MATCH_TIMEOUT);
+
+    /** Its keys are compared by identity, and an entry ends with its catalog version. */
+    private static final Cache<TableDefinition, TableExpressions> CACHE =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+    private final List<GeneratedColumn> generatedColumns;
+    private final List<Check> checks;
+
+    TableExpressions(TableDefinition table, RowExpressions expressions) {
+        generatedColumns = expressions.generatedColumns().stream()
+                .map(column -> bindColumn(column, table))
+                .toList();
+        checks = expressions.checks().stream()
+                .map(check -> new Check(check.name(), bindExpression(check.condition(), table)))
+                .toList();
+    }
+
+    /** Returns the expressions that every write to {@code table} evaluates, or null if it has none. */
+    public static @Nullable TableExpressions findFor(TableDefinition table) {
+        RowExpressions expressions = RowExpressions.of(table);
+        return expressions.isEmpty() ? null : CACHE.get(table, _ -> new TableExpressions(table, expressions));
+    }
+
+    private static GeneratedColumn bindColumn(Column column, TableDefinition table) {
+        StoredExpression expression = column.findExpression().orElseThrow();
+        BitSet operandPositions = new BitSet();
+        expression.columnIds().forEach(id -> operandPositions.set(table.findColumnPositionById(id)));
+        return new GeneratedColumn(
+                table.findColumnPositionById(column.id()),
+                operandPositions,
+                AssignmentConversion.convertSource(bindExpression(expression, table), column.type()));
+    }
+
+    private static Expression bindExpression(StoredExpression expression, TableDefinition table) {
+        return bindSyntax(StatementParser.parseExpression(expression.text()), table);
+    }
+
+    /** Binds an expression that refers only to columns of {@code table}. */
+    static Expression bindSyntax(Node syntax, TableDefinition table) {
+        ExpressionBinder.Resolver resolver = (node, _) -> {
+            int position = table.findColumnPosition(((Node.ColumnName) node).name());
+            Column column = table.columns().get(position);
+            return Expression.ofColumn(column.type(), column.nullable(), position);
+        };
+        return new ExpressionBinder(new Binding(BoundedContext.createSingleUse()), false, resolver).bindNode(syntax);
+    }
+
+    /**
+     * Assigns the generated columns of {@code row}.
+     *
+     * @param assignedPositions null for a new row; otherwise only the columns at these positions, and those that depend
+     *     on them, are computed and added to the set
+     */
+    public void computeColumns(
+            @Nullable Object[] row,
+            @Nullable BitSet assignedPositions,
+            EvaluationContext statement,
+            ColumnCoercion coercion) {
+        EvaluationContext context = new WriteContext(statement);
+        for (GeneratedColumn column : generatedColumns) {
+            if (assignedPositions != null && assignedPositions.intersects(column.operandPositions)) {
+                assignedPositions.set(column.position);
+            }
+            if (assignedPositions == null || assignedPositions.get(column.position)) {
+                row[column.position] = coercion.coerceValue(column.value.evaluate(row, context), column.position);
+            }
+        }
+    }
+
+    /** Returns error 3819 for the first constraint that {@code row} violates, or null. */
+    public @Nullable SqlException findViolation(@Nullable Object[] row, EvaluationContext statement) {
+        EvaluationContext context = new WriteContext(statement);
+        for (Check check : checks) {
+            try {
+                Object result = check.condition.evaluate(row, context);
+                if (result != null && !Conversions.isNonZero(result)) {
+                    return createViolation(check, null);
+                }
+            } catch (SqlException e) {
+                if (UNDECIDED_ERRORS.contains(e.getCode())) {
+                    throw e;
+                }
+                return createViolation(check, e);
+            }
+        }
+        return null;
+    }
+
+    private static SqlException createViolation(Check check, @Nullable SqlException cause) {
+        return new SqlException(
+                ErrorCode.CHECK_VIOLATED,
+                "Check constraint '%s' is violated.%s"
+                        .formatted(check.name, cause == null ? "" : " " + cause.getMessage()),
+                cause);
+    }
+}
