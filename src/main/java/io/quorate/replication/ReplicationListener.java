@@ -20,6 +20,9 @@ public interface ReplicationListener {
     /** Called once in a process run. The node serves no read until it has applied {@code barrierIndex}. */
     void onReadBarrier(long barrierIndex);
 
+    /** The reads that were unconfirmed when this node stepped down in a switchover are linearizable once {@code readIndex} is applied. */
+    void onSwitchoverReadsConfirmed(long readIndex);
+
     /** The node has learned that it is not a member, and serves no read until a call with a null {@code reason}. */
     void onExclusionChanged(@Nullable String reason);
 

@@ -72,4 +72,9 @@ public interface CommitService {
 
     /** Like {@link #confirmEpoch}, and also waits until all that was committed before this call is visible. */
     void confirmRead(long epoch, Callback callback);
+
+    /** Like {@link #confirmRead}, but may succeed after a switchover, because a query needs only current data. */
+    default void confirmQuery(long epoch, Callback callback) {
+        confirmRead(epoch, callback);
+    }
 }

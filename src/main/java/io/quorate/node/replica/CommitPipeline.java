@@ -37,11 +37,19 @@ final class CommitPipeline implements CommitService {
     /** How long requests may wait for apply after a step-down. A switchover needs milliseconds of it. */
     private static final long STEP_DOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A write, or a read confirmation if {@code payload} is null. */
-    private record Request(long epoch, byte @Nullable [] payload, boolean awaitsApply, Callback callback) {}
+    private enum RequestKind { WRITE, QUERY, READ, EPOCH_CHECK }
+
+    /** Only a write has a {@code payload}. */
+    private record Request(long epoch, byte @Nullable [] payload, RequestKind kind, Callback callback) {
+        boolean awaitsApply() {
+            return kind != RequestKind.EPOCH_CHECK;
+        }
+    }
 
     /** A read that waits for a ticket to be confirmed, or for an index to be applied. */
-    private record WaitingRead(long threshold, Request request) {}
+    private record WaitingRead(long threshold, Request request) {
+ boolean isQuery() { return request.kind() == RequestKind.QUERY; }
+}
 
     private final ReplicationProtocol protocol;
     private final ReplicationExecutor executor;
@@ -57,9 +65,11 @@ final class CommitPipeline implements CommitService {
     // Confined to the replication thread.
     private final Queue<WaitingRead> unconfirmedReads = new ArrayDeque<>();
     private final Queue<WaitingRead> confirmedReads = new ArrayDeque<>();
+    private final Queue<WaitingRead> switchoverReads = new ArrayDeque<>();
     private long lastAppendedIndex;
     private long nextBatchNanos;
     private boolean isPrimary;
+    private boolean isDraining;
     private long stepDownNanos = System.nanoTime();
     private @Nullable Future<?> holdTimer;
 
@@ -162,17 +172,22 @@ final class CommitPipeline implements CommitService {
 
     @Override
     public void submit(long epoch, byte[] payload, Callback callback) {
-        queueRequest(new Request(epoch, payload, true, callback));
+        queueRequest(new Request(epoch, payload, RequestKind.WRITE, callback));
     }
 
     @Override
     public void confirmRead(long epoch, Callback callback) {
-        queueRequest(new Request(epoch, null, true, callback));
+        queueRequest(new Request(epoch, null, RequestKind.READ, callback));
+    }
+
+    @Override
+    public void confirmQuery(long epoch, Callback callback) {
+        queueRequest(new Request(epoch, null, RequestKind.QUERY, callback));
     }
 
     @Override
     public void confirmEpoch(long epoch, Callback callback) {
-        queueRequest(new Request(epoch, null, false, callback));
+        queueRequest(new Request(epoch, null, RequestKind.EPOCH_CHECK, callback));
     }
 
     private void queueRequest(Request request) {
@@ -229,6 +244,7 @@ final class CommitPipeline implements CommitService {
         }
         if (!isPrimary && System.nanoTime() - stepDownNanos >= STEP_DOWN_TIMEOUT_NANOS) {
             replies.abandonCommits("the primary stepped down before it could apply the entry");
+            refuseReads(switchoverReads);
             refuseReads(confirmedReads);
         }
     }
@@ -255,6 +271,12 @@ final class CommitPipeline implements CommitService {
         }
     }
 
+    void confirmSwitchoverReads(long readIndex) {
+        while (!switchoverReads.isEmpty()) {
+            confirmedReads.add(new WaitingRead(readIndex, switchoverReads.remove().request()));
+        }
+    }
+
     void handleRoleChange(Role role, String cause) {
         boolean wasPrimary = isPrimary;
         isPrimary = role == Role.PRIMARY || role == Role.DRAINING;
@@ -263,8 +285,13 @@ final class CommitPipeline implements CommitService {
         }
         if (!isPrimary) {
             replies.handleStepDown(feeder.getCommitIndex(), "the primary stepped down (" + cause + ")");
+            if (isDraining) {
+                unconfirmedReads.stream().filter(WaitingRead::isQuery).forEach(switchoverReads::add);
+                unconfirmedReads.removeIf(WaitingRead::isQuery);
+            }
             refuseReads(unconfirmedReads);
         }
+        isDraining = role == Role.DRAINING;
     }
 
     private void refuseReads(Queue<WaitingRead> reads) {

@@ -263,6 +263,11 @@ public final class ReplicationDriver implements AutoCloseable {
         }
 
         @Override
+        public void onSwitchoverReadsConfirmed(long readIndex) {
+            commits.confirmSwitchoverReads(readIndex);
+        }
+
+        @Override
         public void onReadBarrier(long barrierIndex) {
             firstReadGate.setBarrier(barrierIndex, System.nanoTime());
         }

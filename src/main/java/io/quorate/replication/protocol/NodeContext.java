@@ -44,6 +44,7 @@ final class NodeContext {
     private long deprioritizedUntilMillis;
     private int failedCandidacyCount;
     private boolean hasReadBarrier;
+    private boolean hasSwitchoverReads;
 
     NodeContext(
             NodeId id,
@@ -140,14 +141,26 @@ final class NodeContext {
         failedCandidacyCount = 0;
     }
 
+    /**
+     * A later primary confirms its barrier with a round that began after this node's first reply to it. That barrier
+     * therefore covers the reads that arrived while this node was the primary.
+     */
+    void requestBarrierForSwitchoverReads() {
+        hasSwitchoverReads = true;
+    }
+
     boolean needsReadBarrier() {
-        return !hasReadBarrier;
+        return !hasReadBarrier || hasSwitchoverReads;
     }
 
     void setReadBarrier(long index) {
         if (!hasReadBarrier) {
             hasReadBarrier = true;
             listener.onReadBarrier(index);
+        }
+        if (hasSwitchoverReads) {
+            hasSwitchoverReads = false;
+            listener.onSwitchoverReadsConfirmed(index);
         }
     }
 }

@@ -81,6 +81,9 @@ final class PrimaryRole implements RoleHandler {
 
     void onStepDown() {
         membershipChanger.onStepDown();
+        if (role == Role.DRAINING && readConfirmer.hasPendingReads()) {
+            node.requestBarrierForSwitchoverReads();
+        }
     }
 
     @Override

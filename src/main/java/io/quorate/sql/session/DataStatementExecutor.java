@@ -35,7 +35,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
             if (select.from() != null) {
                 session.transactions.checkEpoch();
                 if (!session.transactions.hasSnapshot()) {
-                    runner.confirmRead();
+                    runner.confirmQuery();
                 }
                 leaveEventLoopIfDiskBound();
             }

@@ -106,13 +106,24 @@ final class StatementRunner {
 
     /** Returns once a read that starts now is linearizable on a primary, or permitted on a replica. */
     void confirmRead() {
+        awaitConfirmation(false);
+    }
+
+    /** Like {@link #confirmRead}, for a query that reads only rows, and can therefore outlast a switchover. */
+    void confirmQuery() {
+        awaitConfirmation(true);
+    }
+
+    private void awaitConfirmation(boolean isQuery) {
         if (readConfirmation == null) {
             long epoch = session.getReadEpoch();
             // A node that has just stepped down may not have applied every write that it acknowledged.
             readConfirmation = epoch == CommitService.NO_EPOCH
                     ? session.services.getTransactions().getVisibilityBarrier()
                     : CommitService.adaptCallback(
-                            callback -> session.services.commitService.confirmRead(epoch, callback));
+                            isQuery
+ ? callback -> session.services.commitService.confirmQuery(epoch, callback)
+ : callback -> session.services.commitService.confirmRead(epoch, callback));
         }
         control.awaitOrSuspend(readConfirmation);
     }

@@ -1,4 +1,5 @@
 package io.quorate.replication.simulation;
+import io.quorate.replication.Role;
 
 import io.quorate.replication.ReplicationProtocol;
 import java.util.ArrayDeque;
@@ -15,6 +16,7 @@ final class ClientRequests {
     private final NodeProcess process;
     private final Deque<PendingWrite> writes = new ArrayDeque<>();
     private final Deque<PendingRead> reads = new ArrayDeque<>();
+    private final Deque<PendingRead> switchoverReads = new ArrayDeque<>();
     private long barrierIndex = Long.MAX_VALUE;
 
     ClientRequests(SafetyChecker checker, NodeProcess process) {
@@ -56,6 +58,9 @@ final class ClientRequests {
 
     void abandonUncommitted() {
         writes.removeIf(write -> write.index() > process.commitIndex);
+        if (process.roleState.role() == Role.DRAINING) {
+            switchoverReads.addAll(reads);
+        }
         reads.clear();
     }
 
@@ -63,6 +68,11 @@ final class ClientRequests {
         while (!reads.isEmpty() && reads.getFirst().ticket() <= ticket) {
             checker.checkPrimaryRead(reads.removeFirst().visibleIndex(), readIndex);
         }
+    }
+
+    void onSwitchoverReadsConfirmed(long readIndex) {
+        switchoverReads.forEach(read -> checker.checkPrimaryRead(read.visibleIndex(), readIndex));
+        switchoverReads.clear();
     }
 
     void onReadBarrier(long index) {

@@ -174,6 +174,11 @@ final class NodeProcess implements ReplicationListener {
     }
 
     @Override
+    public void onSwitchoverReadsConfirmed(long readIndex) {
+        clients.onSwitchoverReadsConfirmed(readIndex);
+    }
+
+    @Override
     public void onReadBarrier(long barrierIndex) {
         clients.onReadBarrier(barrierIndex);
     }

@@ -176,6 +176,20 @@ class PromotionScenarioTest extends GroupScenario {
     }
 
     @Test
+    void confirmsReadThatIsInFlightAtSwitchover() {
+        long confirmedCount = group.checker.getConfirmedReadCount();
+
+        n1.execute(process -> {
+            process.protocol.requestSwitchover(process.roleState.epoch(), n4.id, _ -> {});
+            process.clients.submitRead();
+        });
+
+        assertThat(waitForPrimaryOtherThan(n1)).isEqualTo(n4);
+        group.scheduler.runFor(50);
+        assertThat(group.checker.getConfirmedReadCount()).isEqualTo(confirmedCount + 1);
+    }
+
+    @Test
     void refusesSwitchoverForOutdatedEpochOrUnfitTargetWithoutStoppingWrites() {
         long epoch = n1.process.roleState.epoch();
         n2.crash();
