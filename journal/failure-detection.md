@@ -13,7 +13,23 @@ the replicas instrumented.
 
 Within two minutes a healthy primary came within 4 ms of the shorter timeout, although its heartbeat interval may account for up
 to 50 ms of that. Transactions at the size limit pause a node for up to 300 ms (bugs-node.md). 450 ms meets the 700 ms target and
-leaves room for both, so it stays.
+leaves room for both.
+
+## A timeout that follows the primary's silences
+
+One value cannot serve both a dedicated machine, whose target is a gap of 300 ms, and a host with a dozen nodes, where 450 ms deposed
+healthy primaries (small-profile.md). The timeout also fired up to 50 ms early in an idle group: a message got the time of the previous
+poll.
+
+| Option | Result |
+|---|---|
+| 230 ms for all | Not built: an idle primary is silent for 50 ms anyway, and its first large statement comes with no warning |
+| An accrual detector on the mean and variance | Not built: at 1,000 messages a second, one pause does not move them |
+| **Three times the longest recent silence, from 230 or 450 ms up to 800 ms** | **Chosen** (`PrimaryTimeout`) |
+
+The lower limit of 230 ms needs a second of continuous messages, which is when an outage costs most and the replica has most evidence.
+It is twice the longest silence in the table above. The small profile never uses it. A pause with no earlier sign still deposes a primary
+at 230 or 450 ms; no detector can tell it from a frozen one.
 
 ## Thirty minutes of migrations under load
 

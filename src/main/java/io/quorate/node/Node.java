@@ -129,6 +129,7 @@ public final class Node implements AutoCloseable {
                 new SnapshotInstaller(transfers, directory.getIncomingSnapshotDirectory(), this::installSnapshot));
         driver = new ReplicationDriver(
                 config,
+                options.getReplicationSettings(),
                 new ReplicationDriver.Dependencies(
                         storage.getLogFiles(),
                         store,

@@ -5,6 +5,7 @@ import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.NodeMemory;
 import io.quorate.cluster.security.Credentials;
+import io.quorate.replication.ReplicationSettings;
 import io.quorate.store.StoreOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,10 @@ public record NodeOptions(
     double getProcessorCount() {
         return (double) Runtime.getRuntime().availableProcessors()
                 / (config.peerAddress().isLoopback() ? LOCAL_GROUP_SIZE : 1);
+    }
+
+    ReplicationSettings getReplicationSettings() {
+        return memoryProfile == MemoryProfile.SMALL ? ReplicationSettings.SHARED_HOST : ReplicationSettings.DEFAULT;
     }
 
     StoreOptions getStoreOptions() {

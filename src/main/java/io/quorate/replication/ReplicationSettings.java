@@ -3,7 +3,8 @@ package io.quorate.replication;
 /**
  * Timeouts and limits. None of them affects safety.
  *
- * @param primaryTimeoutMillis the silence after which a replica considers the primary lost
+ * @param primaryTimeoutMillis the least silence after which a replica considers the primary lost
+ * @param busyPrimaryTimeoutMillis the same for a primary that has been sending continuously
  * @param stallTimeoutMillis the time without commit, fsync or apply progress after which a primary steps down
  * @param maxBatchBytes the payload size at which an append message is closed
  * @param maxWindowBytes the limit on bytes sent to one replica and not yet fsynced by it
@@ -12,12 +13,19 @@ package io.quorate.replication;
 public record ReplicationSettings(
         int heartbeatIntervalMillis,
         int primaryTimeoutMillis,
+        int busyPrimaryTimeoutMillis,
         int stallTimeoutMillis,
         int maxBatchBytes,
         int maxWindowBytes,
         int maxPromotionBacklog) {
-    public static final ReplicationSettings DEFAULT =
-            new ReplicationSettings(50, 450, 4000, 256 << 10, 8 << 20, 10_000);
+    public static final ReplicationSettings DEFAULT = createSettings(230);
+
+    /** For nodes of the small profile, whose crowded hosts pause them with no earlier sign. */
+    public static final ReplicationSettings SHARED_HOST = createSettings(DEFAULT.primaryTimeoutMillis);
+
+    private static ReplicationSettings createSettings(int busyPrimaryTimeoutMillis) {
+        return new ReplicationSettings(50, 450, busyPrimaryTimeoutMillis, 4000, 256 << 10, 8 << 20, 10_000);
+    }
 
     /** Returns the silence after which a primary no longer counts a replica as reachable. */
     public long getReplicaTimeoutMillis() {

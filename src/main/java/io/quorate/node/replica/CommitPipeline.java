@@ -37,7 +37,12 @@ final class CommitPipeline implements CommitService {
     /** How long requests may wait for apply after a step-down. A switchover needs milliseconds of it. */
     private static final long STEP_DOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private enum RequestKind { WRITE, QUERY, READ, EPOCH_CHECK }
+    private enum RequestKind {
+        WRITE,
+        QUERY,
+        READ,
+        EPOCH_CHECK
+    }
 
     /** Only a write has a {@code payload}. */
     private record Request(long epoch, byte @Nullable [] payload, RequestKind kind, Callback callback) {
@@ -48,8 +53,10 @@ final class CommitPipeline implements CommitService {
 
     /** A read that waits for a ticket to be confirmed, or for an index to be applied. */
     private record WaitingRead(long threshold, Request request) {
- boolean isQuery() { return request.kind() == RequestKind.QUERY; }
-}
+        boolean isQuery() {
+            return request.kind() == RequestKind.QUERY;
+        }
+    }
 
     private final ReplicationProtocol protocol;
     private final ReplicationExecutor executor;
@@ -273,7 +280,8 @@ final class CommitPipeline implements CommitService {
 
     void confirmSwitchoverReads(long readIndex) {
         while (!switchoverReads.isEmpty()) {
-            confirmedReads.add(new WaitingRead(readIndex, switchoverReads.remove().request()));
+            confirmedReads.add(
+                    new WaitingRead(readIndex, switchoverReads.remove().request()));
         }
     }
 

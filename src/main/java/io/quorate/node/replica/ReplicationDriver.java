@@ -78,7 +78,7 @@ public final class ReplicationDriver implements AutoCloseable {
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
     private volatile boolean awaitingApply;
 
-    public ReplicationDriver(NodeConfig node, Dependencies dependencies) {
+    public ReplicationDriver(NodeConfig node, ReplicationSettings settings, Dependencies dependencies) {
         NodeId id = new NodeId(node.id());
         RecoveredState recovered = dependencies.logFiles().getRecoveredState();
         applyLoop = dependencies.applyLoop();
@@ -92,7 +92,7 @@ public final class ReplicationDriver implements AutoCloseable {
         feeder = new ApplyFeeder(log::readEntries, applyLoop, replies);
         promotions = new PromotionRecorder(node, dependencies.events(), executor::getRecentStallMillis);
         protocol = new ReplicationEngine(
-                id, ReplicationSettings.DEFAULT, recovered, log, transport, new ProtocolEffects(), new SecureRandom());
+                id, settings, recovered, log, transport, new ProtocolEffects(), new SecureRandom());
         commits = new CommitPipeline(protocol, executor, state, feeder, replies);
         handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
         tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);

@@ -21,6 +21,7 @@ final class NodeContext {
 
     final NodeId id;
     final ReplicationSettings settings;
+    final PrimaryTimeout primaryTimeout;
     final LocalLog log;
     final LocalTrust trust;
     final ReplicationListener listener;
@@ -59,6 +60,7 @@ final class NodeContext {
         this.transport = transport;
         this.listener = listener;
         this.random = random;
+        primaryTimeout = new PrimaryTimeout(settings);
         trust = new LocalTrust(id, log, random);
     }
 

@@ -20,6 +20,11 @@ final class ReplicaRole implements RoleHandler {
     private @Nullable NodeId expectedPrimary;
 
     private long lastContactMillis;
+
+    /** The clock advances only in a poll, so the next one records the time of a contact. */
+    private boolean hasNewContact = true;
+
+    private boolean isFirstContact = true;
     private @Nullable AppendReceiver receiver;
     private @Nullable Promise promise;
 
@@ -37,7 +42,6 @@ final class ReplicaRole implements RoleHandler {
         this.node = node;
         this.expectedPrimary = expectedPrimary;
         this.cause = cause;
-        lastContactMillis = node.nowMillis;
     }
 
     static ReplicaRole startProbing(NodeContext node, String cause) {
@@ -84,9 +88,10 @@ final class ReplicaRole implements RoleHandler {
         }
         if (receiver == null) {
             receiver = new AppendReceiver(node, primary);
+            isFirstContact = true;
         }
         expectedPrimary = primary;
-        lastContactMillis = node.nowMillis;
+        hasNewContact = true;
         promise = null;
         prober = null;
         node.removed = false;
@@ -117,12 +122,26 @@ final class ReplicaRole implements RoleHandler {
     @Override
     public void onTransferProgress(NodeId peer) {
         if (peer.equals(expectedPrimary)) {
-            lastContactMillis = node.nowMillis;
+            hasNewContact = true;
         }
+    }
+
+    private void recordContact() {
+        if (isFirstContact) {
+            node.primaryTimeout.recordFirstContact(node.nowMillis);
+        } else {
+            node.primaryTimeout.recordSilence(node.nowMillis - lastContactMillis, node.nowMillis);
+        }
+        lastContactMillis = node.nowMillis;
+        hasNewContact = false;
+        isFirstContact = false;
     }
 
     @Override
     public RoleHandler poll() {
+        if (hasNewContact) {
+            recordContact();
+        }
         if (receiver != null) {
             receiver.poll();
         }
@@ -175,7 +194,7 @@ final class ReplicaRole implements RoleHandler {
         }
         boolean pauseExpected = receiver != null && receiver.isPauseExpectedAt(lastContactMillis);
         return lastContactMillis
-                + (pauseExpected ? node.settings.getMaxPrimaryTimeoutMillis() : node.settings.primaryTimeoutMillis());
+                + (pauseExpected ? node.settings.getMaxPrimaryTimeoutMillis() : node.primaryTimeout.getTimeoutMillis());
     }
 
     @Override

@@ -122,8 +122,8 @@ final class StatementRunner {
                     ? session.services.getTransactions().getVisibilityBarrier()
                     : CommitService.adaptCallback(
                             isQuery
- ? callback -> session.services.commitService.confirmQuery(epoch, callback)
- : callback -> session.services.commitService.confirmRead(epoch, callback));
+                                    ? callback -> session.services.commitService.confirmQuery(epoch, callback)
+                                    : callback -> session.services.commitService.confirmRead(epoch, callback));
         }
         control.awaitOrSuspend(readConfirmation);
     }

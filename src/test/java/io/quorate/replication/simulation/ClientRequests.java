@@ -1,7 +1,7 @@
 package io.quorate.replication.simulation;
-import io.quorate.replication.Role;
 
 import io.quorate.replication.ReplicationProtocol;
+import io.quorate.replication.Role;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

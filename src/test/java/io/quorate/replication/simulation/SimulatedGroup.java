@@ -23,6 +23,7 @@ final class SimulatedGroup {
     static final ReplicationSettings SETTINGS = new ReplicationSettings(
             ReplicationSettings.DEFAULT.heartbeatIntervalMillis(),
             ReplicationSettings.DEFAULT.primaryTimeoutMillis(),
+            ReplicationSettings.DEFAULT.busyPrimaryTimeoutMillis(),
             ReplicationSettings.DEFAULT.stallTimeoutMillis(),
             24,
             2500,
