@@ -63,7 +63,10 @@ public final class LogFiles implements Closeable {
         fullScanMarker = directory.resolve("scan-required");
         int maxScannedCount = Files.exists(fullScanMarker) ? Integer.MAX_VALUE : MAX_SCANNED_SEGMENT_COUNT;
         LogScan scan = new LogScan(segmentOpener, directory, getBaseIndex(), appliedIndex.orElse(0), maxScannedCount);
-        boolean hasTables = appliedIndex.orElse(-1) >= saved.state().flushedIndex();
+        // A node that awaits a snapshot never uses its old tables again, and may have discarded them.
+        boolean awaitsSnapshot = saved.state().flushedIndex() < getBaseIndex();
+        boolean hasTables =
+                appliedIndex.orElse(-1) >= (awaitsSnapshot ? 0 : saved.state().flushedIndex());
         condition = classifyDisk(saved, scan, hasTables, location.witnessPath());
 
         // A new id keeps any other copy of this disk from matching the witness, whose counters may now be lower.

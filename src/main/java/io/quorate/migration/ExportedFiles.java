@@ -18,10 +18,13 @@ public final class ExportedFiles {
 
     private ExportedFiles() {}
 
+    public static boolean isBuildFile(String name) {
+        return NAME.matcher(name).matches();
+    }
+
     public static boolean containsBuilds(Path snapshot) throws IOException {
         return Directories.listChildren(snapshot).stream()
-                .anyMatch(
-                        file -> NAME.matcher(String.valueOf(file.getFileName())).matches());
+                .anyMatch(file -> isBuildFile(String.valueOf(file.getFileName())));
     }
 
     /** Moves the files below {@code root}, if it exists, into {@code snapshot}, and deletes {@code root}. */

@@ -1,5 +1,6 @@
 package io.quorate.migration;
 
+import io.quorate.migration.pacing.RowLimits;
 import io.quorate.migration.shadow.ShadowBuilder;
 import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.migration.shadow.ShadowProgress;
@@ -21,8 +22,10 @@ final class LocalBuild {
     private final Stage.Running stage;
     private final ZoneId zone;
     private final Function<ShadowPlan, ShadowBuilder> builderFactory;
-    private final RemainingTimeEstimator estimator = new RemainingTimeEstimator();
+
     private final long startNanos = System.nanoTime();
+    private volatile RemainingTimeEstimator estimator = new RemainingTimeEstimator();
+    private volatile @Nullable ShadowProgress leader;
     private volatile Controls controls;
 
     /** Whether the build has run at its own speed since the migration started, and its time is yet to be taken. */
@@ -83,6 +86,10 @@ final class LocalBuild {
 
     /** A committed cut-over blocks apply, so it cancels the rate limit and pacing. */
     void setControls(Controls newControls) {
+        if (newControls.paused() != controls.paused()
+                || newControls.maxRowsPerSecond() != controls.maxRowsPerSecond()) {
+            estimator = new RemainingTimeEstimator();
+        }
         controls = newControls;
         if (controls.paused() || controls.maxRowsPerSecond() != 0) {
             isTimed = false;
@@ -90,6 +97,12 @@ final class LocalBuild {
         findBuilder()
                 .ifPresent(current ->
                         current.setControls(controls.paused(), controls.maxRowsPerSecond(), cutOverIndex != 0));
+    }
+
+    /** Lets the build exceed its row limit until it has reached {@code progress} of another node. Thread-safe. */
+    void followLeader(ShadowProgress progress, double rateFactor) {
+        leader = progress;
+        findBuilder().ifPresent(current -> current.followLeader(progress, rateFactor));
     }
 
     boolean confirmReady() {
@@ -121,11 +134,22 @@ final class LocalBuild {
     /** Thread-safe. */
     synchronized BuildReport createReport() {
         ShadowProgress progress = findBuilder().map(ShadowBuilder::getProgress).orElse(SUSPENDED_PROGRESS);
-        Duration remainingTime = progress.phase() == ShadowProgress.Phase.READY
-                ? Duration.ZERO
-                : estimator.estimateRemainingTime(progress.fraction(), System.nanoTime());
-        remainingTime = RemainingTimeEstimator.correctForRateLimit(
-                remainingTime, progress, cutOverIndex == 0 ? controls.maxRowsPerSecond() : 0);
-        return new BuildReport(stage.buildId(), progress, remainingTime);
+        return new BuildReport(stage.buildId(), progress, estimateRemainingTime(progress));
+    }
+
+    private @Nullable Duration estimateRemainingTime(ShadowProgress progress) {
+        if (progress.phase() == ShadowProgress.Phase.READY) {
+            return Duration.ZERO;
+        }
+        long maxRowsPerSecond = controls.maxRowsPerSecond();
+        if (maxRowsPerSecond == 0 || cutOverIndex != 0 || progress.estimatedRowCount() == 0) {
+            return estimator.estimateRemainingTime(progress.fraction(), System.nanoTime());
+        }
+        ShadowProgress leading = leader;
+        long deficitRows = leading == null ? 0 : Math.max(0, progress.countRowsBehind(leading));
+        double remainingRows = Math.max(
+                (double) (progress.getRemainingRowCount() - deficitRows),
+                progress.getRemainingRowCount() / RowLimits.estimateCatchUpSpeedup(maxRowsPerSecond));
+        return estimator.estimateLimitedTime(progress.fraction(), remainingRows, maxRowsPerSecond, System.nanoTime());
     }
 }

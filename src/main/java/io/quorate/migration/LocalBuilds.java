@@ -1,6 +1,7 @@
 package io.quorate.migration;
 
 import io.quorate.migration.pacing.Pacer;
+import io.quorate.migration.pacing.RowLimits;
 import io.quorate.migration.shadow.Conflict;
 import io.quorate.migration.shadow.ShadowBuilder;
 import io.quorate.platform.Directories;
@@ -79,6 +80,15 @@ public final class LocalBuilds implements AutoCloseable {
                         .toMillis(),
                 maxRowsPerSecond == 0 ? 0 : 1000 * estimate.rowCount() / maxRowsPerSecond);
         return estimate.addGrowth(writeRates.getRate(plan.source(), System.nanoTime()), Duration.ofMillis(millis));
+    }
+
+    /** Lets each build that is behind its counterpart in {@code leaders} exceed its row limit. Call it regularly. */
+    public void followLeaders(List<BuildReport> leaders, boolean isServingReads) {
+        double rateFactor = isServingReads ? RowLimits.CATCH_UP_FACTOR : RowLimits.OUT_OF_SERVICE_CATCH_UP_FACTOR;
+        for (BuildReport leader : leaders) {
+            Optional.ofNullable(builds.get(leader.buildId()))
+                    .ifPresent(build -> build.followLeader(leader.progress(), rateFactor));
+        }
     }
 
     public BuildSpeed getSpeed() {

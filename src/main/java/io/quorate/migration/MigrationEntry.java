@@ -17,7 +17,7 @@ public sealed interface MigrationEntry {
             Controls controls,
             Instant time,
             @Nullable MigrationPlan plan) implements MigrationEntry {
-        /** Returns whether the entry also cuts over if it starts the migration, so that writes must be held. */
+        @Override
         public boolean includesCutOver() {
             return plan != null && plan.getMethod() == MigrationPlan.Method.METADATA && controls.allowsCutOver();
         }
@@ -26,7 +26,12 @@ public sealed interface MigrationEntry {
     /**
      * Makes a metadata-only change that a queued migration needs before it can start. The table's writes must be held.
      */
-    record Prepare(String id, MigrationPlan plan) implements MigrationEntry {}
+    record Prepare(String id, MigrationPlan plan) implements MigrationEntry {
+        @Override
+        public boolean includesCutOver() {
+            return true;
+        }
+    }
 
     /** Records that every row below the encoded primary key {@code nextKey} has its number. Needs group version 2. */
     record NumberingCheckpoint(String id, int attempt, byte[] nextKey) implements MigrationEntry {}
@@ -43,13 +48,23 @@ public sealed interface MigrationEntry {
     record Retry(String id, int attempt, Instant time) implements MigrationEntry {}
 
     /** The primary appends it only while it holds the table's writes and its own shadow table is ready. */
-    record CutOver(String id, long buildId, Instant time, List<String> leftOutNodes) implements MigrationEntry {}
+    record CutOver(String id, long buildId, Instant time, List<String> leftOutNodes) implements MigrationEntry {
+        @Override
+        public boolean includesCutOver() {
+            return true;
+        }
+    }
 
     record Rollback(String id, int attempt, Instant time, ErrorCode code, String reason) implements MigrationEntry {}
 
     /** Decodes a payload after its header. */
     static MigrationEntry decode(ByteReader body) {
         return MigrationEntryCodec.decodeEntry(body);
+    }
+
+    /** Returns whether the entry can replace the table's definition, so that writes must be held. */
+    default boolean includesCutOver() {
+        return false;
     }
 
     default byte[] encode() {

@@ -1,6 +1,6 @@
 package io.quorate.migration;
 
-import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.migration.pacing.RowLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -27,16 +27,22 @@ final class RemainingTimeEstimator {
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private @Nullable Sample firstSample;
 
-    /** Returns the time that the rate limit leaves, unless {@code extrapolatedTime} shows that the build is slower. */
-    static @Nullable Duration correctForRateLimit(
-            @Nullable Duration extrapolatedTime, ShadowProgress progress, long maxRowsPerSecond) {
-        if (maxRowsPerSecond == 0 || extrapolatedTime == null) {
-            return extrapolatedTime;
-        }
-        double seconds = (double) (progress.estimatedRowCount() - progress.copiedRowCount()) / maxRowsPerSecond;
-        return seconds < MIN_LIMITED_RATE_RATIO * extrapolatedTime.toMillis() / 1e3
-                ? extrapolatedTime
-                : Duration.ofMillis((long) (1e3 * seconds));
+    /**
+     * Returns the time for {@code remainingRows} at the rate limit, unless the recorded progress shows that the build is
+     * slower. Under a low limit that takes a whole window, because a start or a replay delays the first tasks.
+     */
+    @Nullable
+    Duration estimateLimitedTime(double fraction, double remainingRows, long maxRowsPerSecond, long nowNanos) {
+        Duration extrapolatedTime = estimateRemainingTime(fraction, nowNanos);
+        Duration limitedTime = Duration.ofMillis((long) (1e3 * remainingRows / maxRowsPerSecond));
+        boolean assumesLimit = RowLimits.estimateSpeedup(maxRowsPerSecond) > 1 && isInFirstWindow(nowNanos);
+        boolean reachesLimit = extrapolatedTime != null
+                && limitedTime.toMillis() >= MIN_LIMITED_RATE_RATIO * extrapolatedTime.toMillis();
+        return assumesLimit || reachesLimit ? limitedTime : extrapolatedTime;
+    }
+
+    private boolean isInFirstWindow(long nowNanos) {
+        return firstSample == null || nowNanos - firstSample.timeNanos() < WINDOW_NANOS;
     }
 
     /** Records that {@code fraction} is complete; returns null if the build has only begun, or has stalled. */
@@ -60,7 +66,7 @@ final class RemainingTimeEstimator {
         }
         Sample oldest = samples.getFirst();
         double gain = fraction - oldest.fraction();
-        boolean isStarting = fraction < MIN_EARLY_FRACTION && nowNanos - firstSample.timeNanos() < WINDOW_NANOS;
+        boolean isStarting = fraction < MIN_EARLY_FRACTION && isInFirstWindow(nowNanos);
         return gain <= 0 || isStarting
                 ? null
                 : Duration.ofNanos((long) ((1 - fraction) / gain * (nowNanos - oldest.timeNanos())));

@@ -59,11 +59,6 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
         return visibleMigrations;
     }
 
-    /** Thread-safe, unlike {@link #getGroupVersion}. */
-    public boolean supportsNumberingCheckpoints() {
-        return store.getGroupVersion().isAtLeast(GroupVersion.V2);
-    }
-
     /** Returns the encoded primary key at which a queued migration continues to number rows, or null for the first. */
     public byte @Nullable [] findNumberingKey(String id) {
         return store.readMetadata(NUMBERING_KEY_PREFIX + id);
@@ -87,9 +82,12 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     @Override
     public ApplyResult applyEntry(long index, ByteReader body, Batch batch) {
-        // A cut-over reads the written state, which must include every earlier entry and no part of this one.
-        applier.writeBatch();
-        return stateMachine.applyEntry(index, MigrationEntry.decode(body));
+        MigrationEntry entry = MigrationEntry.decode(body);
+        if (entry.includesCutOver()) {
+            // A cut-over reads the written state, which must include every earlier entry and no part of this one.
+            applier.writeBatch();
+        }
+        return stateMachine.applyEntry(index, entry);
     }
 
     @Override

@@ -125,8 +125,11 @@ public final class Node implements AutoCloseable {
                 new TransferContext(store, storage.getLogFiles()::getGroupId, network, transferPacer);
         snapshotServer = resources.register(
                 new SnapshotServer(transfers, directory.getOutgoingSnapshotDirectory(), this::exportSnapshot));
-        snapshots = resources.register(
-                new SnapshotInstaller(transfers, directory.getIncomingSnapshotDirectory(), this::installSnapshot));
+        snapshots = resources.register(new SnapshotInstaller(
+                transfers,
+                directory.getIncomingSnapshotDirectory(),
+                this::installSnapshot,
+                this::discardObsoleteTables));
         driver = new ReplicationDriver(
                 config,
                 options.getReplicationSettings(),
@@ -272,6 +275,11 @@ public final class Node implements AutoCloseable {
         // The server withholds the checkpoints of damaged tables only for as long as the node has those tables.
         snapshotServer.releaseSnapshots();
         return applyLoop.installSnapshot(snapshot, builds.join());
+    }
+
+    private CompletableFuture<Boolean> discardObsoleteTables() {
+        snapshotServer.releaseSnapshots();
+        return applyLoop.discardObsoleteTables();
     }
 
     private void exportSnapshot(Path target) {

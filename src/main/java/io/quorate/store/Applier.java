@@ -262,13 +262,22 @@ public final class Applier {
         if (snapshot.getAppliedIndex() < (store.isDamaged() ? appliedIndex : appliedIndex + 1)) {
             return false;
         }
+        replaceState(snapshot);
+        return true;
+    }
+
+    /** Like {@link #installSnapshot}, with the empty state of applied index 0. */
+    public void discardState() {
+        replaceState(store.prepareEmptySnapshot());
+    }
+
+    private void replaceState(PreparedSnapshot snapshot) {
         handlers.values().forEach(EntryHandler::unloadState);
         writeBatch();
         store.replaceGeneration(snapshot);
         appliedIndex = snapshot.getAppliedIndex();
         groupVersion = Generation.readGroupVersion(store.getGeneration().database());
         handlers.values().forEach(EntryHandler::loadState);
-        return true;
     }
 
     private Tables getTables() {

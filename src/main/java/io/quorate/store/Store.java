@@ -234,6 +234,10 @@ public final class Store implements AutoCloseable {
         }
     }
 
+    PreparedSnapshot prepareEmptySnapshot() {
+        return new PreparedSnapshot(directory.createEmptyDirectory(), 0);
+    }
+
     void replaceGeneration(PreparedSnapshot snapshot) {
         Generation previous = generation;
         directory.installGeneration(snapshot.getDirectory());

@@ -39,6 +39,15 @@ final class StoreDirectory {
         return resolveGeneration(generation);
     }
 
+    /** Returns a directory for {@link #installGeneration} that opens as an empty store. */
+    Path createEmptyDirectory() {
+        try {
+            return Files.createDirectories(root.resolve("empty"));
+        } catch (IOException e) {
+            throw new StoreException("cannot create a directory in " + root, e);
+        }
+    }
+
     /** Durably makes {@code source}, a directory on the same file system, the current generation. */
     void installGeneration(Path source) {
         try {

@@ -141,6 +141,16 @@ class DiskFaultTest {
     }
 
     @Test
+    void trustsEmptyTablesWhileTheLogAwaitsASnapshot() throws Exception {
+        try (LogHarness harness = openLog(100)) {
+            harness.log.saveState(LogHarness.createStateWithBase(100).withFlushedIndex(50));
+            harness.log.trimThrough(100);
+            assertThat(harness.syncChanges()).isTrue();
+        }
+        assertRestart(DiskCondition.MATCHES_WITNESS, TrustState.VERIFIED);
+    }
+
+    @Test
     void reportsDamageInAppliedSegmentOnlyWhenItIsRead() throws Exception {
         Path segment = listSegments().getFirst();
         flipBit(segment, findFirstEntryOffset(segment));

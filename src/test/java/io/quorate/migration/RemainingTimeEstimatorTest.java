@@ -2,7 +2,6 @@ package io.quorate.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.migration.shadow.ShadowProgress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -36,14 +35,20 @@ class RemainingTimeEstimatorTest {
     @Test
     void takesTheTimeFromTheRateLimitUnlessTheBuildIsSlower() {
 
-        ShadowProgress progress =
-                new ShadowProgress(ShadowProgress.Phase.BACKFILL, 150_000, 300_000, 0.5, null, 0, null);
-        Duration extrapolatedTime = Duration.ofMinutes(3);
+        estimateAt(0, 0);
+        long nowNanos = TimeUnit.SECONDS.toNanos(10);
 
-        assertThat(RemainingTimeEstimator.correctForRateLimit(extrapolatedTime, progress, 1000))
+        assertThat(estimator.estimateLimitedTime(0.0625, 120_000, 1000, nowNanos))
+                .isEqualTo(Duration.ofMinutes(2));
+        assertThat(estimator.estimateLimitedTime(0.0625, 120_000, 100_000, nowNanos))
                 .isEqualTo(Duration.ofSeconds(150));
-        assertThat(RemainingTimeEstimator.correctForRateLimit(extrapolatedTime, progress, 100_000))
-                .isEqualTo(extrapolatedTime);
+    }
+
+    @Test
+    void assumesALowRateLimitAfterARestartUntilTheBuildHasStalled() {
+        assertThat(estimator.estimateLimitedTime(0.5, 120_000, 1000, 0)).isEqualTo(Duration.ofMinutes(2));
+        assertThat(estimator.estimateLimitedTime(0.5, 120_000, 1000, TimeUnit.SECONDS.toNanos(10)))
+                .isNull();
     }
 
     private Duration estimateAt(int seconds, double fraction) {

@@ -112,6 +112,38 @@ class AbsenceIT {
                                 .isEmpty());
     }
 
+    @Test
+    void deletesItsOldTablesForASnapshotWithABuildAndCatchesUpAfterARestart() throws Exception {
+        CLUSTER.startProcess(absentNode);
+        CLUSTER.runCommand(
+                        "migration",
+                        "start",
+                        "ALTER TABLE items FORCE",
+                        "--database=shop",
+                        "--id=rebuild",
+                        "--postpone-cut-over")
+                .assertExitCode(0);
+        DataDirectory directory = getDataDirectory(absentNode);
+        waitUntil(
+                "the node has a build",
+                () -> listFiles(directory.getMigrationDirectory().toFile())
+                        .findAny()
+                        .isPresent());
+        killNodeAndDeleteItsOutput();
+        limitRetention(64 << 20);
+        insertRows();
+        waitUntilLogsAreTrimmed();
+
+        CLUSTER.getProcess(absentNode).start();
+        waitUntil("the transfer has begun", () -> readNodeLog().contains("downloading a snapshot"));
+        assertThat(readNodeLog()).contains("deleted the tables");
+        killNodeAndDeleteItsOutput();
+        CLUSTER.startProcess(absentNode);
+        CLUSTER.runCommand("migration", "complete", "rebuild", "--wait").assertExitCode(0);
+
+        assertCaughtUp();
+    }
+
     private void assertCaughtUp() throws SQLException {
         CLUSTER.waitUntilHealthy(GROUP);
         String query = "SELECT CONCAT(COUNT(*), ' ', SUM(CRC32(content))) FROM shop.items";

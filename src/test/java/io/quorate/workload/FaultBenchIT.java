@@ -133,7 +133,7 @@ class FaultBenchIT {
     @Test
     void detectsReadsBeforeRestartedNodeHasCaughtUp() throws IOException {
         SeededDefect defect = new SeededDefect(
-                "io.quorate.node.replica.FirstReadGate", "barrierIndex = Long.MAX_VALUE", "barrierIndex = 0");
+                "io.quorate.node.replica.ReadGate", "return hasAppliedBarrier && (", "return true || (");
 
         assertDetected(defect, Fault.OLD_DISK_IN_MAJORITY, Promise.MONOTONIC_REPLICA_READS);
     }

@@ -19,7 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A restarted replica on real processes. {@code FirstReadGateTest} covers the timeout of its wait. */
+/** A restarted replica on real processes. {@code ReadGateTest} covers the other cases. */
 class RestartBacklogIT {
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
@@ -52,7 +52,6 @@ class RestartBacklogIT {
                 }
             });
 
-            long startNanos = Timing.getNanos();
             group.getFaultInjector().startNode(replica.getName());
             // The replica gets its read barrier within a heartbeat of its first commit index.
             long initialIndex = readAppliedIndex(primary);
@@ -60,10 +59,7 @@ class RestartBacklogIT {
             long maxBarrierIndex = readAppliedIndex(primary);
             waitUntil("the replica has passed its read barrier", () -> readAppliedIndex(replica) > maxBarrierIndex);
 
-            boolean servesEarly = servesReads(replica) && Timing.getNanos() - startNanos < CATCH_UP_TIMEOUT.toNanos();
-            assertThat(servesEarly)
-                    .as("reads with a backlog, before the timeout")
-                    .isFalse();
+            assertThat(servesReads(replica)).as("reads with a backlog").isFalse();
 
             Files.delete(slowApplyFile);
             waitUntil("the replica serves reads", () -> servesReads(replica));

@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CutOverDecider {
     static final Duration MIN_GRACE_PERIOD = Duration.ofSeconds(2);
-    /** The cut-over does not wait to spare a node a shorter block of its apply than this. */
-    static final Duration TOLERATED_APPLY_BLOCK = Duration.ofMillis(100);
+    /** The grace period of a node without an estimate, as in a build that takes only milliseconds. */
+    static final Duration UNESTIMATED_GRACE_PERIOD = Duration.ofMillis(100);
+
+    /** A node with less apply lag reaches the cut-over entry together with the others. */
+    static final Duration MIN_COUNTED_APPLY_LAG = Duration.ofMillis(100);
     /**
      * A switchover closes client connections, so the primary must both be and stay this far behind a ready majority.
      */
@@ -102,7 +105,7 @@ public final class CutOverDecider {
         if (!primary.isReady()) {
             return decideForUnreadyPrimary(primary, ready, staysBehind);
         }
-        List<String> awaited = listNodes(voters, voter -> needsGrace(voter, gracePeriod.minus(waitedTime)));
+        List<String> awaited = listNodes(voters, voter -> needsGrace(voter, gracePeriod, waitedTime));
         return awaited.isEmpty() ? null : new Decision.Wait("grace period for " + String.join(", ", awaited));
     }
 
@@ -160,13 +163,17 @@ public final class CutOverDecider {
     }
 
     /** A node reaches the cut-over entry only after its apply lag, and continues its build until then. */
-    private static boolean needsGrace(VoterState voter, Duration remainingGrace) {
-        Duration remainingTime = voter.getRemainingTime();
-        if (voter.isReady() || voter.isFailed() || remainingTime == null) {
+    private static boolean needsGrace(VoterState voter, Duration gracePeriod, Duration waitedTime) {
+        if (voter.report() == null || voter.isReady() || voter.isFailed()) {
             return false;
         }
-        Duration requiredWait = remainingTime.minus(voter.applyLag()).minus(TOLERATED_APPLY_BLOCK);
-        return requiredWait.isPositive() && requiredWait.compareTo(remainingGrace) <= 0;
+        Duration applyLag = voter.applyLag().compareTo(MIN_COUNTED_APPLY_LAG) < 0 ? Duration.ZERO : voter.applyLag();
+        Duration remainingTime = voter.getRemainingTime();
+        if (remainingTime == null) {
+            return applyLag.isZero() && waitedTime.compareTo(UNESTIMATED_GRACE_PERIOD) < 0;
+        }
+        Duration requiredWait = remainingTime.minus(applyLag);
+        return !requiredWait.isNegative() && waitedTime.plus(requiredWait).compareTo(gracePeriod) <= 0;
     }
 
     private Decision reconfirmMajority(List<VoterState> voters, long nowNanos) {

@@ -7,6 +7,8 @@ final class RowBudget {
 
     private double rowsPerSecond = Double.POSITIVE_INFINITY;
     private double excessRows;
+    private double deficitRows;
+    private double catchUpFactor = 1;
     private long updateNanos;
 
     /** {@code newRowsPerSecond} is 0 during a pause, and infinite without a limit. */
@@ -20,17 +22,29 @@ final class RowBudget {
         excessRows += rowCount;
     }
 
+    /** Multiplies the rate by {@code rateFactor} until it has allowed {@code rowCount} rows more than the limit. */
+    void allowCatchUp(long rowCount, double rateFactor, long nowNanos) {
+        advanceTime(nowNanos);
+        // Without the credit of a running task, or the rounding of a report, the nodes would drive each other above the
+        // limit.
+        deficitRows = Math.max(0, rowCount - 1 + Math.min(0, excessRows));
+        catchUpFactor = rateFactor;
+    }
+
     double getExcessRows(long nowNanos) {
         advanceTime(nowNanos);
         return Math.max(0, excessRows);
     }
 
     private void advanceTime(long nowNanos) {
-        excessRows = Double.isInfinite(rowsPerSecond)
-                ? 0
-                : Math.max(
-                        -rowsPerSecond * MAX_CREDIT_SECONDS,
-                        excessRows - rowsPerSecond * (nowNanos - updateNanos) / 1e9);
+        if (Double.isInfinite(rowsPerSecond)) {
+            excessRows = 0;
+        } else {
+            double allowedRows = rowsPerSecond * (nowNanos - updateNanos) / 1e9;
+            double catchUpRows = Math.min(deficitRows, (catchUpFactor - 1) * allowedRows);
+            deficitRows -= catchUpRows;
+            excessRows = Math.max(-rowsPerSecond * MAX_CREDIT_SECONDS, excessRows - allowedRows - catchUpRows);
+        }
         updateNanos = nowNanos;
     }
 }

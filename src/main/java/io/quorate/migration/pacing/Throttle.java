@@ -80,9 +80,14 @@ public final class Throttle {
         return state.controls().maxRowsPerSecond();
     }
 
-    /** Counts completed work against the row limit. No task starts while the build is ahead of that limit. */
+    /** Counts completed work against the row limit. The caller waits while it has {@link #getExcessRows}. */
     public synchronized void chargeRows(double rowCount) {
         rowBudget.chargeRows(rowCount, System.nanoTime());
+    }
+
+    /** See {@link RowBudget#allowCatchUp}. */
+    public synchronized void allowCatchUp(long rowCount, double rateFactor) {
+        rowBudget.allowCatchUp(rowCount, rateFactor, System.nanoTime());
     }
 
     /** Returns the number of rows by which the build is ahead of the row limit. */
@@ -168,10 +173,7 @@ public final class Throttle {
     public synchronized boolean canStartTask() {
         checkNotCancelled();
         Controls controls = state.controls();
-        return !controls.paused()
-                && !isDiskSpaceLow
-                && getExcessRows() <= 0
-                && (controls.urgent() || runningTaskCount <= pacer.getBudget());
+        return !controls.paused() && !isDiskSpaceLow && (controls.urgent() || runningTaskCount <= pacer.getBudget());
     }
 
     /** Starts a task for which {@link #canStartTask} has returned true. */

@@ -49,12 +49,14 @@ final class Backfill implements Pass {
 
     @Override
     public Frontier getCompletedFrontier() {
-        return context.work().getDigestFrontier(Task.SOURCE);
+        return kind == Task.Kind.SCAN
+                ? context.work().getScannedFrontier()
+                : context.work().getRescannedFrontier();
     }
 
     @Override
     public Frontier getLimit() {
-        return kind == Task.Kind.SCAN ? Frontier.ALL_KEYS : context.work().getScannedFrontier();
+        return kind == Task.Kind.SCAN ? Frontier.ALL_KEYS : context.work().getRepeatLimit(Task.SOURCE);
     }
 
     @Override
@@ -62,7 +64,9 @@ final class Backfill implements Pass {
         KeyspaceView rows = KeyspaceView.of(view, source);
         context.progress().setEstimatedRowCount(initialSource.estimateRowCount(rows, context.work()));
         return context.findTaskStart(
-                rows, remaining, initialSource.isBelowAllRows(remaining) ? 0 : ROWS_PER_LIMITED_ROW);
+                rows,
+                remaining,
+                kind == Task.Kind.RESCAN || initialSource.isBelowAllRows(remaining) ? 0 : ROWS_PER_LIMITED_ROW);
     }
 
     @Override

@@ -40,7 +40,7 @@ final class BuildPipeline {
         try (ConflictMonitor conflictMonitor = new ConflictMonitor(context)) {
             TaskScheduler scheduler = new TaskScheduler(context, conflictMonitor, initialSource);
             context.progress().startPhase(Phase.BACKFILL);
-            scheduler.runPass(new Backfill(context, Task.Kind.RESCAN, initialSource));
+
             scheduler.runPass(new Backfill(context, Task.Kind.SCAN, initialSource));
             context.progress().startPhase(Phase.MERGE);
             for (Part part : listLoadOrder()) {
@@ -49,7 +49,7 @@ final class BuildPipeline {
             context.progress().startPhase(Phase.VERIFY);
             while (environment.throttle().getExcessRows() > 0
                     || !environment.callOnApplyThread(capture::confirmVerified)) {
-                scheduler.advanceReadBacks();
+                scheduler.advanceVerification();
             }
             context.progress().startPhase(Phase.READY);
             stayReady(scheduler);
@@ -84,13 +84,13 @@ final class BuildPipeline {
     private void stayReady(TaskScheduler scheduler) throws IOException {
         long startNanos = System.nanoTime();
         while (System.nanoTime() - startNanos < DELTA_RETENTION_NANOS) {
-            scheduler.advanceReadBacks();
+            scheduler.advanceVerification();
         }
         // A restart must not return to a state that still needs the delta.
         environment.store().flush();
         context.keyspaces().delta().drop();
         while (true) {
-            scheduler.advanceReadBacks();
+            scheduler.advanceVerification();
         }
     }
 }

@@ -25,35 +25,44 @@ final class CompletedWork {
         Frontier frontier = Frontier.NO_KEYS;
         long rowCount;
 
+        /** How far the pass had come before the verification started again. */
+        Frontier repeatLimit = Frontier.NO_KEYS;
+
+        /** The part of {@code rowCount} that has yet to be verified again. */
+        long pendingRowCount;
+
         Pass(double cost) {
             this.cost = cost;
         }
 
         void advance(Frontier to, long addedRowCount) {
+            boolean isRepeated = repeatLimit.isAheadOf(frontier);
             frontier = frontier.advanceTo(to);
-            rowCount += addedRowCount;
+            rowCount += isRepeated ? 0 : addedRowCount;
+            pendingRowCount = repeatLimit.isAheadOf(frontier) ? Math.max(0, pendingRowCount - addedRowCount) : 0;
         }
 
-        void reset() {
+        /** Starts again, for the keys that {@code earlier} has covered. */
+        void repeatKeysOf(Pass earlier) {
+            repeatLimit = repeatLimit.advanceTo(earlier.frontier);
+            pendingRowCount = earlier.rowCount;
             frontier = Frontier.NO_KEYS;
-            rowCount = 0;
         }
     }
 
     private final Path directory;
     private final Pass scan;
-    private final Pass sourceDigest = new Pass(CONVERSION_COST);
+    private final Pass rescan = new Pass(CONVERSION_COST);
     private final List<Pass> loads = new ArrayList<>();
     private final List<Pass> readBacks = new ArrayList<>();
     private final List<List<SortedRun>> runs = new ArrayList<>();
     private final List<List<Path>> pendingFiles = new ArrayList<>();
     private int taskCount;
     private long maxLogIndex;
-    private double peakRowEquivalent;
 
     CompletedWork(ShadowLayout layout, Path directory, List<TaskResult> results) {
         this.directory = directory;
-        double scanCost = 0;
+        double scanCost = CONVERSION_COST;
         for (Part part : layout.parts()) {
             boolean hasRows = part.kind() == ShadowLayout.Kind.ROWS;
             scanCost += (hasRows ? ROW_WRITE_COST : 0) + (part.needsSort() ? SORT_COST : 0);
@@ -78,21 +87,25 @@ final class CompletedWork {
         switch (task.kind()) {
             case SCAN -> {
                 scan.advance(task.to(), result.rowCount());
-                sourceDigest.advance(task.to(), result.rowCount());
                 addFiles(0, result);
                 for (int number = 0; number < runs.size(); number++) {
                     runs.get(number).addAll(result.runs().get(number));
                 }
             }
-            case RESCAN -> sourceDigest.advance(task.to(), result.rowCount());
+            case RESCAN -> rescan.advance(task.to(), result.rowCount());
             case LOAD -> addFiles(task.partNumber(), result);
             case READ_BACK -> readBacks.get(task.partNumber()).advance(task.to(), result.rowCount());
-            case RESET_VERIFICATION -> streamVerificationPasses().forEach(Pass::reset);
-            case IMPORT_PARTS -> streamCopyPasses().forEach(pass -> pass.advance(Frontier.ALL_KEYS, result.rowCount()));
+            case RESET_VERIFICATION -> {
+                rescan.repeatKeysOf(scan);
+                readBacks.forEach(pass -> pass.repeatKeysOf(pass));
+            }
+            case IMPORT_PARTS -> {
+                streamCopyPasses().forEach(pass -> pass.advance(Frontier.ALL_KEYS, result.rowCount()));
+                rescan.repeatKeysOf(scan);
+            }
             case IMPORT_VERIFICATION ->
                 streamVerificationPasses().forEach(pass -> pass.advance(Frontier.ALL_KEYS, result.rowCount()));
         }
-        peakRowEquivalent = Math.max(peakRowEquivalent, getRowEquivalent());
     }
 
     Path getDirectory() {
@@ -120,9 +133,18 @@ final class CompletedWork {
         return loads.get(partNumber).frontier;
     }
 
-    /** Returns how far the digests include a part, or the source for {@link Task#SOURCE}. */
+    /** Returns how far the digests include a part, or for {@link Task#SOURCE} the source without the keys that await a rescan. */
     Frontier getDigestFrontier(int partNumber) {
-        return (partNumber == Task.SOURCE ? sourceDigest : readBacks.get(partNumber)).frontier;
+        return (partNumber == Task.SOURCE ? scan : readBacks.get(partNumber)).frontier;
+    }
+
+    Frontier getRescannedFrontier() {
+        return rescan.frontier;
+    }
+
+    /** Returns the keys of a part, or of the source, that another node or release has verified or scanned. */
+    Frontier getRepeatLimit(int partNumber) {
+        return (partNumber == Task.SOURCE ? rescan : readBacks.get(partNumber)).repeatLimit;
     }
 
     List<SortedRun> listRuns(int partNumber) {
@@ -138,21 +160,29 @@ final class CompletedWork {
         return pendingFiles.set(partNumber, new ArrayList<>());
     }
 
-    /** Returns the number of rows that the completed work would take through all passes. */
+    /** Returns the number of rows that the completed work would take through all passes. Repeated work does not count. */
     double getRowEquivalent() {
-        double totalCost = 0;
-        double remainingCost = 0;
-        for (Pass pass :
-                Stream.concat(streamCopyPasses(), streamVerificationPasses()).toList()) {
-            totalCost += pass.cost;
-            remainingCost += pass.frontier.coversAllKeys() ? 0 : pass.cost * Math.max(0, scan.rowCount - pass.rowCount);
-        }
-        return scan.rowCount - remainingCost / totalCost;
+        double remainingCost = streamFirstPasses()
+                .filter(pass -> !pass.frontier.advanceTo(pass.repeatLimit).coversAllKeys())
+                .mapToDouble(pass -> pass.cost * Math.max(0, scan.rowCount - pass.rowCount))
+                .sum();
+        return scan.rowCount - remainingCost / getRowCost();
     }
 
-    /** Like {@link #getRowEquivalent}, but a verification that starts again does not lower it. */
-    double getPeakRowEquivalent() {
-        return peakRowEquivalent;
+    /** Returns the verification that has yet to be repeated, in the unit of {@link #getRowEquivalent}. */
+    double getPendingRepeatRows() {
+        return streamVerificationPasses()
+                        .mapToDouble(pass -> pass.cost * pass.pendingRowCount)
+                        .sum()
+                / getRowCost();
+    }
+
+    private double getRowCost() {
+        return streamFirstPasses().mapToDouble(pass -> pass.cost).sum();
+    }
+
+    private Stream<Pass> streamFirstPasses() {
+        return Stream.concat(streamCopyPasses(), readBacks.stream());
     }
 
     private void addFiles(int partNumber, TaskResult result) {
@@ -165,6 +195,6 @@ final class CompletedWork {
     }
 
     private Stream<Pass> streamVerificationPasses() {
-        return Stream.concat(Stream.of(sourceDigest), readBacks.stream());
+        return Stream.concat(Stream.of(rescan), readBacks.stream());
     }
 }

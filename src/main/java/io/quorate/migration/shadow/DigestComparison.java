@@ -39,6 +39,11 @@ final class DigestComparison {
 
     private final List<OpenTask> openTasks = new ArrayList<>();
     private final Map<TaskId, List<Digest>> recoveredChanges = new HashMap<>();
+
+    // The source's digest lacks the keys that rescanLimit covers and rescanned does not.
+    private Frontier rescanLimit = Frontier.NO_KEYS;
+    private Frontier rescanned = Frontier.NO_KEYS;
+
     private List<Digest> differences;
     private int mergedTaskCount;
     private final AtomicLong addedRowCount = new AtomicLong();
@@ -94,6 +99,8 @@ final class DigestComparison {
         }
         recoveredChanges.clear();
         Arrays.setAll(frontiers, index -> work.getDigestFrontier(index + Task.SOURCE));
+        rescanLimit = work.getRepeatLimit(Task.SOURCE);
+        rescanned = work.getRescannedFrontier();
         isModified = true;
         return results.subList(mergedTaskCount, results.size());
     }
@@ -101,7 +108,9 @@ final class DigestComparison {
     /** Follows the changes to the range of {@code task}, which reads it at {@code logIndex}. */
     void startTask(Task task, long logIndex) {
         openTasks.add(new OpenTask(task, logIndex, Digest.createDigests(partCount)));
-        if (task.kind() != Task.Kind.LOAD) {
+        if (task.kind() == Task.Kind.RESCAN) {
+            rescanned = task.to();
+        } else if (task.kind() != Task.Kind.LOAD) {
             frontiers[task.partNumber() - Task.SOURCE] = task.to();
         }
     }
@@ -157,6 +166,7 @@ final class DigestComparison {
 
     private boolean isComplete(int partNumber) {
         return frontiers[partNumber - Task.SOURCE].coversAllKeys()
+                && !(partNumber == Task.SOURCE && rescanLimit.isAheadOf(rescanned))
                 && openTasks.stream().noneMatch(open -> open.task().partNumber() == partNumber);
     }
 
@@ -184,18 +194,16 @@ final class DigestComparison {
 
     /** Returns the digests that a change updates, or null if a task has read its outcome or will read it. */
     private @Nullable List<Digest> findDigests(int partNumber, byte[] sourceKey, RowEntries entries, long logIndex) {
-        if (!isCovered(frontiers[partNumber - Task.SOURCE], partNumber, sourceKey, entries)) {
+        if (!isCovered(frontiers[partNumber - Task.SOURCE], partNumber, sourceKey, entries)
+                || (partNumber == Task.SOURCE && rescanLimit.coversKey(sourceKey) && !rescanned.coversKey(sourceKey))) {
             return null;
         }
         for (OpenTask open : openTasks) {
             Task task = open.task();
             if (task.partNumber() == partNumber
                     && task.kind() != Task.Kind.LOAD
-                    && isCovered(task.to(), partNumber, sourceKey, entries)) {
-                // The tasks of a pass are adjacent, so a key above the first match is in a merged range.
-                if (isCovered(task.from(), partNumber, sourceKey, entries)) {
-                    break;
-                }
+                    && isCovered(task.to(), partNumber, sourceKey, entries)
+                    && !isCovered(task.from(), partNumber, sourceKey, entries)) {
                 return logIndex > open.logIndex() ? open.changes() : null;
             }
         }

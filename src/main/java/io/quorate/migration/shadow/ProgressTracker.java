@@ -1,6 +1,9 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.migration.pacing.RowLimits;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +14,13 @@ final class ProgressTracker {
     private final BuildEnvironment environment;
     private Phase phase = Phase.BACKFILL;
     private double rowEquivalent;
-    private double peakRowEquivalent;
+    private double pendingRepeatRows;
     private long scannedRowCount;
     private long estimatedRowCount;
+
+    /** The share of the recorded work. A better estimate of the total does not lower it, which would look like a rebuild. */
+    private double recordedFraction;
+
     private double fraction;
 
     ProgressTracker(BuildEnvironment environment) {
@@ -28,11 +35,45 @@ final class ProgressTracker {
     synchronized void recordWork(CompletedWork work, double limitedRowCount) {
         environment.throttle().chargeRows(limitedRowCount);
         rowEquivalent = work.getRowEquivalent();
-        peakRowEquivalent = work.getPeakRowEquivalent();
+        pendingRepeatRows = work.getPendingRepeatRows();
         scannedRowCount = work.getScannedRowCount();
         if (work.getScannedFrontier().coversAllKeys()) {
             estimatedRowCount = scannedRowCount;
         }
+        recordedFraction = Math.max(recordedFraction, rowEquivalent / Math.max(1, getTotalRowCount()));
+    }
+
+    synchronized byte[] encodeState() {
+        ByteWriter writer = new ByteWriter();
+        writer.writeVarLong(estimatedRowCount);
+        writer.writeLong(Double.doubleToLongBits(recordedFraction));
+        return writer.toByteArray();
+    }
+
+    /** Continues with the estimate of an earlier process, because the table's current size includes later rows. */
+    synchronized void restoreState(byte[] encoded) {
+        ByteReader reader = new ByteReader(encoded);
+        estimatedRowCount = reader.readVarLong();
+        recordedFraction = Double.longBitsToDouble(reader.readLong());
+    }
+
+    /** The lock excludes {@link #recordWork}, so the deficit and the row budget describe the same moment. */
+    synchronized void followLeader(ShadowProgress leader, double rateFactor) {
+        environment.throttle().allowCatchUp(createReport(null, null).countRowsBehind(leader), rateFactor);
+    }
+
+    private long getTotalRowCount() {
+        return Math.max(estimatedRowCount, scannedRowCount);
+    }
+
+    /** Returns the remaining share of the time. A repeated verification adds to it once the idle workers do not suffice. */
+    private double estimateRemainingFraction(double excessRows) {
+        double rowCount = Math.max(1.0, (double) getTotalRowCount());
+        double limitedFraction = Math.min(1, 1 - recordedFraction + excessRows / rowCount);
+        return Math.max(
+                limitedFraction,
+                (limitedFraction + pendingRepeatRows / rowCount)
+                        / RowLimits.estimateSpeedup(environment.throttle().getMaxRowsPerSecond()));
     }
 
     void startPhase(Phase nextPhase) {
@@ -51,15 +92,12 @@ final class ProgressTracker {
             default -> environment.throttle().getWaitReason();
         };
         double excessRows = environment.throttle().getExcessRows();
-        long totalRowCount = Math.max(estimatedRowCount, scannedRowCount);
-        // A better estimate of the total must not look like a rebuild.
-        fraction = phase == Phase.READY
-                ? 1
-                : Math.max(fraction, (rowEquivalent - excessRows) / Math.max(1, totalRowCount));
+
+        fraction = phase == Phase.READY ? 1 : Math.max(fraction, 1 - estimateRemainingFraction(excessRows));
         return new ShadowProgress(
                 reportedPhase,
-                (long) Math.ceil(peakRowEquivalent - excessRows),
-                totalRowCount,
+                (long) Math.ceil(rowEquivalent - excessRows),
+                getTotalRowCount(),
                 fraction,
                 waitReason,
                 conflictCount,

@@ -21,6 +21,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -113,6 +114,11 @@ public final class ShadowBuilder implements AutoCloseable {
     /** See {@link Throttle#setControls}. Thread-safe. */
     public void setControls(boolean paused, long maxRowsPerSecond, boolean urgent) {
         environment.throttle().setControls(paused, maxRowsPerSecond, urgent);
+    }
+
+    /** Lets the build exceed its row limit by {@code rateFactor} until it has reached {@code leader}. Thread-safe. */
+    public void followLeader(ShadowProgress leader, double rateFactor) {
+        progress.followLeader(leader, rateFactor);
     }
 
     /** See {@link Throttle#setDiskSpaceLow}. Thread-safe. */
@@ -308,6 +314,7 @@ public final class ShadowBuilder implements AutoCloseable {
             TaskManifest manifest, Capture capture, Function<Function<Batch, Recovery>, Recovery> applyThreadCaller) {
         List<TaskResult> results = manifest.takeTasks();
         CompletedWork work = new CompletedWork(environment.layout(), manifest.getDirectory(), results);
+        Optional.ofNullable(manifest.findProgress()).ifPresent(progress::restoreState);
         progress.recordWork(work, 0);
         return applyThreadCaller.apply(batch -> new Recovery(work, capture.restoreTasks(results, work, batch)));
     }

@@ -19,6 +19,24 @@ public record ShadowProgress(
         int conflictCount,
         @Nullable String failure) {
 
+    public long getRemainingRowCount() {
+        return Math.max(0, estimatedRowCount - copiedRowCount);
+    }
+
+    /**
+     * Returns the rows by which {@code other}, the build of another node, is ahead. The totals of two nodes differ, and
+     * are exact only after their scans.
+     */
+    public long countRowsBehind(ShadowProgress other) {
+        return hasScanned() && other.hasScanned()
+                ? getRemainingRowCount() - other.getRemainingRowCount()
+                : other.copiedRowCount - copiedRowCount;
+    }
+
+    private boolean hasScanned() {
+        return phase == Phase.MERGE || phase == Phase.VERIFY || phase == Phase.READY;
+    }
+
     public enum Phase {
         BACKFILL,
         MERGE,

@@ -36,6 +36,7 @@ final class TaskManifest implements StepRunner, Closeable {
     private static final int FORMAT_VERSION = 1;
 
     private static final String FILE_NAME = "manifest";
+    private static final String PROGRESS_NAME = "progress";
 
     private final Path directory;
     private final Lock fileLock;
@@ -121,7 +122,22 @@ final class TaskManifest implements StepRunner, Closeable {
 
     /** Durably records {@code tasks}. Their files, and the names of those, must be durable already. */
     void recordTasks(List<TaskResult> tasks) throws IOException {
+        appendTasks(tasks, new ByteWriter());
+    }
+
+    /** Like {@link #recordTasks(List)}, and replaces the result of {@link #findProgress}. */
+    void recordTasks(List<TaskResult> tasks, byte[] progress) throws IOException {
         ByteWriter frames = new ByteWriter();
+        writeFrame(PROGRESS_NAME, progress, frames);
+        appendTasks(tasks, frames);
+    }
+
+    /** Returns the state of the {@link ProgressTracker} as of the opening of this manifest. */
+    byte @Nullable [] findProgress() {
+        return results.get(PROGRESS_NAME);
+    }
+
+    private void appendTasks(List<TaskResult> tasks, ByteWriter frames) throws IOException {
         tasks.forEach(result -> writeFrame(Task.getName(result.task().number()), result.encode(), frames));
         appendFrames(frames);
     }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * Moves a sliding window of tasks along a pass. It starts them on the workers, records them in order, completes their
- * ranges, and reads those back before it goes on. Build thread only.
+ * ranges, and reads those back before it goes on. A verification that is repeated after a snapshot runs beside the pass, outside the row limit. Build thread only.
  */
 final class TaskScheduler {
     private static final long POLL_MILLIS = 10;
@@ -36,7 +36,7 @@ final class TaskScheduler {
     private final ConflictMonitor conflictMonitor;
     private final InitialSource initialSource;
     private final CatchUp catchUp;
-    private final List<ReadBack> readBacks;
+    private final List<Pass> verificationPasses;
     private final Deque<OpenTask> openTasks = new ArrayDeque<>();
     private final Semaphore finishedTasks = new Semaphore(0);
 
@@ -48,39 +48,40 @@ final class TaskScheduler {
         capture = context.capture();
         work = context.work();
         catchUp = new CatchUp(context);
-        readBacks = context.layout().parts().stream()
-                .map(part -> new ReadBack(context, part))
+        verificationPasses = Stream.<Pass>concat(
+                        context.layout().parts().stream().map(part -> new ReadBack(context, part)),
+                        Stream.of(new Backfill(context, Task.Kind.RESCAN, initialSource)))
                 .toList();
     }
 
     /** Returns once {@code pass} has reached its limit and its ranges are complete. Their read-back can be pending. */
     void runPass(Pass pass) throws IOException {
         List<Pass> passes =
-                Stream.<Pass>concat(readBacks.stream(), Stream.of(pass)).toList();
+                Stream.concat(verificationPasses.stream(), Stream.of(pass)).toList();
         while (hasUnrecordedWork(pass)) {
             advancePasses(passes);
         }
         catchUp.completeRanges(true);
     }
 
-    /** Takes one step of the remaining read-backs, or waits briefly if there is none. */
-    void advanceReadBacks() throws IOException {
-        advancePasses(readBacks);
+    /** Takes one step of the remaining verification, or waits briefly if there is none. */
+    void advanceVerification() throws IOException {
+        advancePasses(verificationPasses);
     }
 
     private static boolean hasUnrecordedWork(Pass pass) {
         return pass.getLimit().isAheadOf(pass.getCompletedFrontier());
     }
 
-    private void advancePasses(List<? extends Pass> passes) throws IOException {
+    private void advancePasses(List<Pass> passes) throws IOException {
         environment.throttle().checkNotCancelled();
         capture.checkNotFailed();
         conflictMonitor.checkNotFailed();
-        for (Pass pass : passes) {
-            while (tryStartTask(pass)) {
-                capture.checkNotFailed();
-            }
+        if (environment.throttle().getMaxRowsPerSecond() > 0) {
+            // Repeated tasks get only the workers that the row limit leaves idle.
+            startTasks(passes, false);
         }
+        startTasks(passes, true);
         catchUp.completeRanges(false);
         long flushedIndex = environment.store().getFlushedIndex();
         capture.listReaders().forEach(reader -> reader.recordFlushedIndex(flushedIndex));
@@ -88,13 +89,27 @@ final class TaskScheduler {
         recordFinishedTasks();
     }
 
-    private boolean tryStartTask(Pass pass) throws IOException {
+    private void startTasks(List<Pass> passes, boolean includesRepeated) throws IOException {
+        for (Pass pass : passes) {
+            while (tryStartTask(pass, includesRepeated)) {
+                capture.checkNotFailed();
+            }
+        }
+    }
+
+    private boolean isRepeated(Task.Kind kind, int partNumber, Frontier from) {
+        return (kind == Task.Kind.RESCAN || kind == Task.Kind.READ_BACK)
+                && work.getRepeatLimit(partNumber).isAheadOf(from);
+    }
+
+    private boolean tryStartTask(Pass pass, boolean includesRepeated) throws IOException {
         Frontier from = getStartedFrontier(pass);
         Frontier limit = pass.getLimit();
         if (!limit.isAheadOf(from)
-                || openTasks.size() >= getMaxOpenTaskCount()
+                || openTasks.size() >= environment.throttle().getWorkerCount() + SPARE_TASK_COUNT
                 || capture.isConflictSetFull()
-                || !environment.throttle().canStartTask()) {
+                || !environment.throttle().canStartTask()
+                || !(isRepeated(pass.getKind(), pass.getPartNumber(), from) ? includesRepeated : isWithinRowLimit())) {
             return false;
         }
         Task task;
@@ -108,10 +123,15 @@ final class TaskScheduler {
     }
 
     /** A slow build completes a few tasks soon instead of many late, so that it stays close to its row limit. */
-    private long getMaxOpenTaskCount() {
-        long maxCount = environment.throttle().getWorkerCount() + (long) SPARE_TASK_COUNT;
+    private boolean isWithinRowLimit() {
+        long limitedTaskCount = openTasks.stream()
+                .map(OpenTask::task)
+                .filter(task -> !isRepeated(task.kind(), task.partNumber(), task.from()))
+                .count();
         long maxRowsPerSecond = environment.throttle().getMaxRowsPerSecond();
-        return maxRowsPerSecond == 0 ? maxCount : Math.min(maxCount, 1 + maxRowsPerSecond / ROWS_PER_SECOND_PER_TASK);
+        return maxRowsPerSecond == 0
+                || (environment.throttle().getExcessRows() <= 0
+                        && limitedTaskCount <= maxRowsPerSecond / ROWS_PER_SECOND_PER_TASK);
     }
 
     private Frontier getStartedFrontier(Pass pass) {
@@ -183,7 +203,7 @@ final class TaskScheduler {
         }
         List<TaskResult> results = context.workers().awaitAll(finished);
         environment.throttle().checkNotCancelled();
-        context.manifest().recordTasks(results);
+        context.manifest().recordTasks(results, context.progress().encodeState());
         results.forEach(this::addProgress);
         environment.changeListener().run();
         var _ = environment.submitToApplyThread(batch -> {
@@ -193,10 +213,10 @@ final class TaskScheduler {
     }
 
     private void addProgress(TaskResult result) {
-        double previousRows = work.getPeakRowEquivalent();
+        double previousRows = work.getRowEquivalent();
         work.addResult(result);
         Task task = result.task();
         boolean isLimited = task.kind() != Task.Kind.SCAN || !initialSource.isBelowAllRows(task.getRange());
-        context.progress().recordWork(work, isLimited ? work.getPeakRowEquivalent() - previousRows : 0);
+        context.progress().recordWork(work, isLimited ? work.getRowEquivalent() - previousRows : 0);
     }
 }

@@ -8,6 +8,8 @@ import io.quorate.cluster.admin.migration.GroupMigration.RevertState;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.migration.BuildReport;
+import io.quorate.migration.Controls;
+import io.quorate.migration.GroupProgress;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
@@ -21,11 +23,8 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +67,11 @@ final class MigrationDescriber {
                 .toList();
         Status status = determineStatus(migration, nodes, !conflicts.isEmpty());
         RevertState revertState = determineRevertState(migration);
+        GroupProgress progress = stage instanceof Stage.Running running
+                ? combineProgress(running, migration.controls())
+                : new GroupProgress(stage instanceof Stage.Completed ? 1 : 0, null);
+        Duration remainingTime =
+                status.state() == State.PAUSED || status.state() == State.BLOCKED ? null : progress.remainingTime();
         return new GroupMigration(
                 spec.id(),
                 group,
@@ -82,14 +86,8 @@ final class MigrationDescriber {
                 status.waitReason(),
                 migration.submittedAt(),
                 toSeconds(migration.getElapsedTime(Instant.now())),
-                stage instanceof Stage.Completed
-                        ? 1
-                        : findMajorityValue(nodes, NodeProgress::progress, Comparator.reverseOrder())
-                                .orElse(0.0),
-                migration.isFinished() || status.state() == State.PAUSED || status.state() == State.BLOCKED
-                        ? null
-                        : findMajorityValue(nodes, NodeProgress::etaSeconds, Comparator.naturalOrder())
-                                .orElse(null),
+                progress.fraction(),
+                remainingTime == null ? null : toSeconds(remainingTime),
                 migration.controls().postponeCutOver(),
                 migration.controls().maxRowsPerSecond(),
                 stage instanceof Stage.Completed completed ? completed.schemaVersion() : null,
@@ -232,17 +230,13 @@ final class MigrationDescriber {
                 leftOut);
     }
 
-    /**
-     * Returns the value that a majority of {@code nodes} reaches or exceeds, where {@code order} puts the best first.
-     */
-    private static Optional<Double> findMajorityValue(
-            List<NodeProgress> nodes, Function<NodeProgress, @Nullable Double> property, Comparator<Double> order) {
-        return nodes.stream()
-                .map(property)
-                .filter(Objects::nonNull)
-                .sorted(order)
-                .skip(nodes.size() / 2)
-                .findFirst();
+    private GroupProgress combineProgress(Stage.Running running, Controls controls) {
+        return running.plan().getMethod() == MigrationPlan.Method.METADATA
+                ? new GroupProgress(1, Duration.ZERO)
+                : GroupProgress.combineReports(
+                        reports.listLastReports(running.buildId()),
+                        reports.listVoters().size(),
+                        controls.maxRowsPerSecond());
     }
 
     private static double toSeconds(Duration duration) {

@@ -18,6 +18,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.SqlEngine;
+import io.quorate.store.GroupVersion;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -164,7 +165,7 @@ final class MigrationDriver {
     }
 
     private CompletableFuture<?> commitNumberingCheckpoint(Migration migration, byte[] nextKey) {
-        return services.migrations().supportsNumberingCheckpoints()
+        return services.migrations().getGroupVersion().isAtLeast(GroupVersion.V2)
                 ? commitEntry(new MigrationEntry.NumberingCheckpoint(migration.getId(), migration.attempt(), nextKey))
                 : CompletableFuture.completedFuture(null);
     }

@@ -16,6 +16,10 @@ sealed interface MigrationMessage {
     int RECONFIRM_TAG = 0;
     int REPORT_TAG = 1;
     int WRITE_LATENCY_TAG = 2;
+    int LEADERS_TAG = 3;
+
+    /** From the primary, from group version 2 on: the most advanced report of each build. */
+    record Leaders(long epoch, List<BuildReport> builds) implements MigrationMessage {}
 
     /** From the primary, for pacing. */
     record WriteLatency(long epoch, LatencyReading reading) implements MigrationMessage {}
@@ -60,6 +64,10 @@ sealed interface MigrationMessage {
                 writer.writeLong(Double.doubleToLongBits(reading.excessFraction()));
                 writer.writeLong(Double.doubleToLongBits(reading.overloadFraction()));
             }
+            case Leaders leaders -> {
+                writer.writeByte(LEADERS_TAG);
+                writer.writeList(leaders.builds(), build -> writeBuild(build, writer));
+            }
             case Report report -> {
                 writer.writeByte(REPORT_TAG);
                 writer.writeVarLong(report.incarnation());
@@ -87,6 +95,7 @@ sealed interface MigrationMessage {
                                 reader.readVarLong(),
                                 Double.longBitsToDouble(reader.readLong()),
                                 Double.longBitsToDouble(reader.readLong())));
+            case LEADERS_TAG -> new Leaders(epoch, reader.readList(() -> readBuild(reader)));
             case REPORT_TAG ->
                 new Report(
                         epoch,

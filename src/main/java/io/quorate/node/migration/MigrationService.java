@@ -17,6 +17,7 @@ import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.SqlEngine;
 import io.quorate.store.ApplyExecutor;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -149,6 +150,11 @@ public final class MigrationService implements AutoCloseable {
         long epoch = group.commitService().getWritableEpoch();
         Migrations migrations = storedMigrations.getMigrations();
         drivers.advanceMigrations(epoch, migrations);
+        if (local.store().getGroupVersion().isAtLeast(GroupVersion.V2)
+                && migrations.listUnfinished().stream()
+                        .anyMatch(migration -> migration.controls().maxRowsPerSecond() > 0)) {
+            reports.followLeaders();
+        }
         for (Migration changed = changes.poll(); changed != null; changed = changes.poll()) {
             handleChange(changed);
         }

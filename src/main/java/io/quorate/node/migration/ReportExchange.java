@@ -1,10 +1,13 @@
 package io.quorate.node.migration;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.migration.BuildReport;
+import io.quorate.migration.GroupProgress;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.cutover.VoterState;
 import io.quorate.migration.pacing.LatencyReading;
 import io.quorate.migration.pacing.Pacer;
+import io.quorate.node.migration.MigrationMessage.Leaders;
 import io.quorate.node.migration.MigrationMessage.Reconfirm;
 import io.quorate.node.migration.MigrationMessage.Report;
 import io.quorate.node.migration.MigrationMessage.WriteLatency;
@@ -12,6 +15,7 @@ import io.quorate.node.peer.PeerMessenger;
 import io.quorate.node.replica.Replica;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
+import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import java.time.Duration;
 import java.util.Comparator;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,11 +38,17 @@ final class ReportExchange {
     private static final Duration ACTIVE_TIMEOUT = Duration.ofMillis(500);
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
 
+    /** A node that restarts keeps its build, so its last report counts toward the group's progress for this long. */
+    private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(10);
+
     private static final double MAX_FRACTION_DEFICIT = 0.03;
 
     private record ReceivedReport(Report report, long timeNanos) {
         boolean isRecent() {
-            Duration timeout = report.builds().isEmpty() ? IDLE_TIMEOUT : ACTIVE_TIMEOUT;
+            return isNewerThan(report.builds().isEmpty() ? IDLE_TIMEOUT : ACTIVE_TIMEOUT);
+        }
+
+        boolean isNewerThan(Duration timeout) {
             return System.nanoTime() - timeNanos < timeout.toNanos();
         }
     }
@@ -48,6 +59,8 @@ final class ReportExchange {
     private final Pacer pacer;
     private final Map<NodeId, ReceivedReport> reports = new ConcurrentHashMap<>();
     private volatile Reconfirm lastReconfirm = new Reconfirm(0, 0);
+    private volatile List<BuildReport> leaders = List.of();
+    private Deadline nextLeaderBroadcast = Deadline.after(Duration.ZERO);
 
     ReportExchange(Replica replica, PeerMessenger messenger, LocalBuilds builds, Pacer pacer) {
         this.pacer = pacer;
@@ -61,6 +74,7 @@ final class ReportExchange {
             switch (MigrationMessage.decode(bytes)) {
                 case Reconfirm reconfirm -> lastReconfirm = reconfirm;
                 case WriteLatency latency -> pacer.acceptWriteReading(latency.reading());
+                case Leaders received -> leaders = received.builds();
                 case Report report -> reports.put(sender, new ReceivedReport(report, System.nanoTime()));
             }
         } catch (RuntimeException e) {
@@ -100,6 +114,28 @@ final class ReportExchange {
         } else {
             messenger.sendMessage(primary, report.encode());
         }
+    }
+
+    /** Lets the builds that are behind catch up. Only the migration thread calls it, from group version 2 on. */
+    void followLeaders() {
+        RoleState role = replica.getRoleState();
+        if (role.role() == Role.PRIMARY && nextLeaderBroadcast.isExpired()) {
+            nextLeaderBroadcast = Deadline.after(ACTIVE_INTERVAL);
+            leaders = GroupProgress.listLeaders(listVoters().stream()
+                    .flatMap(voter -> findReport(voter).stream())
+                    .flatMap(report -> report.builds().stream()));
+            broadcastMessage(new Leaders(role.epoch(), leaders).encode());
+        }
+        builds.followLeaders(leaders, replica.isServingReads());
+    }
+
+    /** Returns the voters' last reports of a build, for display only: they include nodes that have just failed. */
+    List<BuildReport> listLastReports(long buildId) {
+        return listVoters().stream()
+                .flatMap(voter -> Stream.ofNullable(reports.get(voter.id())))
+                .filter(received -> received.isNewerThan(RESTART_TIMEOUT))
+                .flatMap(received -> received.report().findBuild(buildId).stream())
+                .toList();
     }
 
     void requestReports(long epoch, long round) {

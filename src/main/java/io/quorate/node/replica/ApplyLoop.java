@@ -69,6 +69,10 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     /** While true, the thread wakes by its timeout, and a new batch need not wake it. */
     private volatile boolean deferring;
 
+    /** Queued entries up to this index belong to tables that were discarded. */
+    private long discardedIndex;
+
+    private volatile long logBaseIndex;
     private volatile long delayNanos;
     private volatile boolean reportsLag;
     private volatile boolean blocked;
@@ -99,6 +103,19 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
             boolean installed = builds.adoptBuilds(snapshot.getDirectory(), () -> applier.installSnapshot(snapshot));
             progressListener.run();
             return installed;
+        });
+    }
+
+    /** Deletes the tables and the builds if the log no longer continues them, and completes with whether it did. */
+    public CompletableFuture<Boolean> discardObsoleteTables() {
+        return queueTask(() -> {
+            long baseIndex = logBaseIndex;
+            boolean isObsolete = store.getAppliedIndex() > 0 && store.getAppliedIndex() < baseIndex;
+            if (isObsolete) {
+                discardedIndex = baseIndex;
+                applier.discardState();
+            }
+            return isObsolete;
         });
     }
 
@@ -142,9 +159,14 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         return blocked;
     }
 
-    /** Lets apply lag slow the builds from now on. The backlog of a restart is no reason to do so. */
-    void startReportingLag() {
-        reportsLag = true;
+    /** Sets whether apply lag slows the builds. The backlog of an absence is no reason to do so. */
+    void setReportsLag(boolean isEnabled) {
+        reportsLag = isEnabled;
+    }
+
+    /** Records that the log continues only tables at or above {@code index}. The node must serve no reads below it. */
+    void setLogBaseIndex(long index) {
+        logBaseIndex = index;
     }
 
     void setDelayNanos(long nanos) {
@@ -222,7 +244,7 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
             return oldest.commitNanos() - dueNanos;
         }
         long previousIndex = store.getAppliedIndex();
-        long index = previousIndex;
+        long index = Math.max(previousIndex, discardedIndex);
         long byteCount = 0;
         for (CommittedBatch batch = oldest;
                 batch != null

@@ -163,7 +163,7 @@ final class CommitPipeline implements CommitService {
         if (!state.isServingReads()) {
             throw new SqlException(
                     ErrorCode.WRITE_REFUSED,
-                    "Node %s serves no reads until it has caught up with a primary after its start; use another node"
+                    "Node %s serves no reads until it has caught up with a primary after its start or an absence; use another node"
                             .formatted(state.getNodeId()));
         }
     }

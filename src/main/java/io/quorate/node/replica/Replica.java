@@ -22,7 +22,7 @@ public interface Replica {
 
     Membership getMembership();
 
-    /** Returns whether this process has applied its read barrier, and has not learned that it is no longer a member. */
+    /** Returns whether this process has caught up after its start or an absence, and has not learned that it is no longer a member. */
     boolean isServingReads();
 
     long getCommitIndex();

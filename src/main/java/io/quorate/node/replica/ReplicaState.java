@@ -15,7 +15,7 @@ final class ReplicaState {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile RoleState roleState;
     private volatile Membership membership = Membership.EMPTY;
-    private volatile boolean readBarrierApplied;
+    private volatile boolean caughtUp;
     private volatile @Nullable String exclusionReason;
     private volatile @Nullable String suspensionReason;
 
@@ -36,8 +36,13 @@ final class ReplicaState {
         return membership;
     }
 
+    /** Returns the last decision of the {@link ReadGate}. */
+    boolean isCaughtUp() {
+        return caughtUp;
+    }
+
     boolean isServingReads() {
-        return readBarrierApplied && getExclusionReason() == null;
+        return caughtUp && getExclusionReason() == null;
     }
 
     @Nullable
@@ -72,10 +77,8 @@ final class ReplicaState {
         }
     }
 
-    void startServingReads() {
-        if (!readBarrierApplied) {
-            readBarrierApplied = true;
-            listeners.forEach(Runnable::run);
-        }
+    void publishCaughtUp(boolean isCaughtUp) {
+        caughtUp = isCaughtUp;
+        listeners.forEach(Runnable::run);
     }
 }

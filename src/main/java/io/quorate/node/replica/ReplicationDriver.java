@@ -29,7 +29,6 @@ import io.quorate.replication.protocol.ReplicationEngine;
 import io.quorate.sql.CommitService;
 import io.quorate.store.Store;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -68,7 +67,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private final CommitPipeline commits;
     private final ReplicaHandle handle;
     private final TableRepair tableRepair;
-    private final FirstReadGate firstReadGate = new FirstReadGate();
+    private final ReadGate readGate = new ReadGate(System.nanoTime());
     private long snapshotIndex;
     private BooleanSupplier isMemoryUsageHigh = () -> false;
     private BooleanSupplier areWorkersSaturated = () -> false;
@@ -196,10 +195,7 @@ public final class ReplicationDriver implements AutoCloseable {
                 tableRepair.isApplyPaused() && !replies.hasUnqueuedCommits() && !commits.hasReadsAwaitingApply();
         feeder.queueEntries(paused ? Long.MAX_VALUE : snapshotIndex);
         commits.completePoll(appliedIndex);
-        if (!state.isServingReads() && mayStartServingReads(role, appliedIndex)) {
-            state.startServingReads();
-            applyLoop.startReportingLag();
-        }
+        setCaughtUp(readGate.allowsReads(role, appliedIndex, handle.getApplyDelayNanos(), System.nanoTime()));
         awaitingApply = role == Role.STARTING
                 || !state.isServingReads()
                 || feeder.hasUnqueuedEntries()
@@ -216,9 +212,11 @@ public final class ReplicationDriver implements AutoCloseable {
                 || (role == Role.PRIMARY && commits.allowsApplyDeferral() && !hasTableHolds.getAsBoolean());
     }
 
-    private boolean mayStartServingReads(Role role, long appliedIndex) {
-        Duration applyLag = feeder.measureApplyLag().minusNanos(handle.getApplyDelayNanos());
-        return firstReadGate.allowsReads(role, appliedIndex, applyLag, System.nanoTime());
+    private void setCaughtUp(boolean isCaughtUp) {
+        if (state.isCaughtUp() != isCaughtUp) {
+            state.publishCaughtUp(isCaughtUp);
+            applyLoop.setReportsLag(isCaughtUp);
+        }
     }
 
     private @Nullable String findSuspensionReason() {
@@ -269,7 +267,7 @@ public final class ReplicationDriver implements AutoCloseable {
 
         @Override
         public void onReadBarrier(long barrierIndex) {
-            firstReadGate.setBarrier(barrierIndex, System.nanoTime());
+            readGate.setBarrier(barrierIndex);
         }
 
         @Override
@@ -280,6 +278,9 @@ public final class ReplicationDriver implements AutoCloseable {
         @Override
         public void onSnapshotRequired(long minimumIndex, List<NodeId> sources) {
             snapshotIndex = minimumIndex;
+            readGate.requireSnapshot(minimumIndex);
+            setCaughtUp(false);
+            applyLoop.setLogBaseIndex(minimumIndex);
             handle.requestSnapshot(minimumIndex, sources);
         }
 
@@ -295,6 +296,10 @@ public final class ReplicationDriver implements AutoCloseable {
         @Override
         public void onMessage(NodeId sender, Envelope envelope) {
             promotions.recordMessage(sender, envelope);
+            if (envelope.message() instanceof Message.Append append
+                    && envelope.epoch() >= state.getRoleState().epoch()) {
+                readGate.recordAppend(append.commitIndex(), feeder.getCommitIndex(), System.nanoTime());
+            }
             if (!(envelope.message() instanceof Message.Append append)
                     || commits.getAdmission().tryReserveSpace(append.entries())) {
                 executor.runInput(() -> protocol.onMessage(sender, envelope));

@@ -37,7 +37,7 @@ public record IncomingDirectory(Path root) {
         Files.createDirectory(copy);
         for (Path source : Directories.listChildren(download)) {
             SnapshotFile file = SnapshotFile.describeFile(source);
-            if (file.isTableFile()) {
+            if (file.isImmutable()) {
                 Files.createLink(copy.resolve(file.name()), source);
             } else {
                 try (FileChannel channel = FileChannel.open(Files.copy(source, copy.resolve(file.name())))) {

@@ -1,9 +1,12 @@
 package io.quorate.node.snapshot;
 
+import io.quorate.migration.ExportedFiles;
 import io.quorate.node.peer.RequestChannel;
+import io.quorate.node.snapshot.SnapshotMessage.Acknowledge;
 import io.quorate.node.snapshot.SnapshotMessage.Chunk;
 import io.quorate.node.snapshot.SnapshotMessage.Manifest;
 import io.quorate.node.snapshot.SnapshotMessage.Open;
+import io.quorate.node.snapshot.SnapshotMessage.PinnedFiles;
 import io.quorate.node.snapshot.SnapshotMessage.Read;
 import io.quorate.node.snapshot.SnapshotMessage.Release;
 import io.quorate.node.snapshot.SnapshotMessage.SnapshotFile;
@@ -21,14 +24,19 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,8 +61,11 @@ public final class SnapshotDownload {
         /** Called before each file. Throws unless {@code remainingBytes} more fit on the disk. */
         void requireSpace(long remainingBytes) throws IOException;
 
-        /** Called after each chunk, and may block. */
-        default void paceChunk(int byteCount) {}
+        /** Called first for a snapshot that holds builds, which can be twice as large as the tables. */
+        default void releaseSpaceForBuilds() {}
+
+        /** Called after each chunk, and may block. {@code isPinned} is as in {@link PinnedFiles}. */
+        default void paceChunk(int byteCount, boolean isPinned) {}
     }
 
     private final Function<byte[], CompletableFuture<byte[]>> channel;
@@ -99,11 +110,23 @@ public final class SnapshotDownload {
             Files.move(resolveDirectory(resumedId), directory, StandardCopyOption.ATOMIC_MOVE);
             Directories.syncDirectory(peerDirectory);
         }
-        List<SnapshotFile> missingFiles = manifest.files().stream()
+        if (manifest.files().stream().map(SnapshotFile::name).anyMatch(ExportedFiles::isBuildFile)) {
+            limits.releaseSpaceForBuilds();
+        }
+        downloadMissingFiles(manifest, directory, limits);
+        Directories.syncDirectory(directory);
+        var _ = channel.apply(new Release().encode());
+        return directory;
+    }
+
+    private void downloadMissingFiles(Manifest manifest, Path directory, Limits limits) throws IOException {
+        SequencedMap<String, SnapshotFile> missingFiles = new LinkedHashMap<>();
+        manifest.files().stream()
                 .filter(file -> !Files.exists(directory.resolve(file.name())))
-                .toList();
-        long remainingBytes =
-                missingFiles.stream().mapToLong(SnapshotFile::byteCount).sum();
+                .forEach(file -> missingFiles.put(file.name(), file));
+        long remainingBytes = missingFiles.values().stream()
+                .mapToLong(SnapshotFile::byteCount)
+                .sum();
         limits.requireSpace(remainingBytes);
         LOG.info(
                 "downloading a snapshot: source={}, applied index={}, files={}, missing files={}, missing bytes={}",
@@ -113,15 +136,29 @@ public final class SnapshotDownload {
                 missingFiles.size(),
                 remainingBytes);
         Path partialFile = root.resolve(".partial");
-        for (SnapshotFile file : missingFiles) {
+        List<String> pinnedNames = List.of();
+        while (!missingFiles.isEmpty()) {
+            Optional<SnapshotFile> pinnedFile = pinnedNames.stream()
+                    .flatMap(name -> Stream.ofNullable(missingFiles.get(name)))
+                    .findFirst();
+            SnapshotFile file = pinnedFile.orElse(missingFiles.sequencedValues().getFirst());
             limits.requireSpace(remainingBytes);
-            downloadFile(manifest.snapshotId(), file, partialFile, limits);
+            downloadFile(
+                    manifest.snapshotId(),
+                    file,
+                    partialFile,
+                    byteCount -> limits.paceChunk(byteCount, pinnedFile.isPresent()));
             Files.move(partialFile, directory.resolve(file.name()), StandardCopyOption.ATOMIC_MOVE);
+            missingFiles.remove(file.name());
             remainingBytes -= file.byteCount();
+            if (manifest.acceptsAcknowledgements()) {
+                Directories.syncDirectory(directory);
+                pinnedNames = awaitResponse(
+                                channel.apply(new Acknowledge(manifest.snapshotId(), file.name()).encode()),
+                                PinnedFiles.class)
+                        .names();
+            }
         }
-        Directories.syncDirectory(directory);
-        var _ = channel.apply(new Release().encode());
-        return directory;
     }
 
     private Path resolveDirectory(long snapshotId) {
@@ -156,7 +193,8 @@ public final class SnapshotDownload {
         return names == null || names.length == 0 ? 0 : HexFormat.fromHexDigitsToLong(names[0]);
     }
 
-    private void downloadFile(long snapshotId, SnapshotFile file, Path target, Limits limits) throws IOException {
+    private void downloadFile(long snapshotId, SnapshotFile file, Path target, IntConsumer chunkPacer)
+            throws IOException {
         Queue<CompletableFuture<byte[]>> responses = new ArrayDeque<>();
         long requestedBytes = 0;
         try (FileOutputStream output = new FileOutputStream(target.toFile())) {
@@ -175,7 +213,7 @@ public final class SnapshotDownload {
                 if (offset % SYNC_INTERVAL_BYTES == 0 || offset == file.byteCount()) {
                     output.getFD().sync();
                 }
-                limits.paceChunk(bytes.length);
+                chunkPacer.accept(bytes.length);
             }
         }
     }

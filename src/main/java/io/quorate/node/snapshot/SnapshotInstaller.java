@@ -42,6 +42,7 @@ public final class SnapshotInstaller implements AutoCloseable {
     private final Store store;
     private final IncomingDirectory directory;
     private final Function<PreparedSnapshot, CompletableFuture<Boolean>> installer;
+    private final Supplier<CompletableFuture<Boolean>> tableDiscarder;
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("snapshot-installer").daemon().factory());
     private final Map<NodeId, String> lastErrors = new HashMap<>();
@@ -51,12 +52,20 @@ public final class SnapshotInstaller implements AutoCloseable {
     private volatile long remainingBytes;
     private volatile long availableBytes = Long.MAX_VALUE;
 
-    /** Downloads into {@code directory}, which must be on the store's file system. */
+    /**
+     * Downloads into {@code directory}, which must be on the store's file system.
+     *
+     * @param tableDiscarder deletes the tables if only a snapshot can continue them, and completes with whether it did
+     */
     public SnapshotInstaller(
-            TransferContext context, Path directory, Function<PreparedSnapshot, CompletableFuture<Boolean>> installer) {
+            TransferContext context,
+            Path directory,
+            Function<PreparedSnapshot, CompletableFuture<Boolean>> installer,
+            Supplier<CompletableFuture<Boolean>> tableDiscarder) {
         this.context = context;
         this.directory = new IncomingDirectory(directory);
         this.installer = installer;
+        this.tableDiscarder = tableDiscarder;
         store = context.store();
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         if (Files.exists(directory)) {
@@ -173,6 +182,14 @@ public final class SnapshotInstaller implements AutoCloseable {
 
     private final class NodeLimits implements SnapshotDownload.Limits {
         @Override
+        public void releaseSpaceForBuilds() {
+            if (tableDiscarder.get().join()) {
+                LOG.info(
+                        "deleted the tables that the log no longer continues, to make room for a snapshot with builds");
+            }
+        }
+
+        @Override
         public void requireSpace(long byteCount) throws IOException {
             // A file that fails again and again is no progress, but a wait for space is no fault of the source.
             if (byteCount < remainingBytes || byteCount > availableBytes) {
@@ -183,7 +200,10 @@ public final class SnapshotInstaller implements AutoCloseable {
         }
 
         @Override
-        public void paceChunk(int byteCount) {
+        public void paceChunk(int byteCount, boolean isPinned) {
+            if (isPinned) {
+                context.pacer().raiseRateForPinnedFile();
+            }
             context.waitForBandwidth(byteCount);
         }
     }

@@ -17,6 +17,9 @@ sealed interface SnapshotMessage {
     byte READ_TYPE = 'R';
     byte RELEASE_TYPE = 'X';
     byte MANIFEST_TYPE = 'M';
+    byte ACKNOWLEDGED_MANIFEST_TYPE = 'N';
+    byte ACKNOWLEDGE_TYPE = 'A';
+    byte PINNED_FILES_TYPE = 'P';
     byte CHUNK_TYPE = 'C';
     byte UNAVAILABLE_TYPE = 'U';
 
@@ -29,7 +32,15 @@ sealed interface SnapshotMessage {
     /** Lets the peer delete the snapshot. Answered with {@link Unavailable}. */
     record Release() implements SnapshotMessage {}
 
-    record Manifest(long snapshotId, long appliedIndex, List<SnapshotFile> files) implements SnapshotMessage {}
+    /** Lets the peer delete a file that the receiver holds durably. Answered with {@link PinnedFiles}. */
+    record Acknowledge(long snapshotId, String fileName) implements SnapshotMessage {}
+
+    /** {@code acceptsAcknowledgements} is set only for a member, from group version 2 on. */
+    record Manifest(long snapshotId, long appliedIndex, List<SnapshotFile> files, boolean acceptsAcknowledgements)
+            implements SnapshotMessage {}
+
+    /** Some files that only the snapshot keeps on the peer's disk, which the receiver should copy next. */
+    record PinnedFiles(List<String> names) implements SnapshotMessage {}
 
     record Chunk(byte[] bytes) implements SnapshotMessage {}
 
@@ -38,6 +49,11 @@ sealed interface SnapshotMessage {
     record SnapshotFile(String name, long byteCount) {
         static SnapshotFile describeFile(Path path) {
             return new SnapshotFile(path.toFile().getName(), path.toFile().length());
+        }
+
+        /** Returns whether neither a store nor a build changes the file after the snapshot is installed. */
+        boolean isImmutable() {
+            return name.endsWith(".sst") || name.endsWith(".run");
         }
 
         boolean isTableFile() {
@@ -62,8 +78,16 @@ sealed interface SnapshotMessage {
                         .writeString(fileName)
                         .writeLong(offset);
             case Release() -> writer.writeByte(RELEASE_TYPE);
-            case Manifest(long snapshotId, long appliedIndex, List<SnapshotFile> files) ->
-                writer.writeByte(MANIFEST_TYPE)
+            case Acknowledge(long snapshotId, String fileName) ->
+                writer.writeByte(ACKNOWLEDGE_TYPE).writeLong(snapshotId).writeString(fileName);
+            case PinnedFiles(List<String> names) ->
+                writer.writeByte(PINNED_FILES_TYPE).writeList(names, writer::writeString);
+            case Manifest(
+                    long snapshotId,
+                    long appliedIndex,
+                    List<SnapshotFile> files,
+                    boolean acceptsAcknowledgements) ->
+                writer.writeByte(acceptsAcknowledgements ? ACKNOWLEDGED_MANIFEST_TYPE : MANIFEST_TYPE)
                         .writeLong(snapshotId)
                         .writeLong(appliedIndex)
                         .writeList(
@@ -82,11 +106,14 @@ sealed interface SnapshotMessage {
                 case OPEN_TYPE -> new Open(reader.readLong(), reader.readCounter(), reader.readLong());
                 case READ_TYPE -> new Read(reader.readLong(), readFileName(reader), reader.readCounter());
                 case RELEASE_TYPE -> new Release();
-                case MANIFEST_TYPE ->
+                case ACKNOWLEDGE_TYPE -> new Acknowledge(reader.readLong(), readFileName(reader));
+                case PINNED_FILES_TYPE -> new PinnedFiles(reader.readList(() -> readFileName(reader)));
+                case MANIFEST_TYPE, ACKNOWLEDGED_MANIFEST_TYPE ->
                     new Manifest(
                             reader.readLong(),
                             reader.readCounter(),
-                            reader.readList(() -> new SnapshotFile(readFileName(reader), reader.readCounter())));
+                            reader.readList(() -> new SnapshotFile(readFileName(reader), reader.readCounter())),
+                            type == ACKNOWLEDGED_MANIFEST_TYPE);
                 case CHUNK_TYPE -> readChunk(reader);
                 case UNAVAILABLE_TYPE -> new Unavailable(reader.readString());
                 default -> throw reader.createError("unknown message type=" + type);

@@ -1,14 +1,17 @@
 package io.quorate.node.snapshot;
 
 import io.quorate.cluster.OperationException;
+import io.quorate.node.snapshot.SnapshotMessage.Acknowledge;
 import io.quorate.node.snapshot.SnapshotMessage.Chunk;
 import io.quorate.node.snapshot.SnapshotMessage.Manifest;
 import io.quorate.node.snapshot.SnapshotMessage.Open;
+import io.quorate.node.snapshot.SnapshotMessage.PinnedFiles;
 import io.quorate.node.snapshot.SnapshotMessage.Read;
 import io.quorate.node.snapshot.SnapshotMessage.Release;
 import io.quorate.node.snapshot.SnapshotMessage.SnapshotFile;
 import io.quorate.node.snapshot.SnapshotMessage.Unavailable;
 import io.quorate.platform.Directories;
+import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.budget.PartialTransfer;
 import io.quorate.store.GroupVersion;
@@ -21,8 +24,11 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +47,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotServer implements AutoCloseable {
     private static final Pattern DIRECTORY_NAME = Pattern.compile("\\p{XDigit}{16}\\.(\\p{XDigit}{16})\\.(.+)");
+
+    /** Holds the encoded {@link Manifest}, because a checkpoint loses the files that its receiver acknowledges. */
+    private static final String MANIFEST_NAME = ".manifest";
+
+    private static final Unavailable EXPIRED = new Unavailable("the snapshot has expired");
+    private static final int MAX_LISTED_PINNED_FILES = 16;
 
     private record OpenSnapshot(long id, Path directory, Future<?> expiry) {}
 
@@ -102,14 +114,27 @@ public final class SnapshotServer implements AutoCloseable {
 
     private static long measurePinnedBytes(OpenSnapshot snapshot) {
         try {
-            long byteCount = 0;
-            for (Path file : Directories.listChildren(snapshot.directory())) {
-                byteCount += Files.getAttribute(file, "unix:nlink").equals(1) ? Files.size(file) : 0;
-            }
-            return byteCount;
+
+            return listPinnedFiles(snapshot).stream()
+                    .mapToLong(SnapshotFile::byteCount)
+                    .sum();
         } catch (IOException _) {
             return Long.MAX_VALUE;
         }
+    }
+
+    private static List<SnapshotFile> listPinnedFiles(OpenSnapshot snapshot) throws IOException {
+        List<SnapshotFile> files = new ArrayList<>();
+        for (Path file : Directories.listChildren(snapshot.directory())) {
+            if (isPinned(file)) {
+                files.add(SnapshotFile.describeFile(file));
+            }
+        }
+        return files;
+    }
+
+    private static boolean isPinned(Path file) throws IOException {
+        return Files.getAttribute(file, "unix:nlink").equals(1);
     }
 
     private byte[] answerEncodedRequest(NodeId peer, byte[] request, boolean isMember) {
@@ -123,13 +148,14 @@ public final class SnapshotServer implements AutoCloseable {
                 when store.isDamaged() -> throw new IOException("the tables of the node are damaged");
                 case Open open -> openSnapshot(peer, open, isMember);
                 case Read read -> readChunk(peer, read);
+                case Acknowledge acknowledge -> releaseFile(peer, acknowledge);
                 case Release() -> {
                     releaseSnapshot(peer);
                     yield new Unavailable("released");
                 }
                 default -> new Unavailable("the message is not a request");
             };
-        } catch (IOException | UncheckedIOException | StoreException e) {
+        } catch (IOException | UncheckedIOException | MalformedDataException | StoreException e) {
             releaseSnapshot(peer);
             return new Unavailable(OperationException.describeCause(e));
         }
@@ -140,31 +166,44 @@ public final class SnapshotServer implements AutoCloseable {
             return new Unavailable("the node holds the data of another group identity");
         }
         OpenSnapshot existing = findSnapshot(peer, request.resumedId());
-        if (existing != null && existing.directory().equals(resolveDirectory(peer, existing.id()))) {
-            Manifest manifest = readManifest(existing.id(), existing.directory());
-            if (manifest.appliedIndex() >= request.minimumIndex()) {
-                return manifest;
-            }
+        if (existing != null
+                && existing.directory().equals(resolveDirectory(peer, existing.id()))
+                && SnapshotMessage.decode(
+                                Files.readAllBytes(existing.directory().resolve(MANIFEST_NAME)))
+                        instanceof Manifest manifest
+                && manifest.appliedIndex() >= request.minimumIndex()) {
+            return manifest;
         }
         releaseSnapshot(peer);
         if (store.getAppliedIndex() < request.minimumIndex()) {
             return new Unavailable(
                     "applied index=%d, required index=%d".formatted(store.getAppliedIndex(), request.minimumIndex()));
         }
-        // A node of release 0.1.0 would never delete the files of a build.
-        return createSnapshot(
-                peer,
-                isMember && store.getGroupVersion().isAtLeast(GroupVersion.V2)
-                        ? buildExporter
-                        : store::createCheckpoint);
+        // A node of release 0.1.0 would never delete the files of a build, and acknowledges no file.
+        return createSnapshot(peer, isMember && store.getGroupVersion().isAtLeast(GroupVersion.V2));
     }
 
-    private Manifest createSnapshot(NodeId peer, Consumer<Path> checkpointCreator) throws IOException {
+    private Manifest createSnapshot(NodeId peer, boolean isVersion2Member) throws IOException {
         long snapshotId = ThreadLocalRandom.current().nextLong();
         Path incomplete = getIncompleteDirectory();
         try {
-            checkpointCreator.accept(incomplete);
-            Manifest manifest = readManifest(snapshotId, incomplete);
+            if (isVersion2Member) {
+                buildExporter.accept(incomplete);
+            } else {
+                store.createCheckpoint(incomplete);
+            }
+            Manifest manifest = new Manifest(
+                    snapshotId,
+                    new StoreCheckpoint(incomplete).readAppliedIndex(),
+                    Directories.listChildren(incomplete).stream()
+                            .map(SnapshotFile::describeFile)
+                            .toList(),
+                    isVersion2Member);
+            Files.write(
+                    incomplete.resolve(MANIFEST_NAME),
+                    manifest.encode(),
+                    StandardOpenOption.CREATE_NEW,
+                    StandardOpenOption.SYNC);
             Directories.syncDirectory(incomplete);
             retainSnapshot(peer, snapshotId, Files.move(incomplete, resolveDirectory(peer, snapshotId)));
             return manifest;
@@ -182,21 +221,29 @@ public final class SnapshotServer implements AutoCloseable {
         return directory.resolve("%016x.%016x.%s".formatted(context.groupId().getAsLong(), snapshotId, peer.name()));
     }
 
-    private static Manifest readManifest(long snapshotId, Path checkpoint) throws IOException {
-        return new Manifest(
-                snapshotId,
-                new StoreCheckpoint(checkpoint).readAppliedIndex(),
-                Directories.listChildren(checkpoint).stream()
-                        .map(SnapshotFile::describeFile)
-                        .toList());
+    private SnapshotMessage releaseFile(NodeId peer, Acknowledge request) throws IOException {
+        OpenSnapshot snapshot = findSnapshot(peer, request.snapshotId());
+        if (snapshot == null) {
+            return EXPIRED;
+        }
+        Files.deleteIfExists(snapshot.directory().resolve(request.fileName()));
+        return new PinnedFiles(listPinnedFiles(snapshot).stream()
+                .filter(SnapshotFile::isImmutable)
+                .limit(MAX_LISTED_PINNED_FILES)
+                .map(SnapshotFile::name)
+                .toList());
     }
 
     private SnapshotMessage readChunk(NodeId peer, Read request) throws IOException {
         OpenSnapshot snapshot = findSnapshot(peer, request.snapshotId());
         if (snapshot == null) {
-            return new Unavailable("the snapshot has expired");
+            return EXPIRED;
         }
-        try (InputStream input = Files.newInputStream(snapshot.directory().resolve(request.fileName()))) {
+        Path file = snapshot.directory().resolve(request.fileName());
+        if (isPinned(file)) {
+            context.pacer().raiseRateForPinnedFile();
+        }
+        try (InputStream input = Files.newInputStream(file)) {
             input.skipNBytes(request.offset());
             byte[] bytes = new byte[Math.min(SnapshotMessage.CHUNK_BYTES, input.available())];
             context.waitForBandwidth(bytes.length);

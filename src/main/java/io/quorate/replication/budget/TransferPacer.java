@@ -6,14 +6,18 @@ package io.quorate.replication.budget;
  */
 public final class TransferPacer {
     static final long MIN_BYTES_PER_SECOND = 32L << 20;
+    private static final int INITIAL_BYTES_PER_SECOND = 128 << 20;
     private static final long MAX_BYTES_PER_SECOND = 2L << 30;
     private static final long INTERVAL_NANOS = 100_000_000;
     private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final double TOLERATED_RATIO = 1.5;
-    private static final long TOLERATED_EXTRA_NANOS = 500_000;
+
+    /** Transfers run between replicas if they can, and a commit waits only for the fastest majority. */
+    private static final long TOLERATED_EXTRA_NANOS = 5_000_000;
+
     private static final double BASELINE_WEIGHT = 0.05;
 
-    private double bytesPerSecond = 128 << 20;
+    private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     private double baselineNanos = 1_000_000;
     private long intervalStartNanos;
     private long latencySumNanos;
@@ -30,6 +34,11 @@ public final class TransferPacer {
         finishDueInterval(nowNanos);
         latencySumNanos += latencyNanos;
         sampleCount++;
+    }
+
+    /** Restores the initial rate, so that the files that compactions leave to a checkpoint do not accumulate. */
+    public synchronized void raiseRateForPinnedFile() {
+        bytesPerSecond = Math.max(bytesPerSecond, INITIAL_BYTES_PER_SECOND);
     }
 
     /** Returns the nanoseconds to wait before transferring {@code byteCount} bytes. */

@@ -56,20 +56,31 @@ class CutOverDeciderTest {
     @CsvSource({
         "1,1500,0,true",
         "1,3000,0,false",
-        "1,50,0,false",
+        "1,50,0,true",
+        "1,0,5,true",
         "1,1500,2000,false",
         "200,9000,0,true",
         "200,11000,0,false",
         "9000,59000,0,true",
         "9000,61000,0,false"
     })
-    void grantsGraceOnlyWhereItPreventsABlock(
+    void grantsGraceOnlyWhereItKeepsANodeFromBeingLeftOut(
             long elapsedSeconds, long remainingMillis, long lagMillis, boolean expectedGrace) {
         reportReady(0, "n1", "n2", "n3");
         report("n4", Phase.VERIFY, Duration.ofMillis(remainingMillis), 0, Duration.ofMillis(lagMillis));
 
         assertThat(decideAfter(elapsedSeconds * 1000))
                 .isEqualTo(expectedGrace ? new Decision.Wait("grace period for n4") : new Decision.Reconfirm(1));
+    }
+
+    @Test
+    void waitsBrieflyForNodeWithoutEstimate() {
+        reportReady(0, "n1", "n2", "n3");
+        report("n4", Phase.VERIFY, null, 0, Duration.ZERO);
+        report("n5", Phase.VERIFY, null, 0, Duration.ofSeconds(2));
+
+        assertThat(decideAfter(0)).isEqualTo(new Decision.Wait("grace period for n4"));
+        assertThat(decideAfter(100)).isEqualTo(new Decision.Reconfirm(1));
     }
 
     @Test

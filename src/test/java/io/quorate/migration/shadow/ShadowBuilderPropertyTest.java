@@ -41,6 +41,7 @@ class ShadowBuilderPropertyTest {
     private CrashTrigger crashTrigger;
     private int crashCount;
     private int remainingExports;
+    private long maxRowsPerSecond;
 
     static LongStream generateSeeds() {
         long firstSeed = Long.getLong("shadow.first.seed", 1);
@@ -83,6 +84,18 @@ class ShadowBuilderPropertyTest {
         maxStepsPerCrash = 300;
         remainingExports = 4;
 
+        runMigration(random.nextBoolean());
+    }
+
+    /** Under a row limit, the copy continues while the earlier ranges are verified again. */
+    @ParameterizedTest
+    @MethodSource("generateFewSeeds")
+    void matchesModelWhenItContinuesFromExportsUnderARowLimit(long seed) throws IOException {
+        random = new Random((seed << 16) ^ 0x9E3779B97F4A7C15L);
+        workerCount = 3;
+        maxStepsPerCrash = 30;
+        remainingExports = 4;
+        maxRowsPerSecond = random.nextBoolean() ? 2000 : 100_000;
         runMigration(random.nextBoolean());
     }
 
@@ -230,7 +243,7 @@ class ShadowBuilderPropertyTest {
 
     private void openBuilder() {
         Throttle throttle = new Throttle(new Pacer(workerCount));
-        throttle.setControls(false, 0, true);
+        throttle.setControls(false, maxRowsPerSecond, maxRowsPerSecond == 0);
         crashTrigger =
                 new CrashTrigger(scenario.node.getBuildDirectory(), throttle, 1 + random.nextInt(maxStepsPerCrash));
         scenario.node.openBuilder(scenario.plan, limits, throttle, crashTrigger);

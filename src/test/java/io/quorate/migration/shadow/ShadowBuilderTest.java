@@ -469,6 +469,22 @@ class ShadowBuilderTest {
     }
 
     @Test
+    void verifiesAnExportAgainOutsideTheRowLimit() throws IOException {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+        node.replaceStoreWithExport();
+
+        Throttle limitedThrottle = new Throttle(new Pacer(2));
+        limitedThrottle.setControls(true, 1, false);
+        node.openBuilder(scenario.plan, BuildLimits.createDefault(2), limitedThrottle, () -> {});
+        assertThat(node.confirmReady()).isFalse();
+        assertThat(node.getBuilder().getProgress().fraction()).isStrictlyBetween(0.98, 1.0);
+
+        limitedThrottle.setControls(false, 1, false);
+        scenario.waitUntil(node::confirmReady);
+    }
+
+    @Test
     void reclaimsSpaceWhenDiscarded() {
         openBuilder(() -> {});
         scenario.waitUntil(node::confirmReady);

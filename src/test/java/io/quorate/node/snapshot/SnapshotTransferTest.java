@@ -11,10 +11,12 @@ import io.quorate.platform.Directories;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.budget.TransferPacer;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreOptions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -145,6 +147,31 @@ class SnapshotTransferTest {
     }
 
     @Test
+    void releasesEachFileThatAMemberHasReceivedAndStillResumes() throws IOException {
+        source.getApplier().apply(SOURCE_INDEX + 1, GroupVersion.V2.encodeEntry());
+        source.getApplier().writeBatch();
+        try (RequestChannel channel = targetNetwork.openRequestChannel(SOURCE, SnapshotMessage.SERVICE)) {
+            SnapshotDownload download = new SnapshotDownload(
+                    request -> CompletableFuture.completedFuture(
+                            channel.sendRequest(request).join()),
+                    directory.resolve("incoming"),
+                    SOURCE,
+                    () -> !listTableFileNames("incoming").isEmpty());
+            assertThatThrownBy(() -> download.downloadSnapshot(GROUP_ID, 1)).hasMessageContaining("cancelled");
+        }
+        assertThat(listTableFileNames("outgoing")).doesNotContainAnyElementsOf(listTableFileNames("incoming"));
+
+        source.getApplier().skipEntry(SOURCE_INDEX + 2);
+        source.getApplier().writeBatch();
+        fixture.stopNetwork(SOURCE);
+        server.close();
+        startServer();
+
+        assertThat(source.prepareSnapshot(downloadSnapshot(1, () -> false)).getAppliedIndex())
+                .isEqualTo(SOURCE_INDEX + 1);
+    }
+
+    @Test
     void replacesFileWhoseNameAndSizeANewerSnapshotReuses() throws IOException {
         Path file = interruptDownloadAfterFirstFile();
         byte[] expectedContent = Files.readAllBytes(file);
@@ -214,6 +241,16 @@ class SnapshotTransferTest {
         assertThatThrownBy(() -> SnapshotMessage.decode(request)).isInstanceOf(MalformedDataException.class);
     }
 
+    private List<String> listTableFileNames(String directoryName) {
+        try (Stream<Path> files = Files.walk(Files.createDirectories(directory.resolve(directoryName)))) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.endsWith(".sst"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private void releaseCheckpoint() {
         server.releasePinnedFiles(0);
         waitUntil(
@@ -232,7 +269,8 @@ class SnapshotTransferTest {
                 new TransferContext(target, () -> GROUP_ID, targetNetwork, new TransferPacer(System.nanoTime())),
                 directory.resolve("incoming"),
                 snapshot ->
-                        CompletableFuture.completedFuture(target.getApplier().installSnapshot(snapshot)));
+                        CompletableFuture.completedFuture(target.getApplier().installSnapshot(snapshot)),
+                () -> CompletableFuture.completedFuture(false));
     }
 
     private Path interruptDownloadAfterFirstFile() throws IOException {

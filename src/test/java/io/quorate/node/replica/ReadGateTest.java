@@ -1,0 +1,93 @@
+package io.quorate.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.replication.Role;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ReadGateTest {
+    private static final long BARRIER_INDEX = 500;
+
+    private final ReadGate gate = new ReadGate(0);
+    private long nowNanos;
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesReadsUntilBarrierIsAppliedWhateverTheElapsedTime(Role role) {
+        nowNanos = Duration.ofDays(1).toNanos();
+        assertThat(gate.allowsReads(role, BARRIER_INDEX, 0, nowNanos)).isFalse();
+
+        gate.setBarrier(BARRIER_INDEX);
+        assertThat(gate.allowsReads(role, BARRIER_INDEX - 1, 0, nowNanos)).isFalse();
+        assertThat(gate.allowsReads(role, BARRIER_INDEX, 0, nowNanos)).isTrue();
+    }
+
+    @Test
+    void refusesReadsForAsLongAsTheReplicaStaysBehindThePrimary() {
+        gate.setBarrier(BARRIER_INDEX);
+        for (long index = BARRIER_INDEX; index < BARRIER_INDEX + 100; index++) {
+            gate.recordAppend(index, 0, nowNanos);
+            assertThat(allowsReadsAfter(1000, index)).isFalse();
+        }
+
+        gate.recordAppend(1000, 0, nowNanos);
+        assertThat(allowsReadsAfter(100, 999)).isFalse();
+        assertThat(allowsReadsAfter(100, 1000)).isTrue();
+    }
+
+    @Test
+    void allowsStaleReadsOnlyWhileNoPrimaryIsReachable() {
+        gate.setBarrier(BARRIER_INDEX);
+        gate.recordAppend(1000, 0, nowNanos);
+        assertThat(allowsReadsAfter(3000, BARRIER_INDEX)).isFalse();
+        assertThat(allowsReadsAfter(1, BARRIER_INDEX)).isTrue();
+
+        gate.recordAppend(1000, BARRIER_INDEX, nowNanos);
+        assertThat(allowsReadsAfter(1, BARRIER_INDEX)).isFalse();
+    }
+
+    @Test
+    void allowsReadsOnPrimaryDespiteApplyLag() {
+        gate.setBarrier(BARRIER_INDEX);
+        gate.recordAppend(1000, 0, nowNanos);
+
+        assertThat(gate.allowsReads(Role.PRIMARY, BARRIER_INDEX, 0, nowNanos)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4000, 50000, false", "4000, 2000, true", "1000, 50000, true"})
+    void stopsReadsOnlyAfterAnAbsenceInWhichTheGroupCommitted(
+            long silenceMillis, long missedCount, boolean expectedReads) {
+        catchUp();
+        assertThat(allowsReadsAfter(silenceMillis, BARRIER_INDEX)).isTrue();
+
+        gate.recordAppend(BARRIER_INDEX, BARRIER_INDEX, nowNanos);
+        gate.recordAppend(BARRIER_INDEX + missedCount, BARRIER_INDEX, nowNanos);
+        assertThat(allowsReadsAfter(1, BARRIER_INDEX)).isEqualTo(expectedReads);
+        assertThat(allowsReadsAfter(1, BARRIER_INDEX + missedCount)).isTrue();
+    }
+
+    @Test
+    void refusesReadsUntilARequiredSnapshotIsInstalledEvenWithoutPrimary() {
+        catchUp();
+        gate.requireSnapshot(1000);
+
+        assertThat(allowsReadsAfter(60_000, BARRIER_INDEX)).isFalse();
+        assertThat(allowsReadsAfter(1, 1000)).isTrue();
+    }
+
+    private void catchUp() {
+        gate.setBarrier(BARRIER_INDEX);
+        gate.recordAppend(BARRIER_INDEX, 0, nowNanos);
+        assertThat(allowsReadsAfter(1, BARRIER_INDEX)).isTrue();
+    }
+
+    private boolean allowsReadsAfter(long millis, long appliedIndex) {
+        nowNanos += Duration.ofMillis(millis).toNanos();
+        return gate.allowsReads(Role.REPLICA, appliedIndex, 0, nowNanos);
+    }
+}
