@@ -7,11 +7,12 @@ import io.quorate.store.Batch;
 import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
+import io.quorate.store.bulk.TableFileWriter;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Gatherers;
 
 /**
  * Completes the ranges whose table files are written: ingests those, writes the few changes since their tasks started
@@ -47,12 +48,24 @@ final class CatchUp {
 
     private void ingestFiles(Part part) throws IOException {
         List<Path> files = context.work().takePendingFiles(part.number());
-        for (List<Path> group : files.stream()
-                .gather(Gatherers.windowFixed(MAX_FILES_PER_INGEST))
-                .toList()) {
+        for (List<Path> group : groupFiles(files)) {
             context.manifest().ingestFiles(context.keyspaces().getKeyspace(part), group);
             ingestNanos = System.nanoTime();
         }
+    }
+
+    /** An ingest is atomic, and {@link IngestCheck} relies on a store holding all files of a task or none. */
+    static List<List<Path>> groupFiles(List<Path> files) {
+        List<List<Path>> groups = new ArrayList<>();
+        for (Path file : files) {
+            if (groups.isEmpty()
+                    || (groups.getLast().size() >= MAX_FILES_PER_INGEST
+                            && !TableFileWriter.haveSameWriter(groups.getLast().getLast(), file))) {
+                groups.add(new ArrayList<>());
+            }
+            groups.getLast().add(file);
+        }
+        return groups;
     }
 
     private void drainWindow(Part part) {

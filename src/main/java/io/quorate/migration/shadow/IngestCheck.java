@@ -29,6 +29,7 @@ final class IngestCheck {
             if (task.kind() == Task.Kind.SCAN ? !part.inSourceOrder() : task.partNumber() != part.number()) {
                 continue;
             }
+            // The files of a task are ingested atomically, so one entry shows that the store has all of them.
             // The direct frontier enters a range only after its ingest, and until then nothing deletes its entries.
             if (!direct.isAheadOf(previous)
                     && result.fileNames().stream().map(directory::resolve).anyMatch(Files::notExists)

@@ -25,6 +25,12 @@ public final class TableFileWriter implements EntrySink, AutoCloseable {
         this.maxFileBytes = maxFileBytes;
     }
 
+    /** Returns whether one writer has written both files. */
+    public static boolean haveSameWriter(Path first, Path second) {
+        String name = first.toString();
+        return second.toString().startsWith(name.substring(0, name.lastIndexOf('-') + 1));
+    }
+
     @Override
     public void addEntry(byte[] array, int offset, int keyLength, int valueLength) throws IOException {
         selectFile(array, offset, keyLength).addEntry(array, offset, keyLength, offset + keyLength, valueLength);
