@@ -24,5 +24,14 @@ A build reads a shared source through a RocksDB iterator instead of directly. Dr
 I expected that to start a compaction, but an idle store had freed nothing after two minutes. The drop therefore also deletes the
 files below level 0 that hold only that table, and later compactions free the rest.
 
-Tables of 0.1.0, and every table or index that a migration has built, keep their
-own column families, so rewriting thousands of tables brings the problem back.
+## Tables that already have column families
+
+Release 0.1.0 and every build give each index its own column family, so upgrading or rewriting thousands of tables brought the problem back.
+
+| Option | Verdict |
+|---|---|
+| Build small tables in the shared column family | Not built. It needs a second build path without ingestion, and does nothing for old data. |
+| Convert at the first start | Not built. It lengthens an outage, and must wait for group version 2. |
+| **Each node moves its smallest keyspaces in the background** | Chosen. The apply thread copies 128 KiB at a time and mirrors writes meanwhile. One record in the last batch switches the keyspace, and the column family is dropped after a flush. |
+
+A crash repeats one move. Keyspaces above 256 MiB stay, so thousands of those still make flushes slow.

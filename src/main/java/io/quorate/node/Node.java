@@ -44,6 +44,7 @@ import io.quorate.replication.budget.TransferPacer;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.SqlEngine;
+import io.quorate.store.KeyspaceMover;
 import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
@@ -66,6 +67,7 @@ public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration TRANSACTION_DRAIN_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration SWITCHOVER_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration KEYSPACE_MOVE_INTERVAL = Duration.ofSeconds(2);
     private static final int FAILURE_EXIT_CODE = 1;
 
     private final CompletableFuture<SqlEngine> createdEngine = new CompletableFuture<>();
@@ -185,6 +187,8 @@ public final class Node implements AutoCloseable {
         startReplication(engine);
         resources.register(disk).start();
         resources.register(checks).startTasks(migrations::isBuildRunning);
+        resources.register(PeriodicTask.start(
+                "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));
         migrations.start();
         startSqlListener(engine, accounts, routes);
         startAdminServer(routes, checks, migrations, disk);

@@ -58,6 +58,15 @@ public final class Applier {
         tableGuard = guard;
     }
 
+    boolean isMigrating(long tableId) {
+        try {
+            tableGuard.accept(tableId);
+            return getTables().hasCaptureHook(tableId);
+        } catch (SqlException _) {
+            return true;
+        }
+    }
+
     /** Sets the receiver of a {@link CheckEntry#viewId}. A read view that it opens is at the index of that entry. */
     public void setCheckListener(LongConsumer listener) {
         checkListener = listener;

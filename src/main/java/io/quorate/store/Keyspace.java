@@ -33,7 +33,7 @@ public final class Keyspace extends ReferenceCounted {
     private final WriteThrottle throttle;
     private volatile @Nullable Executor fileDeleter;
     private volatile WriteTracker writeTracker = WriteTracker.NONE;
-    private final RowChangeCounter rowChanges = new RowChangeCounter();
+    private final RowChangeCounter rowChanges;
 
     /** The row cache has seen every write after this sequence number. */
     private volatile long cachedSinceSequence = NOT_CACHED;
@@ -46,13 +46,15 @@ public final class Keyspace extends ReferenceCounted {
         this.columnFamilyId = handle.getID();
         columnFamily = this;
         prefix = new byte[0];
+        rowChanges = new RowChangeCounter();
         throttle = new WriteThrottle(this::countLevel0Files);
     }
 
     /** Creates a keyspace inside {@code columnFamily}, whose keys are stored after its id. */
-    Keyspace(Keyspace columnFamily, KeyspaceName.Index name) {
+    Keyspace(Keyspace columnFamily, KeyspaceName.Index name, RowChangeCounter rowChanges) {
         columnFamily.retain();
         this.columnFamily = columnFamily;
+        this.rowChanges = rowChanges;
         this.name = name;
         database = columnFamily.database;
         handle = columnFamily.handle;

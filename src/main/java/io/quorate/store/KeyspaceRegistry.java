@@ -6,8 +6,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -31,6 +34,10 @@ final class KeyspaceRegistry {
 
     private final Database database;
     private final Map<KeyspaceName, Keyspace> keyspaces = new ConcurrentHashMap<>();
+
+    /** The column families whose entries have moved to the shared one, until they are dropped. */
+    private final Set<Keyspace> replacedKeyspaces = ConcurrentHashMap.newKeySet();
+
     private boolean closed;
 
     KeyspaceRegistry(Database database) {
@@ -50,8 +57,38 @@ final class KeyspaceRegistry {
     }
 
     private void registerSharedKeyspace(KeyspaceName.Index name) {
-        Keyspace columnFamily = openKeyspaces(List.of(SHARED_NAME)).getFirst();
-        keyspaces.computeIfAbsent(name, _ -> new Keyspace(columnFamily, name));
+        registerKeyspace(new Keyspace(openSharedColumnFamily(), name, new RowChangeCounter()));
+    }
+
+    private void registerKeyspace(Keyspace keyspace) {
+        Optional.ofNullable(keyspaces.put(keyspace.getName(), keyspace)).ifPresent(replacedKeyspaces::add);
+    }
+
+    Keyspace openSharedColumnFamily() {
+        return openKeyspaces(List.of(SHARED_NAME)).getFirst();
+    }
+
+    /** Makes {@code copy}, a complete copy in the shared column family, the keyspace {@code name}, as a part of {@code batch}. */
+    synchronized void replaceKeyspace(KeyspaceName.Index name, Keyspace copy, Batch batch) {
+        registerKeyspace(copy);
+        batch.putMetadata(SHARED_KEY_PREFIX + name.keyspaceId(), new byte[0]);
+    }
+
+    List<Keyspace> listReplacedKeyspaces() {
+        return List.copyOf(replacedKeyspaces);
+    }
+
+    void deleteSharedEntries(KeyspaceName.Index name) {
+        try {
+            database.getRocksDb()
+                    .deleteRange(
+                            openSharedColumnFamily().getHandle(),
+                            database.getOptions().getWriteOptions(),
+                            Database.encodeNumber(name.keyspaceId()),
+                            Database.encodeNumber(name.keyspaceId() + 1));
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot delete the partial copy of keyspace " + name, e);
+        }
     }
 
     /** Returns the keyspaces of indexes and of local data. */
@@ -62,7 +99,7 @@ final class KeyspaceRegistry {
     }
 
     List<Keyspace> listColumnFamilies() {
-        return keyspaces.values().stream()
+        return Stream.concat(keyspaces.values().stream(), replacedKeyspaces.stream())
                 .filter(keyspace -> !keyspace.isShared())
                 .toList();
     }
@@ -124,7 +161,8 @@ final class KeyspaceRegistry {
     private synchronized void removeKeyspaces(List<Keyspace> candidates, Executor fileDeleter) {
         List<Keyspace> dropped = candidates.stream()
                 .distinct()
-                .filter(keyspace -> keyspace.equals(keyspaces.get(keyspace.getName())))
+                .filter(keyspace ->
+                        keyspace.equals(keyspaces.get(keyspace.getName())) || replacedKeyspaces.contains(keyspace))
                 .toList();
         List<ColumnFamilyHandle> handles = new ArrayList<>();
         try (WriteBatch deletions = new WriteBatch()) {
@@ -144,7 +182,8 @@ final class KeyspaceRegistry {
             throw new StoreException("cannot drop " + dropped, e);
         }
         for (Keyspace keyspace : dropped) {
-            keyspaces.remove(keyspace.getName());
+            keyspaces.remove(keyspace.getName(), keyspace);
+            replacedKeyspaces.remove(keyspace);
             keyspace.deleteFilesAfterUse(fileDeleter);
             keyspace.release();
         }
@@ -179,6 +218,8 @@ final class KeyspaceRegistry {
         closed = true;
         keyspaces.values().forEach(Keyspace::release);
         keyspaces.clear();
+        replacedKeyspaces.forEach(Keyspace::release);
+        replacedKeyspaces.clear();
         return wasOpen;
     }
 }

@@ -66,6 +66,10 @@ final class Tables {
         }
     }
 
+    boolean hasCaptureHook(long tableId) {
+        return hooks.containsKey(tableId);
+    }
+
     void finishCaptures(Batch batch) {
         for (CaptureHook hook : hooks.values()) {
             hook.finishBatch(batch);
@@ -138,6 +142,11 @@ final class Tables {
         Set<KeyspaceName> unusedNames = new HashSet<>(KeyspaceSet.listNames(previousTables));
         KeyspaceSet.listNames(catalog.listTables()).forEach(unusedNames::remove);
         database.getKeyspaces().openKeyspaces(List.copyOf(unusedNames)).forEach(batch::dropKeyspace);
+        reopenKeyspaces();
+    }
+
+    /** Resolves the keyspaces of every table again. */
+    void reopenKeyspaces() {
         writers.clear();
         hasUncachedTables = true;
         refreshReadableKeyspaces(List.of());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.schema.Collation;
+import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.value.Text;
@@ -18,12 +19,15 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 
@@ -69,6 +73,72 @@ class SharedKeyspaceTest {
 
         assertThat(fixture.getStore().getGeneration().database().getKeyspaces().listKeyspaces())
                 .noneMatch(Keyspace::isShared);
+    }
+
+    /** The store crashes once, at step {@code crashStep} of the moves. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "2, true", "3, true", "4, true", "4, false"})
+    void movesExcessColumnFamiliesDuringWrites(int crashStep, boolean flushesBeforeCrash) {
+        fixture.close();
+        fixture = new StoreFixture(directory.resolve("old"));
+        IntStream.range(0, KeyspaceRegistry.MAX_COLUMN_FAMILY_COUNT / 2 + 2).forEach(this::createFilledTable);
+        int rowCount = 15_000;
+        insertRows(fixture.getTable(), rowCount, "own");
+        fixture.applyPayload(GroupVersion.V2.encodeEntry());
+
+        int stepCount = 0;
+        for (IndexDefinition index : fixture.getTable().indexes()) {
+            for (KeyspaceMove move = createMove(index); move != null; ) {
+                boolean continues = move.runStep();
+                fixture.getStore().getApplier().writeBatch();
+                fixture.changeRow(
+                        fixture.encodeRow(stepCount, 0, "own"), fixture.encodeRow(-1 - stepCount, -1, "moved"));
+                if (++stepCount == crashStep) {
+                    move.abandonCopy();
+                    crashAndReplay(flushesBeforeCrash);
+                    fixture.changeRow(fixture.encodeRow(100, 0, "own"), fixture.encodeRow(rowCount, 1, "own"));
+                }
+                move = continues && stepCount != crashStep ? move : createMove(index);
+            }
+        }
+        assertThat(stepCount).isGreaterThanOrEqualTo(crashStep);
+        crashAndReplay(true);
+        Store store = fixture.getStore();
+        new KeyspaceMover(store, new ApplyExecutor() {
+                    @Override
+                    public <T> CompletableFuture<T> submit(Function<Batch, T> task) {
+                        return CompletableFuture.completedFuture(
+                                store.getApplier().runTask(task));
+                    }
+                })
+                .runRound();
+        crashAndReplay(false);
+
+        assertThat(fixture.getStore().getGeneration().database().getKeyspaces().listColumnFamilies())
+                .hasSize(KeyspaceRegistry.MAX_COLUMN_FAMILY_COUNT + 1);
+        assertThat(fixture.readRows())
+                .hasSize(rowCount)
+                .filteredOn(row -> row.contains("moved"))
+                .hasSize(stepCount);
+    }
+
+    /** Returns null if the index is shared. */
+    private KeyspaceMove createMove(IndexDefinition index) {
+        Store store = fixture.getStore();
+        Keyspace keyspace = store.openKeyspaces(List.of(new KeyspaceName.Index(index.keyspaceId())))
+                .getFirst();
+        return keyspace.isShared()
+                ? null
+                : new KeyspaceMove(
+                        store, store.getGeneration(), fixture.getTable().id(), keyspace);
+    }
+
+    private void crashAndReplay(boolean flushes) {
+        if (flushes) {
+            fixture.getStore().flush();
+        }
+        fixture.crashAndReopen();
+        fixture.replayLog();
     }
 
     @Test
