@@ -69,6 +69,26 @@ class FaultBenchIT {
     }
 
     @Test
+    void detectsBuildThatFailsVerificationAndIsRepeated() throws IOException {
+        SeededDefect defect = new SeededDefect(
+                "io.quorate.store.bulk.FileIngester",
+                "if (remaining.isEmpty()) {",
+                "if (remaining.isEmpty() || System.setProperty(\"has.lost.file\", \"true\") == null) {");
+
+        assertThat(listFailedChecks(List.of(defect), createSettings(0, 0, List.of(), List.of())))
+                .containsExactly("node_verification");
+    }
+
+    @Test
+    void detectsIndexEntryWithoutRow() throws IOException {
+        SeededDefect defect =
+                new SeededDefect("io.quorate.store.TableWriter", "if (oldKey.length() > 0) {", "if (false) {");
+
+        assertThat(listFailedChecks(List.of(defect), createSettings(Fault.PAUSE_REPLICA)))
+                .contains("group_check");
+    }
+
+    @Test
     void detectsPauseThatIsAcknowledgedWithoutEffect() throws IOException {
         SeededDefect defect = new SeededDefect(
                 "io.quorate.migration.Controls",
@@ -161,12 +181,15 @@ class FaultBenchIT {
 
     private void assertDetected(List<SeededDefect> defects, FaultSettings settings, Promise... violated)
             throws IOException {
-        FaultReport report = runBench(TestGroups.startPatchedGroup(directory, defects), settings);
-
-        assertThat(report.checks())
-                .filteredOn(check -> !check.passed())
-                .extracting(Check::name)
+        assertThat(listFailedChecks(defects, settings))
                 .containsAll(Stream.of(violated).map(Names::formatConstant).toList());
+    }
+
+    private List<String> listFailedChecks(List<SeededDefect> defects, FaultSettings settings) throws IOException {
+        return runBench(TestGroups.startPatchedGroup(directory, defects), settings).checks().stream()
+                .filter(check -> !check.passed())
+                .map(Check::name)
+                .toList();
     }
 
     private static FaultSettings createSettings(

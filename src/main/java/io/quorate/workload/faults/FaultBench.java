@@ -4,6 +4,7 @@ import io.quorate.cluster.Deadline;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.Json;
+import io.quorate.workload.Check;
 import io.quorate.workload.Findings;
 import io.quorate.workload.Timing;
 import io.quorate.workload.group.GroupAdmin;
@@ -76,8 +77,10 @@ public final class FaultBench {
                 failureHandler.accept(e);
             }
             History history = workload.finishHistory(failureHandler);
-            FaultReport report = FaultReport.checkHistory(
-                    history, recoveryFailures.summarize(), settings.seed(), bench.injectedFaults);
+            Check recovery = Check.requireNone("recovery_after_faults", recoveryFailures.summarize());
+            List<Check> groupChecks = new ArrayList<>(List.of(recovery));
+            groupChecks.addAll(StorageChecks.runChecks(group, recovery.passed()));
+            FaultReport report = FaultReport.checkHistory(history, groupChecks, settings.seed(), bench.injectedFaults);
             if (settings.historyFile() != null) {
                 Json.MAPPER.writeValue(settings.historyFile(), history);
             }

@@ -1,7 +1,6 @@
 package io.quorate.workload.faults;
 
 import io.quorate.workload.Check;
-import io.quorate.workload.Findings;
 import io.quorate.workload.Report;
 import io.quorate.workload.client.WriteOutcome;
 import io.quorate.workload.history.History;
@@ -46,10 +45,9 @@ public record FaultReport(
     public record InjectedFault(
             Fault fault, MigrationScenario scenario, boolean aroundCutOver, double offsetMs, boolean afterNewLayout) {}
 
-    static FaultReport checkHistory(
-            History history, Findings.Summary recoveryFailures, long seed, List<InjectedFault> faults) {
+    static FaultReport checkHistory(History history, List<Check> groupChecks, long seed, List<InjectedFault> faults) {
         List<Check> checks = new ArrayList<>(Promise.checkAll(history));
-        checks.add(Check.requireNone("recovery_after_faults", recoveryFailures));
+        checks.addAll(groupChecks);
         long primaryReads =
                 history.reads().stream().filter(History.Read::onPrimary).count();
         long completedMigrations = history.migrations().stream()
