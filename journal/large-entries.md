@@ -20,3 +20,13 @@ for the primary's stall timer.
 
 The first version let a checkpoint start between two parts, so it named a redo file that it did not contain.
 `LargeEntryTest` found that; checkpoints and the writing of parts now exclude each other.
+
+## Cut-overs behind large entries
+
+A cut-over holds a table's writes until the earlier ones are applied, which behind a large entry took up to 5 s. Its readiness check also runs on
+the apply thread, so a stalled apply kept the hold, and the held clients, without limit.
+
+| Option | Verdict |
+|---|---|
+| Only a timeout | Not built. Under continuous large writes, every attempt would expire. |
+| **First take the permit that large transactions commit under, then hold, with a limit** | Chosen. Small writes continue while the large entry is applied. The limit doubles at each expiry, and a step-down ends the hold. |

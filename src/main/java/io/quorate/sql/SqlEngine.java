@@ -42,6 +42,11 @@ public final class SqlEngine implements AutoCloseable {
         return services.getTransactions().getGate().hasHolds();
     }
 
+    /** Holds the commits of large transactions in all tables. Each of them can occupy apply for seconds. */
+    public TableHold holdLargeCommits() {
+        return services.getTransactions().holdLargeCommits();
+    }
+
     /** Starts {@code switchover} once the open transactions have ended, or shortly after {@code timeout}. */
     public <T> CompletableFuture<T> runAfterOpenTransactions(
             Duration timeout, Supplier<CompletableFuture<T>> switchover) {

@@ -6,11 +6,20 @@ import io.quorate.sql.SqlEngine;
 import io.quorate.sql.TableHold;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Commits DDL and migration entries. No method blocks, and futures fail with {@code SqlException}. Thread-safe. */
 final class EntryCommitter {
+    private static final Executor AFTER_LARGE_COMMIT_TIMEOUT =
+            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+
+    interface HeldAction {
+        CompletableFuture<@Nullable Void> runWhileHeld(CompletableFuture<?> drained);
+    }
+
     private final CommitService commitService;
     private final Supplier<SqlEngine> engine;
 
@@ -33,26 +42,41 @@ final class EntryCommitter {
     CompletableFuture<@Nullable Void> runWithWritesHeld(
             List<Long> tableIds, Supplier<CompletableFuture<@Nullable Void>> action) {
         return runWhenDrained(
-                tableIds.stream()
+                () -> tableIds.stream()
                         .map(tableId -> engine.get().holdWrites(tableId))
                         .toList(),
+                drained -> drained.thenCompose(_ -> action.get()));
+    }
+
+    /**
+     * Holds the writes to the table of {@code plan}, and lets open transactions continue if their rows stay valid. {@code
+     * action} gets a future that completes once the earlier writes are applied. The hold ends with its result.
+     */
+    CompletableFuture<@Nullable Void> runCutOver(MigrationPlan plan, HeldAction action) {
+        long tableId = plan.source().id();
+        boolean keepsRows = plan.getMethod() == MigrationPlan.Method.METADATA
+                && !plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
+        return runWhenDrained(
+                () -> List.of(
+                        keepsRows
+                                ? engine.get().holdCommits(tableId)
+                                : engine.get().holdWrites(tableId)),
                 action);
     }
 
-    /** Like {@link #runWithWritesHeld}, but lets open transactions continue if their rows stay valid under {@code plan}. */
-    CompletableFuture<@Nullable Void> runCutOver(
-            MigrationPlan plan, Supplier<CompletableFuture<@Nullable Void>> action) {
-        long tableId = plan.source().id();
-        return plan.getMethod() == MigrationPlan.Method.METADATA
-                        && !plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT)
-                ? runWhenDrained(List.of(engine.get().holdCommits(tableId)), action)
-                : runWithWritesHeld(List.of(tableId), action);
-    }
-
-    private static CompletableFuture<@Nullable Void> runWhenDrained(
-            List<TableHold> holds, Supplier<CompletableFuture<@Nullable Void>> action) {
-        return CompletableFuture.allOf(holds.stream().map(TableHold::getDrained).toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> action.get())
-                .whenComplete((_, _) -> holds.forEach(TableHold::close));
+    /** A large transaction is applied before the hold begins, so that the held writes do not wait for it. */
+    private CompletableFuture<@Nullable Void> runWhenDrained(Supplier<List<TableHold>> holdOpener, HeldAction action) {
+        TableHold largeCommits = engine.get().holdLargeCommits();
+        return largeCommits
+                .getDrained()
+                .thenCompose(_ -> {
+                    // LOCK TABLES can delay the holds without limit.
+                    AFTER_LARGE_COMMIT_TIMEOUT.execute(largeCommits::close);
+                    List<TableHold> holds = holdOpener.get();
+                    return action.runWhileHeld(CompletableFuture.allOf(
+                                    holds.stream().map(TableHold::getDrained).toArray(CompletableFuture<?>[]::new)))
+                            .whenComplete((_, _) -> holds.forEach(TableHold::close));
+                })
+                .whenComplete((_, _) -> largeCommits.close());
     }
 }

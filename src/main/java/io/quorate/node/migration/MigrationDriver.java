@@ -48,6 +48,7 @@ final class MigrationDriver {
     private final Services services;
     private final long epoch;
     private final MigrationController controller;
+    private final HoldLimit holdLimit = new HoldLimit();
     private @Nullable CompletableFuture<?> runningStep;
     private @Nullable CompletableFuture<List<Conflict>> runningConflictCheck;
     private volatile List<Conflict> conflicts = List.of();
@@ -74,6 +75,10 @@ final class MigrationDriver {
     /** Returns the progress of numbering the rows, if the migration needs that before it starts. */
     Optional<String> describeNumbering() {
         return Optional.ofNullable(numbering).map(PacedNumbering::describeProgress);
+    }
+
+    void handleStepDown() {
+        holdLimit.cancelWaits();
     }
 
     private void collectEndedStep() {
@@ -178,24 +183,25 @@ final class MigrationDriver {
         byte[] payload =
                 new MigrationEntry.CutOver(migration.getId(), running.buildId(), Instant.now(), leftOutNodes).encode();
         EntryCommitter committer = services.committer();
-        long startNanos = System.nanoTime();
-        return committer
-                .runCutOver(
-                        running.plan(),
-                        () -> services.builds().confirmReady(running).thenCompose(ready -> {
-                            if (!ready) {
-                                throw new SqlException(
-                                        ErrorCode.QUERY_INTERRUPTED,
-                                        "cut-over of " + migration.getId()
-                                                + " abandoned: the primary is no longer ready");
-                            }
-                            return committer.commitPayload(epoch, payload);
-                        }))
-                .thenRun(() -> LOG.info(
-                        "migration {} cut over: write_hold_micros={}, left_out={}",
-                        migration.getId(),
-                        (System.nanoTime() - startNanos) / 1000,
-                        leftOutNodes));
+        return committer.runCutOver(running.plan(), drained -> {
+            long startNanos = System.nanoTime();
+            return holdLimit
+                    .limitWait(drained.thenCompose(_ -> services.builds().confirmReady(running)))
+                    .thenCompose(ready -> {
+                        if (!ready) {
+                            throw new SqlException(
+                                    ErrorCode.QUERY_INTERRUPTED,
+                                    "cut-over of " + migration.getId()
+                                            + " abandoned: the primary is no longer ready, or its apply is delayed");
+                        }
+                        return committer.commitPayload(epoch, payload);
+                    })
+                    .thenRun(() -> LOG.info(
+                            "migration {} cut over: write_hold_micros={}, left_out={}",
+                            migration.getId(),
+                            (System.nanoTime() - startNanos) / 1000,
+                            leftOutNodes));
+        });
     }
 
     private CompletableFuture<@Nullable Void> rollBack(Migration migration, ErrorCode code, String reason) {

@@ -28,6 +28,7 @@ final class MigrationDrivers {
     /** Runs on the migration thread. {@code migrations} must have been read after {@code writableEpoch}. */
     void advanceMigrations(long writableEpoch, Migrations migrations) {
         if (writableEpoch != epoch) {
+            driversByAttempt.values().forEach(MigrationDriver::handleStepDown);
             driversByAttempt.clear();
             epoch = writableEpoch;
         }

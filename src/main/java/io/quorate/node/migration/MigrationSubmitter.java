@@ -35,7 +35,8 @@ final class MigrationSubmitter {
                 new MigrationEntry.Submit(spec, controls, now, plan == null || plan.usesRowNumbers() ? null : plan);
         byte[] payload = entry.encode();
         return plan != null && entry.includesCutOver()
-                ? committer.runCutOver(plan, () -> committer.commitPayload(epoch, payload))
+                ? committer.runCutOver(
+                        plan, drained -> drained.thenCompose(_ -> committer.commitPayload(epoch, payload)))
                 : committer.commitPayload(epoch, payload);
     }
 }

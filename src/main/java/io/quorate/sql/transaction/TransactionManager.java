@@ -53,6 +53,10 @@ public final class TransactionManager {
         };
     }
 
+    public TableHold holdLargeCommits() {
+        return new LargeCommitHold(largeCommitPermit);
+    }
+
     public TableHold holdCommits(long tableId) {
         return gate.holdTable(tableId, HoldKind.METADATA_CHANGE);
     }

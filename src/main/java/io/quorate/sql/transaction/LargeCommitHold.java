@@ -1,0 +1,30 @@
+package io.quorate.sql.transaction;
+
+import io.quorate.sql.TableHold;
+import io.quorate.sql.runtime.ExecutionControl;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the permit that a large transaction needs from the start of its commit until it is applied. Thread-safe. */
+final class LargeCommitHold implements TableHold {
+    private final CompletableFuture<@Nullable Void> drained;
+    private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+
+    LargeCommitHold(Semaphore permit) {
+        drained = permit.tryAcquire()
+                ? ExecutionControl.COMPLETED
+                : CompletableFuture.runAsync(permit::acquireUninterruptibly, Thread::startVirtualThread);
+        var _ = closed.runAfterBoth(drained, permit::release);
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> getDrained() {
+        return drained;
+    }
+
+    @Override
+    public void close() {
+        closed.complete(true);
+    }
+}
