@@ -25,6 +25,7 @@ public final class BackgroundScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundScheduler.class);
     private static final String WORKER_NAME = "backfill";
     private static final String KEY_SCANNER_NAME = "key-scanner";
+    private static final String HANDSHAKE_NAME = "handshake";
     private static final double MIN_SPARE_SHARE = 0.12;
     private static final int MIN_SPARE_INTERVAL_COUNT = 3;
 
@@ -56,6 +57,16 @@ public final class BackgroundScheduler {
      */
     public static Thread createKeyScanner(Runnable body) {
         return Thread.ofPlatform().name(KEY_SCANNER_NAME).daemon().unstarted(body);
+    }
+
+    /** Returns an unstarted daemon thread on which a client opens connections. */
+    public static Thread createHandshakeThread(Runnable body) {
+        return Thread.ofPlatform().name(HANDSHAKE_NAME).daemon().unstarted(() -> {
+            if (isAdjusting) {
+                SchedulingClass.BULK.applyTo(CURRENT_THREAD);
+            }
+            body.run();
+        });
     }
 
     /** Returns whether the threads of normal priority have recently left some of the processor time unused. */
@@ -136,7 +147,8 @@ public final class BackgroundScheduler {
             case WORKER_NAME, KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;
             case "rocksdb:low" -> canLowerPriority ? SchedulingClass.IDLE : SchedulingClass.BULK;
             case "rocksdb:high", "C2 CompilerThre" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
-            case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre" -> SchedulingClass.BULK;
+            case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre", HANDSHAKE_NAME ->
+                SchedulingClass.BULK;
             default -> SchedulingClass.NORMAL;
         };
     }

@@ -4,16 +4,19 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.cli.ClusterCommand;
 import io.quorate.cluster.Address;
 import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.PeriodicTask;
 import io.quorate.cluster.ProcessConfig;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.HttpServer;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.cluster.security.TlsContexts;
+import io.quorate.platform.BackgroundScheduler;
 import io.quorate.workload.client.GroupEndpoints;
 import io.quorate.workload.group.NodeSupervisor;
 import io.quorate.workload.group.RunningGroup;
 import io.quorate.workload.load.ReaderService;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
@@ -23,6 +26,18 @@ import picocli.CommandLine.Parameters;
 /** A process that serves a benchmark on another machine, with the certificate of a process of the cluster file. */
 abstract class AgentCommand extends ClusterCommand {
     private static final int PORT_OFFSET = 1000;
+
+    private static final AtomicBoolean SCHEDULER_STARTED = new AtomicBoolean();
+
+    /** On a client machine, keeps compilations and handshakes from delaying requests until the process ends. */
+    static void startThreadScheduler() {
+        if (!SCHEDULER_STARTED.getAndSet(true)) {
+            PeriodicTask.start(
+                    "schedule threads",
+                    BackgroundScheduler.ADJUSTMENT_INTERVAL,
+                    new BackgroundScheduler()::adjustThreads);
+        }
+    }
 
     static Address getAgentAddress(ProcessConfig process) {
         return new Address(process.httpAddress().host(), process.httpAddress().port() + PORT_OFFSET);
@@ -86,6 +101,7 @@ abstract class AgentCommand extends ClusterCommand {
 
         @Override
         protected void runCommand() throws InterruptedException {
+            startThreadScheduler();
             serveAgent(
                     getCluster().getRouter(routerId),
                     routes -> new ReaderService(this::resolveEndpoints, routes),

@@ -8,23 +8,21 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
-import java.util.concurrent.Semaphore;
 import org.mariadb.jdbc.Configuration;
-import org.mariadb.jdbc.Driver;
 
 /** The SQL address of a node, a router or a MySQL server, reached with MariaDB Connector/J. Thread-safe. */
 public final class SqlEndpoint {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-    private static final int MAX_LOOPBACK_HANDSHAKE_COUNT = 4;
+    private static final int MIN_HANDSHAKE_COUNT = 4;
     /** Over a network, a handshake mostly waits for round trips. */
-    private static final int MAX_REMOTE_HANDSHAKE_COUNT = 32;
+    private static final int MAX_HANDSHAKE_COUNT = 64;
 
-    private final Semaphore handshakePermits;
     private final String name;
     private final Address address;
     private final SqlAccount account;
-    private final Configuration configuration;
+    private final Connector connector;
+    private final Connector spareConnector;
 
     /** Creates an endpoint whose connections prepare statements on the server. */
     public SqlEndpoint(String name, Address address, SqlAccount account) {
@@ -35,9 +33,10 @@ public final class SqlEndpoint {
         this.name = name;
         this.address = address;
         this.account = account;
-        this.handshakePermits =
-                new Semaphore(address.isLoopback() ? MAX_LOOPBACK_HANDSHAKE_COUNT : MAX_REMOTE_HANDSHAKE_COUNT);
-        this.configuration = createConfiguration(address, account, preparesOnServer);
+        Configuration configuration = createConfiguration(address, account, preparesOnServer);
+        this.connector =
+                new Connector(name, configuration, address.isLoopback() ? MIN_HANDSHAKE_COUNT : MAX_HANDSHAKE_COUNT);
+        this.spareConnector = new Connector(name, configuration, MIN_HANDSHAKE_COUNT);
     }
 
     public String getName() {
@@ -49,19 +48,13 @@ public final class SqlEndpoint {
         return new SqlEndpoint(name, address, account, false);
     }
 
-    /** Opens a few connections at a time, as connection pools do, so that the first ones are usable early. */
     public Connection openConnection() throws SQLException {
-        try {
-            handshakePermits.acquire();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new SQLException("interrupted while waiting to connect to " + name, e);
-        }
-        try {
-            return Driver.connect(configuration);
-        } finally {
-            handshakePermits.release();
-        }
+        return connector.openConnection();
+    }
+
+    /** Like {@link #openConnection}, for a connection whose requests others can send meanwhile. */
+    Connection openSpareConnection() throws SQLException {
+        return spareConnector.openConnection();
     }
 
     /** Runs {@code statements} in order on a new connection. */

@@ -24,6 +24,7 @@ public final class SqlSession implements AutoCloseable {
     }
 
     private final Duration responseTimeout;
+    private final boolean isSpare;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private @Nullable Connection connection;
     private @Nullable SqlEndpoint endpoint;
@@ -33,7 +34,17 @@ public final class SqlSession implements AutoCloseable {
 
     /** @param responseTimeout the longest wait for a reply; zero for no limit */
     public SqlSession(Duration responseTimeout) {
+        this(responseTimeout, false);
+    }
+
+    private SqlSession(Duration responseTimeout, boolean isSpare) {
         this.responseTimeout = responseTimeout;
+        this.isSpare = isSpare;
+    }
+
+    /** Returns a session without a timeout that reconnects slowly, because other sessions take its load meanwhile. */
+    public static SqlSession createSpareSession() {
+        return new SqlSession(Duration.ZERO, true);
     }
 
     /** Returns the error code and message, without the driver's connection id. */
@@ -137,7 +148,7 @@ public final class SqlSession implements AutoCloseable {
 
     private void connect(SqlEndpoint target) throws NotSentException {
         try {
-            connection = target.openConnection();
+            connection = isSpare ? target.openSpareConnection() : target.openConnection();
             connection.setNetworkTimeout(Runnable::run, (int) responseTimeout.toMillis());
             connectionCount++;
         } catch (SQLException e) {

@@ -14,6 +14,8 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -139,7 +141,7 @@ public final class GroupMonitor implements AutoCloseable {
 
     /** Returns a session whose request is abandoned when the node that it addresses stops answering its probe. */
     SqlSession createReadSession() {
-        SqlSession session = new SqlSession(Duration.ZERO);
+        SqlSession session = SqlSession.createSpareSession();
         readSessions.add(session);
         return session;
     }
@@ -152,16 +154,29 @@ public final class GroupMonitor implements AutoCloseable {
         locator.requestPoll();
     }
 
-    /** Each reader stays on one replica while that replica serves, so that a fault moves few connections. */
-    NodeObservation chooseReadNode(int readerIndex) {
-        NodeObservation preferred = nodes.get(readerIndex % nodes.size());
-        if (preferred.isServing() && !isPrimary(preferred)) {
-            return preferred;
+    /**
+     * Returns the order in which a reader prefers the nodes. Consecutive indexes enumerate all orders, so a fault moves
+     * only the readers of the failed node, and spreads them evenly.
+     */
+    static <T> List<T> rankNodes(List<T> nodes, int readerIndex) {
+        List<T> ranking = new ArrayList<>(nodes);
+        int quotient = readerIndex;
+        for (int index = 0; index < ranking.size(); index++) {
+            int remainingCount = ranking.size() - index;
+            Collections.swap(ranking, index, index + quotient % remainingCount);
+            quotient /= remainingCount;
         }
-        List<NodeObservation> replicas = nodes.stream()
-                .filter(node -> node.isServing() && !isPrimary(node))
-                .toList();
-        return replicas.isEmpty() ? waitForPrimary() : replicas.get(readerIndex / nodes.size() % replicas.size());
+        return ranking;
+    }
+
+    /** Returns the first replica of {@code ranking} that serves reads, or else the primary. */
+    NodeObservation chooseReadNode(List<NodeObservation> ranking) {
+        for (NodeObservation node : ranking) {
+            if (node.isServing() && !isPrimary(node)) {
+                return node;
+            }
+        }
+        return waitForPrimary();
     }
 
     private boolean isPrimary(NodeObservation node) {

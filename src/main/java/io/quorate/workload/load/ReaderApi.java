@@ -47,6 +47,7 @@ public final class ReaderApi {
      */
     public record Results(
             byte[] completions,
+            boolean hasBacklog,
             List<ReadAnomaly> anomalies,
             Findings.Summary wrongRows,
             Findings.Summary wrongLayouts) {}

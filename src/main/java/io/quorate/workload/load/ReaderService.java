@@ -95,6 +95,7 @@ public final class ReaderService implements AutoCloseable {
             }
             return new ReaderApi.Results(
                     encoded.array(),
+                    schedule.hasBacklog(),
                     Stream.generate(anomalies::remove)
                             .limit(anomalies.size())
                             .map(anomaly -> anomaly.addAge(Timing.getNanos()))

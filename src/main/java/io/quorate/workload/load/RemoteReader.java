@@ -97,6 +97,9 @@ public record RemoteReader(AdminClient client, Address address, String group, Ta
                     reads.recordSendDelay(request, sendDelayNanos);
                 }
             }
+            if (results.hasBacklog()) {
+                reads.recordRemoteBacklog();
+            }
             results.anomalies()
                     .forEach(anomaly -> workload.checkAnomaly(anomaly.addAge(Timing.getNanos() - pollNanos)));
             workload.getFindings().wrongRows.addAll(results.wrongRows());

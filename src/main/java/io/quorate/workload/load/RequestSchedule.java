@@ -16,6 +16,7 @@ import org.HdrHistogram.Histogram;
  */
 public final class RequestSchedule {
     private static final long FAILURE_LATENCY_NANOS = Duration.ofHours(1).toNanos();
+    private static final Duration REMOTE_BACKLOG_EXPIRY = Duration.ofMillis(500);
     private static final int SEND_DELAY_SAMPLING_INTERVAL = 64;
 
     private final long startNanos;
@@ -28,6 +29,7 @@ public final class RequestSchedule {
     private final PagedLongArray sampledSendDelayNanos = new PagedLongArray();
 
     private final int clientCount;
+    private volatile long remoteBacklogEndNanos;
 
     RequestSchedule(double requestsPerSecond) {
         this(requestsPerSecond, Timing.getNanos(), 1);
@@ -104,7 +106,12 @@ public final class RequestSchedule {
     /** Returns whether a request is due and no connection of this process is free to send it, if it sends any. */
     public boolean hasBacklog() {
         long request = nextRequest.get();
-        return request > 0 && request < countRequestsBefore(Timing.getNanos());
+        return (request > 0 && request < countRequestsBefore(Timing.getNanos()))
+                || Timing.getNanos() < remoteBacklogEndNanos;
+    }
+
+    void recordRemoteBacklog() {
+        remoteBacklogEndNanos = Timing.getNanos() + REMOTE_BACKLOG_EXPIRY.toNanos();
     }
 
     /** Claims the next request, waits until it is due, and returns its number. */

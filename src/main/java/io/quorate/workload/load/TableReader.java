@@ -36,7 +36,7 @@ final class TableReader {
     private final GroupEndpoints.@Nullable Router router;
     private final LoadFindings findings;
     private final Consumer<ReadAnomaly> anomalies;
-    private final int readerIndex;
+    private final List<NodeObservation> nodeRanking;
     private final String pointRead;
     private final List<ColumnModel> keyColumns;
     private final List<ColumnModel> rangeColumns;
@@ -60,7 +60,7 @@ final class TableReader {
         this.session = monitor.createReadSession();
         this.findings = findings;
         this.anomalies = anomalies;
-        this.readerIndex = readerIndex;
+        this.nodeRanking = GroupMonitor.rankNodes(monitor.getNodes(), readerIndex);
         this.pointRead = layout.formatPointRead();
         this.keyColumns = layout.getKeyColumns();
         this.rangeColumns = List.of(layout.getColumn(RANGE_COLUMN));
@@ -88,7 +88,7 @@ final class TableReader {
     }
 
     private boolean tryRead(int row, boolean isRange, Tasks tasks) {
-        NodeObservation node = router == null ? monitor.chooseReadNode(readerIndex) : null;
+        NodeObservation node = router == null ? monitor.chooseReadNode(nodeRanking) : null;
         SqlEndpoint endpoint = node == null ? requireNonNull(router).readEndpoint() : node.getEndpoint();
         try {
             if (!session.execute(endpoint, () -> executeRead(endpoint, node, row, isRange))) {
