@@ -29,6 +29,7 @@ import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.replica.ApplyLoop;
 import io.quorate.node.replica.EventHistory;
 import io.quorate.node.replica.FaultInjection;
+import io.quorate.node.replica.Replica;
 import io.quorate.node.replica.ReplicationDriver;
 import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.node.snapshot.SnapshotServer;
@@ -196,6 +197,9 @@ public final class Node implements AutoCloseable {
             WarmUpTask warmUp = resources.register(new WarmUpTask(
                     options.getDataDirectory().getWarmUpDirectory(), migrations.hasUnfinishedMigration()));
             driver.setWarmUpCheck(warmUp::isRunning);
+            Replica replica = driver.getReplica();
+            replica.addStateListener(
+                    () -> pacer.recordEpoch(replica.getRoleState().epoch(), System.nanoTime()));
         }
     }
 

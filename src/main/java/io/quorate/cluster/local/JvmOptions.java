@@ -45,7 +45,12 @@ public final class JvmOptions {
             "-XX:-LoopUnswitching",
             "-XX:Tier3DelayOn=1",
             "-XX:Tier3DelayOff=1",
-            "-XX:+UseTransparentHugePages");
+            "-XX:+UseTransparentHugePages",
+            // Code that assumes one role would be discarded at a promotion (journal/failover-tail.md).
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
+            "-XX:TypeProfileLevel=0",
+            "-XX:-ProfileExceptionHandlers");
 
     /** Arenas grow in steps large enough for huge pages, and serve the blocks of memtables without new mappings. */
     private static final String STANDARD_NODE_MALLOC =

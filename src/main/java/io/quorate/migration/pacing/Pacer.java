@@ -34,6 +34,11 @@ public final class Pacer {
     /** The floor while fsyncs are slow, because even one worker can use up the bandwidth of a disk. */
     private static final double MIN_BUDGET_FOR_SLOW_DISK = 0.25;
 
+    private static final long PROMOTION_PAUSE_NANOS = MILLISECONDS.toNanos(2000);
+
+    /** Lets a build finish however often the primary changes. */
+    private static final long MIN_PAUSE_INTERVAL_NANOS = 5 * PROMOTION_PAUSE_NANOS;
+
     private static final double GAIN = 4;
     private static final String SYNC_SIGNAL = "fsync_latency";
 
@@ -52,6 +57,8 @@ public final class Pacer {
     private double budget;
     private long adjustmentNanos = System.nanoTime();
     private long writeReadingNanos = adjustmentNanos;
+    private long nextPauseNanos = adjustmentNanos;
+    private long lastEpoch;
     private volatile @Nullable String throttleReason;
 
     public Pacer() {
@@ -103,6 +110,15 @@ public final class Pacer {
     /** Records the time from commit to apply of the oldest entry in a batch. */
     public void recordApplyLag(long nanos) {
         applyLag.recordSample(nanos, System.nanoTime());
+    }
+
+    /** Pauses the builds while clients reconnect to a new primary and send their backlog (journal/failover-tail.md). */
+    public synchronized void recordEpoch(long epoch, long nowNanos) {
+        if (epoch != lastEpoch && lastEpoch > 0 && nowNanos - nextPauseNanos >= 0) {
+            workerTime.reserve(PROMOTION_PAUSE_NANOS, nowNanos);
+            nextPauseNanos = nowNanos + MIN_PAUSE_INTERVAL_NANOS;
+        }
+        lastEpoch = epoch;
     }
 
     /** Returns the number of worker threads that the node's builds may use. */

@@ -36,6 +36,10 @@ public final class WarmUp {
     /** Enough executions for the optimizing compiler to compile every method on the path. */
     private static final int ROUND_COUNT = 8_000;
 
+    private static final int SHORT_SESSION_COUNT = 2_000;
+    private static final String DRIVER_SETTINGS =
+            "SET sql_mode = CONCAT(@@sql_mode, ',STRICT_TRANS_TABLES'), autocommit = 1, NAMES utf8mb4";
+
     private static final List<String> MIGRATIONS = List.of(
             "ALTER TABLE items MODIFY price DECIMAL(15,3) NOT NULL, ADD KEY (kind, price), ALGORITHM=COPY",
             "ALTER TABLE items ADD COLUMN flags INT NOT NULL DEFAULT 0, ADD KEY (changed_at, code), ALGORITHM=COPY",
@@ -77,6 +81,7 @@ public final class WarmUp {
                 WarmUp warmUp = new WarmUp(engine, tasks);
                 List<Client> clients = warmUp.createTableAndClients();
                 warmUp.runRounds(clients, ROUND_COUNT);
+                warmUp.runShortSessions();
                 for (String statement : includesMigrations ? MIGRATIONS : List.<String>of()) {
                     warmUp.runMigration(migration, statement, clients);
                 }
@@ -109,6 +114,16 @@ public final class WarmUp {
                         round -> new Object[] {round, createTime(-round), Text.of("New-" + round), selectId(round)}),
                 openClient("SELECT * FROM scratch.items WHERE id = ?", round -> new Object[] {selectId(round)}),
                 openClient("DELETE FROM scratch.items WHERE id = ?", round -> new Object[] {round / 2}));
+    }
+
+    /** Runs what a driver sends on each new connection. After a failover, thousands arrive within a second. */
+    private void runShortSessions() throws InterruptedException {
+        for (int index = 0; index < SHORT_SESSION_COUNT; index++) {
+            Client client = openClient(DRIVER_SETTINGS, _ -> new Object[0]);
+            runRounds(List.of(client), 1);
+            client.statement().close();
+            client.session().close();
+        }
     }
 
     private void runMigration(ScratchMigration migration, String statement, List<Client> clients)

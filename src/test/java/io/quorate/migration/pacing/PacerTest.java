@@ -67,6 +67,19 @@ class PacerTest {
         assertThat(replica.getBudget()).isEqualTo(1);
     }
 
+    @Test
+    void pausesBuildsAtOnePromotionInTenSeconds() {
+        replica.recordEpoch(1, nowNanos);
+        assertThat(replica.chargeWork(0, nowNanos)).isZero();
+
+        replica.recordEpoch(2, nowNanos);
+        assertThat(replica.chargeWork(0, nowNanos)).isGreaterThan(1900 * MILLISECOND);
+
+        nowNanos += 3000 * MILLISECOND;
+        replica.recordEpoch(3, nowNanos);
+        assertThat(replica.chargeWork(0, nowNanos)).isZero();
+    }
+
     private void simulateCommits(Pacer committer, long latencyMillis, boolean isBuilding) {
         for (int step = 0; step < 10_000; step++) {
             nowNanos += MILLISECOND;
