@@ -30,7 +30,19 @@ class ArchitectureTest {
             entry("store", List.of("schema")),
             entry("migration", List.of("store", "schema")),
             entry("sql", List.of("store", "schema")),
-            entry("node", List.of("replication", "schema", "mysql", "cluster", "log", "store", "migration", "sql")),
+            entry("importer", List.of("cluster", "schema", "store", "sql")),
+            entry(
+                    "node",
+                    List.of(
+                            "replication",
+                            "schema",
+                            "mysql",
+                            "cluster",
+                            "log",
+                            "store",
+                            "migration",
+                            "sql",
+                            "importer")),
             entry("router", List.of("cluster", "mysql", "schema")),
             entry("coordinator", List.of("cluster", "mysql", "schema")),
             entry("workload", List.of("cluster")));

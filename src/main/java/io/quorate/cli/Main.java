@@ -2,6 +2,7 @@ package io.quorate.cli;
 
 import io.quorate.cli.bench.BenchCommand;
 import io.quorate.cli.bench.DemoCommand;
+import io.quorate.cli.importer.ImportCommand;
 import io.quorate.cli.migration.MigrationCommand;
 import io.quorate.cli.operation.DrainCommand;
 import io.quorate.cli.operation.EventsCommand;
@@ -54,6 +55,7 @@ public final class Main implements IVersionProvider {
             FailoverCommand.class,
             SwitchoverCommand.class,
             MigrationCommand.class,
+            ImportCommand.class,
             BackupCommand.class,
             SchemaCommand.class,
             CertificateCommand.class,

@@ -11,6 +11,8 @@ import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.HttpServer;
 import io.quorate.cluster.security.TlsContexts;
+import io.quorate.importer.ImportHost;
+import io.quorate.importer.ImportService;
 import io.quorate.migration.DiskSpace;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.pacing.Pacer;
@@ -18,6 +20,7 @@ import io.quorate.node.account.AccountEndpoints;
 import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.admin.AdminService;
 import io.quorate.node.admin.DrainMarker;
+import io.quorate.node.admin.ImportEndpoints;
 import io.quorate.node.admin.RecoveryEndpoints;
 import io.quorate.node.admin.TrafficMonitor;
 import io.quorate.node.check.CheckContext;
@@ -185,14 +188,20 @@ public final class Node implements AutoCloseable {
         checks.registerRoutes(routes, registry);
         DiskManager disk = new DiskManager(
                 diskMeter, store, driver, new DiskManager.Consumers(diskSpace, snapshotServer, snapshots));
+        ImportService imports = new ImportService(
+                new ImportHost(
+                        options.config().group(), store, driver.getCommitService(), migrations.getImportMigrations()),
+                options.credentials().adminTokens());
+        ImportEndpoints.registerRoutes(routes, driver.getCommitService(), imports);
         startReplication(engine);
         resources.register(disk).start();
         resources.register(checks).startTasks(migrations::isBuildRunning);
         resources.register(PeriodicTask.start(
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));
         migrations.start();
+        resources.register(imports);
         startSqlListener(engine, accounts, routes);
-        startAdminServer(routes, checks, migrations, disk);
+        startAdminServer(routes, checks, migrations, disk, imports);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             WarmUpTask warmUp = resources.register(new WarmUpTask(
                     options.getDataDirectory().getWarmUpDirectory(), migrations.hasUnfinishedMigration()));
@@ -255,7 +264,11 @@ public final class Node implements AutoCloseable {
     }
 
     private void startAdminServer(
-            HttpRoutes routes, CheckService checks, MigrationService migrations, DiskManager disk) {
+            HttpRoutes routes,
+            CheckService checks,
+            MigrationService migrations,
+            DiskManager disk,
+            ImportService imports) {
         FaultInjection faults = options.faultInjectionEnabled() ? driver.getFaultInjection() : null;
         AdminService.registerRoutes(
                 routes,
@@ -269,7 +282,11 @@ public final class Node implements AutoCloseable {
                         traffic,
                         drainMarker,
                         events::listEvents,
-                        () -> Stream.of(checks.listAlerts(), disk.listAlerts(), migrations.listAlerts())
+                        () -> Stream.of(
+                                        checks.listAlerts(),
+                                        disk.listAlerts(),
+                                        migrations.listAlerts(),
+                                        imports.listAlerts())
                                 .flatMap(List::stream)
                                 .toList(),
                         diskSpace,

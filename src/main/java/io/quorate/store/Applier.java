@@ -109,7 +109,7 @@ public final class Applier {
                 case CATALOG -> applyCatalogEntry(index, CatalogEntry.decode(body));
                 case CHECK -> applyCheckEntry(index, CheckEntry.decode(body));
                 case GROUP_VERSION -> raiseGroupVersion(GroupVersion.fromNumber(body.readByte()));
-                case MIGRATION, ACCOUNT ->
+                case MIGRATION, ACCOUNT, IMPORT ->
                     requireNonNull(handlers.get(kind), () -> "no handler for payload kind " + kind)
                             .applyEntry(index, body, batch);
             };
@@ -199,6 +199,15 @@ public final class Applier {
             store.getGeneration().sessions().recordResult(index, sessionResult, batch);
         }
         return ApplyResult.APPLIED;
+    }
+
+    /** For entry handlers: applies a write or catalog payload, or throws {@code SqlException} and changes nothing. */
+    public void applyNestedPayload(ByteReader payload) {
+        if (PayloadKind.readHeader(payload) == PayloadKind.WRITE) {
+            applyWrite(getCurrentIndex(), payload);
+        } else {
+            applyCatalogEntry(getCurrentIndex(), CatalogEntry.decode(payload));
+        }
     }
 
     /** For entry handlers: returns a keyspace id that has never been used. */

@@ -25,6 +25,7 @@ public final class Store implements AutoCloseable {
     private final Cache cache;
     private final KeyspaceMaintenance maintenance = new KeyspaceMaintenance();
     private final TableFileStall tableFileStall = new TableFileStall();
+    private final ImportTargets importTargets = new ImportTargets();
     private final Applier applier;
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile Generation generation;
@@ -43,6 +44,10 @@ public final class Store implements AutoCloseable {
     /** Opens the store in {@code directory}, or creates an empty one. */
     public static Store open(Path directory, StoreOptions options) {
         return new Store(new StoreDirectory(directory), options, RocksOptions.createCache(options));
+    }
+
+    public ImportTargets getImportTargets() {
+        return importTargets;
     }
 
     public Applier getApplier() {

@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,16 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     private Path directory;
     private PortReservation ports;
     private Process process;
+    private Path program;
+    private List<String> binaryLogOptions = List.of("--skip-log-bin");
+
+    /** Makes this the source of an import. {@code $QUORATE_SOURCE_MYSQL_HOME} selects another version for that. */
+    public MysqlServer withBinaryLog(int serverId) {
+        binaryLogOptions = List.of("--server-id=" + serverId, "--gtid-mode=ON", "--enforce-gtid-consistency=ON");
+        Optional.ofNullable(System.getenv("QUORATE_SOURCE_MYSQL_HOME"))
+                .ifPresent(home -> program = Path.of(home, "bin", "mysqld"));
+        return this;
+    }
 
     /** Returns the first MySQL 8.4 server in {@code $QUORATE_MYSQL_HOME/bin} or {@code $PATH}. */
     public static Optional<Path> findServerProgram() {
@@ -67,9 +78,20 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
         return password;
     }
 
+    /** Returns the authority that signed the server's generated certificate. */
+    public Path getAuthorityFile() {
+        return directory.resolve("data", "ca.pem");
+    }
+
+    public void killAndRestart() throws IOException, InterruptedException {
+        process.destroyForcibly().waitFor();
+        startServer();
+    }
+
     @Override
     public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
-        Path program = findServerProgram().orElse(null);
+        program =
+                Optional.ofNullable(program).or(MysqlServer::findServerProgram).orElse(null);
         if (program == null) {
             String reason =
                     "SKIPPED %s: no mysqld of MySQL 8.4 in $QUORATE_MYSQL_HOME/bin or $PATH; .ci/run shows how to install it"
@@ -79,7 +101,7 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
         }
         directory = Files.createTempDirectory("quorate-mysql-");
         ports = PortReservation.reservePorts(1);
-        process = startProcess(program, "--initialize-insecure");
+        process = startProcess("--initialize-insecure");
         assertThat(process.waitFor()).as(this::readLog).isZero();
         Files.writeString(
                 directory.resolve("init.sql"), "ALTER USER root@localhost IDENTIFIED BY '" + password + "';\n");
@@ -95,7 +117,7 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     }
 
     private void startServer() throws IOException {
-        process = startProcess(findServerProgram().orElseThrow(), "--init-file=" + directory.resolve("init.sql"));
+        process = startProcess("--init-file=" + directory.resolve("init.sql"));
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
         ClusterFixture.waitUntil("mysqld accepts connections", () -> {
             assertThat(process.isAlive()).as(this::readLog).isTrue();
@@ -113,24 +135,24 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
         }
     }
 
-    private Process startProcess(Path program, String option) throws IOException {
-        return new ProcessBuilder(
-                        program.toString(),
-                        "--no-defaults",
-                        "--user=" + System.getProperty("user.name"),
-                        "--datadir=" + directory.resolve("data"),
-                        "--socket=" + directory.resolve("socket"),
-                        "--bind-address=127.0.0.1",
-                        "--port=" + getPort(),
-                        "--mysqlx=OFF",
-                        "--skip-log-bin",
-                        "--innodb-flush-method=nosync",
-                        "--innodb-flush-log-at-trx-commit=0",
-                        "--default-time-zone=+00:00",
-                        "--character-set-server=utf8mb4",
-                        "--collation-server=utf8mb4_0900_ai_ci",
-                        option)
-                .redirectErrorStream(true)
+    private Process startProcess(String option) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(
+                program.toString(),
+                "--no-defaults",
+                "--user=" + System.getProperty("user.name"),
+                "--datadir=" + directory.resolve("data"),
+                "--socket=" + directory.resolve("socket"),
+                "--bind-address=127.0.0.1",
+                "--port=" + getPort(),
+                "--mysqlx=OFF",
+                "--innodb-flush-method=nosync",
+                "--innodb-flush-log-at-trx-commit=0",
+                "--default-time-zone=+00:00",
+                "--character-set-server=utf8mb4",
+                "--collation-server=utf8mb4_0900_ai_ci",
+                option);
+        builder.command().addAll(binaryLogOptions);
+        return builder.redirectErrorStream(true)
                 .redirectOutput(directory.resolve("mysqld.log").toFile())
                 .start();
     }

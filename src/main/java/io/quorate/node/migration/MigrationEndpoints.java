@@ -13,10 +13,8 @@ import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
 import io.quorate.schema.ErrorCode;
-import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
 import java.time.Instant;
-import java.util.concurrent.CompletionException;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -94,7 +92,7 @@ final class MigrationEndpoints {
                 request.id(), request.database(), request.statement().strip(), waitOnConflict);
     }
 
-    private GroupMigration controlMigration(long epoch, ControlRequest request) {
+    GroupMigration controlMigration(long epoch, ControlRequest request) {
         checkRate(request.maxRowsPerSecond());
         String id = request.id();
         Migration migration = getMigration(id);
@@ -157,7 +155,7 @@ final class MigrationEndpoints {
         return showMigration(spec.id());
     }
 
-    private GroupMigration showMigration(String id) {
+    GroupMigration showMigration(String id) {
         return describer.describeMigration(getMigration(id));
     }
 
@@ -183,29 +181,7 @@ final class MigrationEndpoints {
         }
     }
 
-    /** Passes the epoch to {@code operation} once a majority has confirmed it, so that no answer is outdated. */
     private <T> T runOnPrimary(LongFunction<T> operation) {
-        try {
-            long epoch = commitService.getWritableEpoch();
-            if (epoch == CommitService.NO_EPOCH) {
-                throw commitService.createWriteRefusal();
-            }
-            committer.confirmPrimary(epoch).join();
-            return operation.apply(epoch);
-        } catch (SqlException e) {
-            throw convertError(e);
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof SqlException cause ? convertError(cause) : e;
-        }
-    }
-
-    private static OperationException convertError(SqlException error) {
-        return switch (error.getCode()) {
-            case WRITE_REFUSED -> new OperationException(Kind.NOT_PRIMARY, error.getMessage());
-            case OUTCOME_UNKNOWN -> new OperationException(Kind.OUTCOME_UNKNOWN, error.getMessage());
-            case INVALID_ARGUMENTS -> OperationException.ofRefusal(error.getMessage());
-            default ->
-                OperationException.ofRefusal(MigrationDescriber.describeError(error.getCode(), error.getMessage()));
-        };
+        return PrimaryRequests.runOnPrimary(commitService, operation);
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.node.migration;
 
+import io.quorate.importer.ImportHost;
 import io.quorate.migration.BuildEstimate;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
@@ -76,7 +77,7 @@ final class MigrationPlanner {
         if (source == null) {
             throw spec.createMissingTableError();
         }
-        InternalDatabase.checkUserDatabase(source.database());
+        checkDatabase(source.database(), spec);
         long layoutVersion = catalog.getLayoutVersion(spec.tableId());
         if (spec.revertedId() != null) {
             return requireExactValues(new MigrationPlan(
@@ -84,7 +85,7 @@ final class MigrationPlanner {
         }
         AlterPlan plan = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
                 .planChange(RowNumberColumn.removeFrom(source), time, spec.zone());
-        InternalDatabase.checkUserDatabase(plan.target().database());
+        checkDatabase(plan.target().database(), spec);
         checkNameIsAvailable(catalog, plan.target());
         CheckNames.checkAvailable(plan.target(), catalog.listTables());
         store.getGroupVersion().checkTable(plan.target());
@@ -98,6 +99,13 @@ final class MigrationPlanner {
         }
         MigrationPlan planned = new MigrationPlan(layoutVersion, source, plan.target(), plan.autoIncrement());
         return restartsCounter(planned) ? resetCounter(planned) : planned;
+    }
+
+    private void checkDatabase(String database, MigrationSpec spec) {
+        InternalDatabase.checkUserDatabase(database);
+        if (!spec.id().startsWith(ImportHost.MIGRATION_ID_PREFIX)) {
+            store.getImportTargets().checkWriteAccess(database);
+        }
     }
 
     /** Returns the change that adds the row number column, or keeps it if an earlier attempt has added it. */

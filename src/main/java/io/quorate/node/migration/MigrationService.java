@@ -4,6 +4,7 @@ import io.quorate.cluster.Names;
 import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.http.HttpRoutes;
+import io.quorate.importer.ImportHost;
 import io.quorate.migration.DiskSpace;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
@@ -65,6 +66,7 @@ public final class MigrationService implements AutoCloseable {
     private final ReportExchange reports;
     private final MigrationDrivers drivers;
     private final MigrationEndpoints endpoints;
+    private final ImportMigrations importMigrations;
     private final DryRunner dryRunner;
     private final DdlService ddlService;
     private final MigrationAlerts alerts;
@@ -93,6 +95,7 @@ public final class MigrationService implements AutoCloseable {
                 scheduler::requestStep));
         MigrationDescriber describer = new MigrationDescriber(group.name(), migrations, reports, drivers, planner);
         endpoints = new MigrationEndpoints(group.commitService(), migrations, planner, committer, submitter, describer);
+        importMigrations = new ImportMigrations(migrations, planner, submitter, endpoints);
         alerts = new MigrationAlerts(
                 group.name(),
                 migrations,
@@ -109,6 +112,10 @@ public final class MigrationService implements AutoCloseable {
 
     public LocalBuilds getBuilds() {
         return builds;
+    }
+
+    public ImportHost.MigrationAccess getImportMigrations() {
+        return importMigrations;
     }
 
     public DdlService getDdlService() {

@@ -79,7 +79,12 @@ public final class DdlExecutor {
             return UpdateResult.EMPTY;
         }
         List<CatalogChange> changes = planner.planChanges(statement);
-        InternalDatabase.checkCatalogChanges(changes, catalog, context.getOptions());
+        changes.stream()
+                .flatMap(change -> change.listAffectedDatabases(catalog))
+                .forEach(database -> {
+                    InternalDatabase.checkWriteAccess(database, context.getOptions());
+                    store.getImportTargets().checkWriteAccess(database);
+                });
         long affectedRows = switch (statement) {
             case DdlStatement.CreateDatabase _, DdlStatement.AlterDatabase _ -> 1;
             case DdlStatement.DropDatabase drop ->

@@ -52,7 +52,7 @@ public record TableClauses(List<TableClause> clauses) {
     }
 
     /** Returns the value of the AUTO_INCREMENT option, in which 0 means 1, or 0 without that option. */
-    long getAutoIncrement() {
+    public long getAutoIncrement() {
         return findLast(TableClause.SetAutoIncrement.class)
                 .map(clause -> clause.nextValue() == 0 ? 1 : clause.nextValue())
                 .orElse(0L);

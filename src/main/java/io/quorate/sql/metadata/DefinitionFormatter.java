@@ -126,7 +126,7 @@ public final class DefinitionFormatter {
                 : SqlQuoting.quoteString(formatDefaultValue(value, type, zone));
     }
 
-    private static String formatIndex(TableDefinition table, IndexDefinition index) {
+    public static String formatIndex(TableDefinition table, IndexDefinition index) {
         String key = (index.unique() ? "UNIQUE KEY " : "KEY ") + SqlQuoting.quoteIdentifier(index.name());
         String columns =
                 index.parts().stream().map(part -> formatIndexPart(table, part)).collect(joining(",", " (", ")"));

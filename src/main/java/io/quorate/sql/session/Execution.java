@@ -242,6 +242,10 @@ final class Execution implements ExecutionContext, StatementContext {
     @Override
     public TableWrites openWrites(TableLayout table, boolean exclusive) {
         InternalDatabase.checkWriteAccess(table.getDefinition().database(), session.options);
+        session.services
+                .store
+                .getImportTargets()
+                .checkWriteAccess(table.getDefinition().database());
         return getTransaction().openWrites(table, exclusive, requireWritableEpoch(), createLockRequester());
     }
 

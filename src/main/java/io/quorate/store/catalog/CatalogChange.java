@@ -3,6 +3,8 @@ package io.quorate.store.catalog;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.TableDefinition;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** One change of the catalog. An {@code autoIncrement} of 0 leaves the table's counter unchanged. */
 public sealed interface CatalogChange {
@@ -30,6 +32,23 @@ public sealed interface CatalogChange {
             default -> null;
         };
         return table == null ? 0 : table.indexes().size();
+    }
+
+    /** Returns the databases that this change modifies in {@code catalog}. */
+    default Stream<String> listAffectedDatabases(Catalog catalog) {
+        Stream<String> sources = listAffectedTableIds(catalog).stream()
+                .map(catalog::findTable)
+                .filter(Objects::nonNull)
+                .map(TableDefinition::database);
+        Stream<String> targets = switch (this) {
+            case CreateDatabase create -> Stream.of(create.database().name());
+            case AlterDatabase alter -> Stream.of(alter.database().name());
+            case DropDatabase drop -> Stream.of(drop.name());
+            case CreateTable create -> Stream.of(create.table().database());
+            case RenameTable rename -> Stream.of(rename.database());
+            case DropTable _, TruncateTable _ -> Stream.empty();
+        };
+        return Stream.concat(sources, targets);
     }
 
     /** Returns the ids of the tables in {@code catalog} that this change modifies or drops. */

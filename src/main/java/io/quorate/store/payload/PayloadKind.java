@@ -12,7 +12,8 @@ public enum PayloadKind {
     MIGRATION(3),
     ACCOUNT(4),
     GROUP_VERSION(5),
-    CHECK(6);
+    CHECK(6),
+    IMPORT(7);
 
     private static final int FORMAT_VERSION = 1;
     private static final List<PayloadKind> KINDS = List.of(values());

@@ -1,0 +1,43 @@
+package io.quorate.cluster.admin.importer;
+
+import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.Endpoint;
+import java.util.List;
+
+/** The admin API for the imports of one group, served by its primary. Every command can be repeated. */
+public final class ImportApi {
+    /** For an unfinished import with the same id, replaces its source and rate limit, and resumes it if it has failed. */
+    public static final Endpoint<StartRequest, ImportStatus> START =
+            Endpoint.ofCommand("import/start", StartRequest.class, ImportStatus.class);
+
+    public static final Endpoint<Empty, ImportList> LIST =
+            Endpoint.ofQuery("import/list", Empty.class, ImportList.class);
+    public static final Endpoint<ThrottleRequest, ImportStatus> THROTTLE =
+            Endpoint.ofCommand("import/throttle", ThrottleRequest.class, ImportStatus.class);
+    public static final Endpoint<ImportId, ImportStatus> VERIFY =
+            Endpoint.ofCommand("import/verify", ImportId.class, ImportStatus.class);
+
+    /** Has no effect until the import follows a reachable source. */
+    public static final Endpoint<ImportId, ImportStatus> COMPLETE =
+            Endpoint.ofCommand("import/complete", ImportId.class, ImportStatus.class);
+
+    public static final Endpoint<ImportId, ImportStatus> CANCEL =
+            Endpoint.ofCommand("import/cancel", ImportId.class, ImportStatus.class);
+
+    private ImportApi() {}
+
+    /**
+     * An import to run.
+     *
+     * @param tablesOnly whether the database may have views, triggers, routines and events, which are not imported
+     * @param maxRowsPerSecond the limit on rows that are copied or verified, or 0 for none
+     */
+    public record StartRequest(
+            String id, String database, SourceOptions source, boolean tablesOnly, long maxRowsPerSecond) {}
+
+    public record ThrottleRequest(String id, long maxRowsPerSecond) {}
+
+    public record ImportId(String id) {}
+
+    public record ImportList(List<ImportStatus> imports) {}
+}

@@ -1,0 +1,93 @@
+package io.quorate.importer;
+
+import io.quorate.cluster.admin.importer.ImportStatus.State;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an import has done. It commits with the rows that it describes.
+ *
+ * @param state never {@link State#FAILED}, so that a failed import can resume
+ * @param snapshots the GTID set at which each table without a key was copied
+ */
+record ImportProgress(
+        State state,
+        @Nullable String error,
+        Position position,
+        Scan copy,
+        Map<String, String> snapshots,
+        Verification verification) {
+    /** The applied transactions, and the number of applied changes of each large one that is unfinished. */
+    record Position(String gtids, Map<String, Long> partialChangeCounts) {}
+
+    /** A pass over the tables has finished those before {@code tableIndex}, and that one up to the encoded key values. */
+    record Scan(int tableIndex, byte @Nullable [] lastKeyValues, long rowCount) {
+        static final Scan START = new Scan(0, null, 0);
+    }
+
+    /** The rows that the transactions in {@code gtids} changed are compared, but for {@code changedKeylessTables}. */
+    record Verification(Scan scan, String gtids, List<String> changedKeylessTables) {}
+
+    static ImportProgress startAt(String gtids) {
+        return new ImportProgress(
+                State.COPYING,
+                null,
+                new Position(gtids, Map.of()),
+                Scan.START,
+                Map.of(),
+                new Verification(Scan.START, gtids, List.of()));
+    }
+
+    /** Returns whether changed rows are compared with the source. */
+    boolean checksChanges() {
+        return state == State.VERIFYING || state == State.FOLLOWING;
+    }
+
+    /** Returns the pass of the current state. */
+    Scan getScan() {
+        return checksChanges() ? verification.scan : copy;
+    }
+
+    ImportProgress withScan(Scan scan) {
+        return checksChanges()
+                ? withVerification(new Verification(scan, verification.gtids, verification.changedKeylessTables))
+                : new ImportProgress(state, error, position, scan, snapshots, verification);
+    }
+
+    ImportProgress withState(State newState) {
+        return new ImportProgress(newState, error, position, copy, snapshots, verification);
+    }
+
+    ImportProgress withError(@Nullable String newError) {
+        return new ImportProgress(state, newError, position, copy, snapshots, verification);
+    }
+
+    ImportProgress withPosition(Position newPosition) {
+        return new ImportProgress(state, error, newPosition, copy, snapshots, verification);
+    }
+
+    ImportProgress withSnapshot(String table, String gtids) {
+        Map<String, String> newSnapshots = new TreeMap<>(snapshots);
+        newSnapshots.put(table, gtids);
+        return new ImportProgress(state, error, position, copy, newSnapshots, verification);
+    }
+
+    ImportProgress withCheckedChanges(String gtids, Collection<String> keylessTables) {
+        Set<String> changedTables = new TreeSet<>(verification.changedKeylessTables);
+        changedTables.addAll(keylessTables);
+        return withVerification(new Verification(verification.scan, gtids, List.copyOf(changedTables)));
+    }
+
+    ImportProgress startVerification() {
+        return withState(State.VERIFYING).withVerification(new Verification(Scan.START, position.gtids, List.of()));
+    }
+
+    private ImportProgress withVerification(Verification newVerification) {
+        return new ImportProgress(state, error, position, copy, snapshots, newVerification);
+    }
+}

@@ -1,0 +1,195 @@
+package io.quorate.importer;
+
+import com.github.shyiko.mysql.binlog.GtidSet;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.importer.ImportStatus.State;
+import io.quorate.cluster.admin.importer.SourceOptions;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.importer.source.SourceConnection;
+import io.quorate.importer.source.SourceInspector;
+import io.quorate.importer.source.SourceTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongBiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Continues an import from its replicated progress, on the primary of one epoch. Any failure ends the run, and the next
+ * one starts from what has committed, so a lost connection and a failover take the same path.
+ */
+final class ImportRun {
+    static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration COMMIT_INTERVAL = Duration.ofMillis(20);
+
+    /** Where a pass over the tables stood when this run started on it. */
+    private record ScanStart(State state, long timeNanos, long rowCount) {}
+
+    private final RunScope scope = new RunScope();
+    private final LagMonitor lag = new LagMonitor();
+    private final long epoch;
+    private final TargetWriter writer;
+    private final RunContext context;
+    private final IndexBuilder indexBuilder;
+    private final KeylessTables keylessTables;
+    private volatile boolean isConnected;
+    private volatile @Nullable ScanStart scanStart;
+
+    ImportRun(ImportHost host, long epoch, StoredImport stored, SourceOptions source, LongSupplier maxRowsPerSecond) {
+        this.epoch = epoch;
+        writer = new TargetWriter(host, epoch, stored, scope);
+        context = new RunContext(
+                source,
+                stored.schema(),
+                stored.schema().parseTables(),
+                scope,
+                writer,
+                new SourceWorkers(scope, source),
+                new ScanPacer(scope, lag, maxRowsPerSecond));
+        indexBuilder = new IndexBuilder(host, epoch, context);
+        keylessTables = new KeylessTables(context);
+    }
+
+    void start() {
+        scope.startThread("control", this::advanceStates);
+    }
+
+    private void advanceStates() {
+        SourceConnection connection = openConnection();
+        checkSource(connection);
+        isConnected = true;
+        scope.startLoop("commit", COMMIT_INTERVAL, () -> writer.runAtomically(writer::submitEntry));
+        keylessTables.copyTables();
+        context.followBinlog(
+                "binlog", writer.getProgress().position().gtids(), new ChangeApplier(context, lag)::applyTransaction);
+        SourceConnection lagConnection = openConnection();
+        scope.startLoop("lag", LagMonitor.INTERVAL, () -> lag.measureLag(lagConnection, writer.getPosition()));
+
+        if (writer.getProgress().state() == State.COPYING) {
+            scanTables(
+                    connection,
+                    (worker, chunk) ->
+                            chunk.getTable().isKeyless() ? 0 : ChunkCopier.copyChunk(context, worker, chunk));
+            context.waitForPosition(connection.readVisibleGtids());
+            writer.updateProgress(progress -> progress.withState(State.INDEXING));
+        }
+        if (writer.getProgress().state() == State.INDEXING) {
+            indexBuilder.addIndexes();
+            writer.updateProgress(ImportProgress::startVerification);
+        }
+        ChangeChecker.startChecking(context);
+        if (writer.getProgress().state() == State.VERIFYING) {
+            scanTables(
+                    connection,
+                    (worker, chunk) -> chunk.getTable().isKeyless()
+                            ? keylessTables.compareTable(worker, chunk.getTable())
+                            : RowComparer.compareChunk(context, worker, chunk));
+            waitForChecks(connection.readExecutedGtids());
+            writer.updateProgress(progress -> progress.withState(State.FOLLOWING));
+        }
+        connection.close();
+    }
+
+    private SourceConnection openConnection() {
+        SourceConnection connection = new SourceConnection(context.source(), RESPONSE_TIMEOUT);
+        scope.addCleanup(connection::close);
+        return connection;
+    }
+
+    /** The address can lead to another server than in the previous run. */
+    private void checkSource(SourceConnection connection) {
+        ImportProgress progress = writer.getProgress();
+        connection.requireTransactions(writer.getPosition().formatStartedGtids());
+        progress.snapshots().values().forEach(connection::requireTransactions);
+        connection.requireBinlogAfter(
+                progress.checksChanges()
+                        ? progress.verification().gtids()
+                        : progress.position().gtids());
+        new SourceInspector(connection, context.schema().database()).readUnchangedTables(context.tables());
+    }
+
+    private void scanTables(SourceConnection connection, ToLongBiFunction<SourceConnection, Chunk> task) {
+        ImportProgress progress = writer.getProgress();
+        scanStart = new ScanStart(
+                progress.state(), System.nanoTime(), progress.getScan().rowCount());
+        new TableScanner(context, connection, task).scanTables();
+    }
+
+    private void waitForChecks(GtidSet gtids) {
+        scope.waitUntil(() -> gtids.isContainedWithin(
+                new GtidSet(writer.getProgress().verification().gtids())));
+    }
+
+    /** Completes an import that follows its source. A failure other than a refusal ends the run instead of being thrown. */
+    void completeImport() {
+        try (SourceConnection connection = new SourceConnection(context.source(), RESPONSE_TIMEOUT)) {
+            SourceInspector inspector =
+                    new SourceInspector(connection, context.schema().database());
+            inspector.findWriteAccess().ifPresent(reason -> {
+                throw OperationException.ofRefusal("cannot complete the import: " + reason);
+            });
+            GtidSet finalGtids = connection.readVisibleGtids();
+            List<SourceTable> finalTables = inspector.readUnchangedTables(context.tables());
+            waitForChecks(finalGtids);
+            List<String> changedNames = writer.getProgress().verification().changedKeylessTables();
+            context.workers()
+                    .runTasks(
+                            context.tables().stream().filter(table -> changedNames.contains(table.getName())),
+                            keylessTables::compareTable);
+            connection.requireTransactions(writer.getPosition().formatStartedGtids());
+            if (!connection.readVisibleGtids().isContainedWithin(finalGtids)) {
+                throw OperationException.ofRefusal("cannot complete the import: the source still commits transactions");
+            }
+            writer.runAtomically(() -> {
+                finalTables.forEach(writer::raiseAutoIncrement);
+                writer.updateProgress(progress -> progress.withState(State.COMPLETED));
+                writer.waitUntilApplied();
+                scope.endRun(new CancellationException("the import is completed"));
+            });
+        } catch (OperationException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            scope.endRun(e);
+        }
+    }
+
+    /** Ends the run, and returns once each of its entries has an outcome. */
+    void stop() {
+        scope.endRun(new CancellationException("the run was stopped"));
+        writer.getLastOutcome().handle((_, _) -> true).join();
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    @Nullable
+    RuntimeException getFailure() {
+        return scope.getFailure();
+    }
+
+    /** Returns whether the source has passed its checks, and the run has not ended. */
+    boolean isActive() {
+        return isConnected && getFailure() == null;
+    }
+
+    Optional<Double> findLagSeconds() {
+        return lag.findLagSeconds();
+    }
+
+    Optional<GroupMigration> findIndexMigration() {
+        return indexBuilder.findCurrentMigration();
+    }
+
+    /** Returns the time left for the pass over the tables, at its rate in this run. */
+    Optional<Double> estimateScanSeconds(ImportProgress progress, long totalRows) {
+        long rowCount = progress.getScan().rowCount();
+        long remainingRows = totalRows - rowCount;
+        return Optional.ofNullable(scanStart)
+                .filter(start -> start.state == progress.state() && rowCount > start.rowCount && remainingRows > 0)
+                .map(start ->
+                        (System.nanoTime() - start.timeNanos) / 1e9 * remainingRows / (rowCount - start.rowCount));
+    }
+}

@@ -1,0 +1,84 @@
+package io.quorate.importer;
+
+import static io.quorate.schema.SqlQuoting.quoteIdentifier;
+import static java.util.stream.Collectors.joining;
+
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.importer.source.ImportException;
+import io.quorate.importer.source.SourceTable;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.metadata.DefinitionFormatter;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the secondary indexes of the copied tables with one migration each, which also checks their uniqueness. */
+final class IndexBuilder {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final ImportHost host;
+    private final long epoch;
+    private final RunContext context;
+    private volatile @Nullable GroupMigration currentMigration;
+
+    IndexBuilder(ImportHost host, long epoch, RunContext context) {
+        this.host = host;
+        this.epoch = epoch;
+        this.context = context;
+    }
+
+    /** Thread-safe. */
+    Optional<GroupMigration> findCurrentMigration() {
+        return Optional.ofNullable(currentMigration);
+    }
+
+    void addIndexes() {
+        String database = context.schema().database();
+        host.migrations().listUnfinishedIds(database).forEach(this::finishMigration);
+        for (SourceTable table : context.tables()) {
+            TableDefinition definition = table.getDefinition();
+            if (table.getTarget(host.store().getCatalog()).indexes().size()
+                    < definition.indexes().size()) {
+                String id = ImportHost.MIGRATION_ID_PREFIX
+                        + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+                String statement = definition.secondaryIndexes().stream()
+                        .map(index -> "ADD " + DefinitionFormatter.formatIndex(definition, index))
+                        .collect(joining(", ", "ALTER TABLE " + quoteIdentifier(table.getName()) + " ", ""));
+                context.scope().checkRunning();
+                host.migrations().submitMigration(epoch, id, database, statement);
+                finishMigration(id);
+            }
+        }
+    }
+
+    private void finishMigration(String id) {
+        if (waitForMigration(id, state -> state == GroupMigration.State.READY)) {
+            // The primary decides a cut-over on its applied rows, so no row may be in flight.
+            context.writer().runAtomically(() -> {
+                context.writer().waitUntilApplied();
+                host.migrations().controlMigration(epoch, id, MigrationApi.Action.COMPLETE);
+                waitForMigration(id, _ -> false);
+            });
+        }
+    }
+
+    /** Returns true once the migration is in an {@code expected} state, and false once it has completed. */
+    private boolean waitForMigration(String id, Predicate<GroupMigration.State> expected) {
+        while (true) {
+            GroupMigration migration = host.migrations().showMigration(id);
+            currentMigration = migration;
+            if (migration.state() == GroupMigration.State.ROLLED_BACK) {
+                throw new ImportException(
+                        "cannot add the indexes of table %s: %s".formatted(migration.table(), migration.error()));
+            }
+            if (migration.state().isFinished() || expected.test(migration.state())) {
+                return !migration.state().isFinished();
+            }
+            context.scope().sleepFor(POLL_INTERVAL);
+        }
+    }
+}

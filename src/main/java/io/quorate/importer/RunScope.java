@@ -1,0 +1,71 @@
+package io.quorate.importer;
+
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads and connections of one run of an import. The first failure ends them all: it closes the connections, and
+ * every wait then throws. No thread is interrupted. Thread-safe.
+ */
+final class RunScope {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+
+    private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+
+    void startThread(String name, Runnable task) {
+        Thread.ofPlatform().daemon().name("import-" + name).start(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                endRun(e);
+            } catch (LinkageError | StackOverflowError e) {
+                endRun(new IllegalStateException("thread " + name + " failed", e));
+            }
+        });
+    }
+
+    /** Runs {@code step} until the run ends, with a pause of {@code interval} after each time. */
+    void startLoop(String name, Duration interval, Runnable step) {
+        startThread(name, () -> {
+            while (true) {
+                step.run();
+                sleepFor(interval);
+            }
+        });
+    }
+
+    /** Runs {@code action} when the run ends, or now if it has. */
+    void addCleanup(Runnable action) {
+        var _ = failure.thenRun(action);
+    }
+
+    void endRun(RuntimeException cause) {
+        failure.complete(cause);
+    }
+
+    @Nullable
+    RuntimeException getFailure() {
+        return failure.isDone() ? failure.join() : null;
+    }
+
+    void checkRunning() {
+        if (failure.isDone()) {
+            throw new CancellationException("the run has ended");
+        }
+    }
+
+    void sleepFor(Duration duration) {
+        LockSupport.parkNanos(duration.toNanos());
+        checkRunning();
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            sleepFor(POLL_INTERVAL);
+        }
+    }
+}

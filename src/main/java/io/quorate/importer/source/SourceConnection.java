@@ -1,0 +1,281 @@
+package io.quorate.importer.source;
+
+import static io.quorate.schema.SqlQuoting.quoteIdentifier;
+import static io.quorate.schema.SqlQuoting.quoteString;
+import static java.util.stream.Collectors.joining;
+
+import com.github.shyiko.mysql.binlog.GtidSet;
+import io.quorate.cluster.admin.importer.SourceOptions;
+import io.quorate.schema.Column;
+import io.quorate.schema.TableDefinition;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A SQL connection to the source. Failed requests throw {@link SourceUnavailableException}. One thread at a time may
+ * use it, and any thread may close it.
+ */
+public final class SourceConnection implements AutoCloseable {
+    static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+    /** How long the source waits for a reader that is throttled or waits for its group. */
+    static final Duration WRITE_TIMEOUT = Duration.ofHours(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(SourceConnection.class);
+    private static final int TRANSACTION_TIMEOUT_SECONDS = 5;
+    private static final Pattern OWNED_GTID = Pattern.compile("\\d+#\\d+");
+    private static final int LARGE_ROW_BYTES = 256 << 10;
+    /** Bounds the memory of the process: only one connection at a time reads large rows. */
+    private static final Semaphore LARGE_ROW_PERMITS = new Semaphore(1, true);
+
+    private static final String SESSION_SETTINGS = """
+            SET time_zone = '+00:00', sql_mode = '', sql_quote_show_create = 1, \
+            transaction_isolation = 'REPEATABLE-READ', autocommit = 1, completion_type = 'NO_CHAIN', \
+            max_execution_time = 0, sql_big_selects = 1, sql_select_limit = 18446744073709551615, max_sort_length = 65536, \
+            information_schema_stats_expiry = 0, lock_wait_timeout = 2, wait_timeout = 2147483, net_write_timeout =\s""" + WRITE_TIMEOUT.toSeconds();
+
+    private final SourceOptions source;
+    private final Connection connection;
+
+    private interface RowHandler {
+        void handleRow(ResultSet row) throws SQLException;
+    }
+
+    /** A request fails if the source is silent for {@code responseTimeout}. */
+    public SourceConnection(SourceOptions source, Duration responseTimeout) {
+        source.checkVerification();
+        this.source = source;
+        Properties properties = new Properties();
+        properties.setProperty("user", source.user());
+        properties.setProperty("password", source.password());
+        properties.setProperty("connectTimeout", Long.toString(CONNECT_TIMEOUT.toMillis()));
+        properties.setProperty("socketTimeout", Long.toString(responseTimeout.toMillis()));
+        properties.setProperty("allowLocalInfile", "false");
+        properties.setProperty("permitRedirect", "false");
+        properties.setProperty("initSql", SESSION_SETTINGS);
+        if (source.authorities() != null) {
+            properties.setProperty("sslMode", source.verifyIdentity() ? "verify-full" : "verify-ca");
+            properties.setProperty("serverSslCert", source.authorities());
+            properties.setProperty("deferCertificateValidation", "false");
+        }
+        try {
+            connection = DriverManager.getConnection("jdbc:mariadb://" + source.address() + "/", properties);
+        } catch (SQLException e) {
+            throw new SourceUnavailableException(source, e);
+        }
+    }
+
+    public GtidSet readExecutedGtids() {
+        return new GtidSet(queryValue("SELECT @@GLOBAL.gtid_executed"));
+    }
+
+    /** Returns the source's clock in microseconds since the epoch. */
+    public long readTimeMicros() {
+        return Long.parseLong(queryValue("SELECT CAST(UNIX_TIMESTAMP(NOW(6)) * 1000000 AS SIGNED)"));
+    }
+
+    /**
+     * Returns a set with every transaction that an earlier snapshot can show. InnoDB shows a transaction shortly before
+     * its GTID moves from {@code gtid_owned} to {@code gtid_executed}.
+     */
+    public GtidSet readVisibleGtids() {
+        Set<String> committing = readOwnedGtids();
+        while (!committing.isEmpty()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+            committing.retainAll(readOwnedGtids());
+        }
+        return readExecutedGtids();
+    }
+
+    private Set<String> readOwnedGtids() {
+        return OWNED_GTID
+                .matcher(queryValue("SELECT @@GLOBAL.gtid_owned"))
+                .results()
+                .map(MatchResult::group)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** Waits until a new snapshot shows the transactions {@code gtids}, and stops the import if the source lacks one. */
+    public void requireTransactions(String gtids) {
+        if (queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(%s, %d)"
+                        .formatted(quoteString(gtids), TRANSACTION_TIMEOUT_SECONDS))
+                .equals("0")) {
+            return;
+        }
+        String missing = subtractGtids(gtids, readVisibleGtids().toString());
+        if (!missing.isEmpty()) {
+            throw new ImportException(
+                    "the source %s lacks transactions that are already imported: gtids=%s".formatted(source, missing));
+        }
+    }
+
+    /** Stops the import unless the binary log still has every transaction that is not in {@code gtids}. */
+    public void requireBinlogAfter(String gtids) {
+        String purged = subtractGtids(queryValue("SELECT @@GLOBAL.gtid_purged"), gtids);
+        if (!purged.isEmpty()) {
+            throw new ImportException(
+                    "the source %s has purged binary logs that the import needs: gtids=%s".formatted(source, purged));
+        }
+    }
+
+    private String subtractGtids(String minuend, String subtrahend) {
+        return queryValue("SELECT GTID_SUBTRACT(%s, %s)".formatted(quoteString(minuend), quoteString(subtrahend)));
+    }
+
+    public void beginSnapshot() {
+        runStatement("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY", _ -> {});
+    }
+
+    public void endSnapshot() {
+        runStatement("ROLLBACK", _ -> {});
+    }
+
+    /** Makes writes to {@code table} wait until {@link #unlockTable}, or for a few seconds if this process stalls. */
+    public void lockTable(SourceTable table) {
+        runStatement("SET wait_timeout = " + TRANSACTION_TIMEOUT_SECONDS, _ -> {});
+        runStatement("LOCK TABLES " + table.getQuotedName() + " READ", _ -> {});
+    }
+
+    /** Fails if the lock has ended early. */
+    public void unlockTable() {
+        runStatement("UNLOCK TABLES", _ -> {});
+    }
+
+    /** Streams the rows that {@code clauses} select, and returns their count. */
+    public long readRows(SourceTable table, String clauses, Consumer<@Nullable Object[]> consumer) {
+        int permitCount = measureLargestRow(table, clauses) > LARGE_ROW_BYTES ? 1 : 0;
+        if (permitCount > 0) {
+            LARGE_ROW_PERMITS.acquireUninterruptibly();
+        }
+        try {
+            return readColumns(table, table.getColumns(), clauses, consumer);
+        } finally {
+            LARGE_ROW_PERMITS.release(permitCount);
+        }
+    }
+
+    /** Returns the key values of the row at {@code offset} among those that {@code clauses} select, if there is one. */
+    public @Nullable Object @Nullable [] findKey(SourceTable table, String clauses, long offset) {
+        TableDefinition definition = table.getDefinition();
+        List<@Nullable Object[]> keys = new ArrayList<>();
+        readColumns(
+                table,
+                definition.getIndexColumns(definition.primaryKey()),
+                clauses + " LIMIT 1 OFFSET " + offset,
+                keys::add);
+        return keys.isEmpty() ? null : keys.getFirst();
+    }
+
+    /** Stops the import before it receives a row that could exhaust the heap. */
+    private long measureLargestRow(SourceTable table, String clauses) {
+        String size = table.getColumns().stream()
+                .filter(column -> column.type().getMaxByteLength() > LARGE_ROW_BYTES)
+                .map(column -> "IFNULL(LENGTH(" + quoteIdentifier(column.name()) + "), 0)")
+                .collect(joining(" + "));
+        long rowBytes = size.isEmpty()
+                ? 0
+                : Long.parseLong(queryValue(formatQuery("IFNULL(MAX(" + size + "), 0)", table, clauses)));
+        table.checkRowSize(rowBytes);
+        return rowBytes;
+    }
+
+    private long readColumns(
+            SourceTable table, List<Column> columns, String clauses, Consumer<@Nullable Object[]> consumer) {
+        String items = columns.stream().map(ResultValues::formatSelectItem).collect(joining(", "));
+        int[] positions = columns.stream()
+                .mapToInt(column -> table.getDefinition().findColumnPositionById(column.id()))
+                .toArray();
+        return runStatement(formatQuery(items, table, clauses), row -> {
+            @Nullable Object[] values = table.createValues();
+            for (int index = 0; index < positions.length; index++) {
+                try {
+                    values[positions[index]] = ResultValues.readValue(
+                            row, index + 1, columns.get(index).type());
+                } catch (IllegalArgumentException e) {
+                    throw table.createValueError(values, positions[index], e);
+                }
+            }
+            consumer.accept(values);
+        });
+    }
+
+    private static String formatQuery(String items, SourceTable table, String clauses) {
+        String hint = table.isKeyless()
+                ? ""
+                : "FORCE INDEX ("
+                        + quoteIdentifier(table.getDefinition().primaryKey().name()) + ")";
+        return "SELECT %s FROM %s %s %s".formatted(items, table.getQuotedName(), hint, clauses);
+    }
+
+    private String queryValue(String sql) {
+        return queryRows(sql).getFirst().getFirst();
+    }
+
+    /** Returns each value as text, which is empty for NULL. */
+    List<List<String>> queryRows(String sql) {
+        List<List<String>> rows = new ArrayList<>();
+        runStatement(sql, row -> {
+            List<String> values = new ArrayList<>();
+            for (int index = 1; index <= row.getMetaData().getColumnCount(); index++) {
+                values.add(Objects.requireNonNullElse(row.getString(index), ""));
+            }
+            rows.add(values);
+        });
+        return rows;
+    }
+
+    private long runStatement(String sql, RowHandler handler) {
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            statement.setFetchSize(1);
+            return statement.execute(sql) ? handleRows(statement.getResultSet(), handler) : 0;
+        } catch (SQLException e) {
+            throw new SourceUnavailableException(source, e);
+        }
+    }
+
+    private long handleRows(ResultSet rows, RowHandler handler) throws SQLException {
+        try {
+            long rowCount = 0;
+            for (; rows.next(); rowCount++) {
+                handler.handleRow(rows);
+            }
+            return rowCount;
+        } catch (RuntimeException e) {
+            // Closing the statement would otherwise read the rest of the result.
+            connection.abort(Runnable::run);
+            throw e;
+        }
+    }
+
+    /** Ends a running request too, and does not wait for an unreachable source. */
+    @Override
+    public void close() {
+        Thread.startVirtualThread(() -> {
+            try {
+                connection.abort(Runnable::run);
+            } catch (SQLException e) {
+                LOG.debug("cannot close a connection to {}", source, e);
+            }
+        });
+    }
+}

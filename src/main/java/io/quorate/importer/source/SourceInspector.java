@@ -1,0 +1,269 @@
+package io.quorate.importer.source;
+
+import static io.quorate.schema.SqlQuoting.quoteIdentifier;
+import static io.quorate.schema.SqlQuoting.quoteString;
+
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.sql.ddl.DdlParser;
+import io.quorate.sql.metadata.DefinitionFormatter;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reads the definitions of a source database, and lists all that prevents its import. Used for one inspection. */
+public final class SourceInspector {
+    private static final int MIN_VERSION = 80022;
+    private static final Pattern VERSION = Pattern.compile("(\\d+)\\.(\\d+)\\.(\\d+)");
+    private static final Pattern GRANT = Pattern.compile("(GRANT|REVOKE) ([A-Z_, ]+) ON (\\*|`.+?`)\\.\\* ");
+    private static final List<Map.Entry<String, String>> REQUIRED_SETTINGS = List.of(
+            Map.entry("log_bin", "ON"),
+            Map.entry("gtid_mode", "ON"),
+            Map.entry("binlog_format", "ROW"),
+            Map.entry("binlog_row_image", "FULL"),
+            Map.entry("binlog_row_value_options", ""),
+            Map.entry("binlog_order_commits", "ON"),
+            Map.entry("log_replica_updates", "ON"));
+    private static final int REPLICA_SQL_RUNNING_COLUMN = 11;
+
+    private final SourceConnection connection;
+    private final String database;
+    private final Map<String, String> variables = new HashMap<>();
+    /** The privileges that apply to the whole database. */
+    private final Set<String> privileges = new HashSet<>();
+
+    private final Set<String> problems = new LinkedHashSet<>();
+    private final List<String> warnings = new ArrayList<>();
+
+    public SourceInspector(SourceConnection connection, String database) {
+        this.connection = connection;
+        this.database = database;
+        // Releases before 8.0.26 have only the older names.
+        connection
+                .queryRows("SHOW GLOBAL VARIABLES")
+                .forEach(row -> variables.put(row.get(0).replace("slave", "replica"), row.get(1)));
+        readPrivileges();
+    }
+
+    /** Returns the schema, or throws {@link ImportException} with every problem. */
+    public SourceSchema readSchema(boolean tablesOnly) {
+        checkSettings();
+        checkPrivileges();
+        String gtids = connection.readExecutedGtids().toString();
+        String collationName = listSchemaRows("DEFAULT_COLLATION_NAME", "SCHEMATA", "SCHEMA_NAME").stream()
+                .map(List::getFirst)
+                .findFirst()
+                .orElseThrow(() ->
+                        new ImportException("the source has no database '" + database + "' that its account can read"));
+        Optional<Collation> collation = Collation.findByName(collationName);
+        if (collation.isEmpty()) {
+            problems.add("the default collation %s of the database is not supported".formatted(collationName));
+        }
+        List<SourceSchema.Table> tables = readTables();
+        listOtherObjects().forEach(object -> {
+            if (tablesOnly) {
+                warnings.add(object + " is not imported");
+            } else {
+                problems.add(object + " cannot be imported; --tables-only proceeds without it");
+            }
+        });
+        if (!problems.isEmpty()) {
+            throw new ImportException("cannot import database " + database + ":\n  " + String.join("\n  ", problems));
+        }
+        return new SourceSchema(database, collation.orElseThrow(), gtids, tables, warnings);
+    }
+
+    /** Returns the current tables, and stops the import unless their definitions are those of {@code expectedTables}. */
+    public List<SourceTable> readUnchangedTables(List<SourceTable> expectedTables) {
+        List<SourceTable> tables = readTables().stream()
+                .map(table -> new SourceTable(database, table.statement()))
+                .toList();
+        Map<String, String> expected = formatDefinitions(expectedTables);
+        Map<String, String> actual = formatDefinitions(tables);
+        Stream.concat(expected.keySet().stream(), actual.keySet().stream())
+                .distinct()
+                .filter(name -> !Objects.equals(expected.get(name), actual.get(name)))
+                .forEach(name -> problems.add("table " + name + " was created, altered or dropped"));
+        if (!problems.isEmpty()) {
+            throw new ImportException("DDL ran on the source: " + String.join("; ", problems));
+        }
+        return tables;
+    }
+
+    /** Returns why the data of the source can still change, if it can. */
+    public Optional<String> findWriteAccess() {
+        if (!getVariable("super_read_only").equals("ON")) {
+            return Optional.of(
+                    "the source is not read-only: super_read_only=OFF; run SET GLOBAL super_read_only = ON there");
+        }
+        return connection.queryRows("SHOW REPLICA STATUS").stream()
+                .filter(channel -> !channel.get(REPLICA_SQL_RUNNING_COLUMN).equals("No"))
+                .findFirst()
+                .map(
+                        _ ->
+                                "the source is a running replica; make its primary read-only, let it catch up, and run STOP REPLICA");
+    }
+
+    private static Map<String, String> formatDefinitions(List<SourceTable> tables) {
+        return tables.stream()
+                .collect(Collectors.toMap(
+                        SourceTable::toString,
+                        table -> DefinitionFormatter.formatTable(table.getDefinition(), 1, ZoneOffset.UTC)));
+    }
+
+    private String getVariable(String name) {
+        return variables.getOrDefault(name, "");
+    }
+
+    /** Returns the version in the form of MySQL's versioned comments, or 0 for another product. */
+    private int getVersion() {
+        Matcher version = VERSION.matcher(getVariable("version"));
+        return version.lookingAt() && variables.containsKey("gtid_mode")
+                ? IntStream.rangeClosed(1, 3)
+                        .reduce(0, (number, part) -> number * 100 + Integer.parseInt(version.group(part)))
+                : 0;
+    }
+
+    private void checkSettings() {
+        if (getVersion() < MIN_VERSION) {
+            throw new ImportException(
+                    "the source has version=" + getVariable("version") + ", expected MySQL 8.0.22 or later");
+        }
+        for (Map.Entry<String, String> setting : REQUIRED_SETTINGS) {
+            String value = getVariable(setting.getKey());
+            if (!value.equals(setting.getValue())) {
+                problems.add(
+                        "the source has %s='%s', expected '%s'".formatted(setting.getKey(), value, setting.getValue()));
+            }
+        }
+        if (getVariable("lower_case_table_names").equals("2")) {
+            problems.add("the source has lower_case_table_names=2, expected 0 or 1");
+        }
+        for (String name : List.of("sync_binlog", "innodb_flush_log_at_trx_commit")) {
+            if (!getVariable(name).equals("1")) {
+                warnings.add(
+                        "the source has %s=%s and can lose transactions in a crash; run 'quorate import verify' after one"
+                                .formatted(name, getVariable(name)));
+            }
+        }
+    }
+
+    private void readPrivileges() {
+        for (List<String> row : connection.queryRows("SHOW GRANTS")) {
+            Matcher grant = GRANT.matcher(row.getFirst());
+            if (grant.lookingAt()
+                    && List.of("*", quoteIdentifier(database))
+                            .contains(grant.group(3).replace("\\", ""))) {
+                List<String> names = grant.group(2).equals("ALL PRIVILEGES")
+                        ? List.of("SELECT", "LOCK TABLES", "TRIGGER", "EVENT")
+                        : List.of(grant.group(2).split(", ?", -1));
+                names.forEach(grant.group(1).equals("GRANT") ? privileges::add : privileges::remove);
+            }
+        }
+    }
+
+    /** Without SELECT on the whole database, MySQL would hide some of its tables. */
+    private void checkPrivileges() {
+        Stream.of("SELECT", "REPLICATION SLAVE", "REPLICATION CLIENT")
+                .filter(name -> !privileges.contains(name))
+                .forEach(name -> problems.add("the source account lacks the privilege " + name));
+        Stream.of("TRIGGER", "EVENT", "SHOW_ROUTINE")
+                .filter(name -> !privileges.contains(name))
+                .forEach(name -> warnings.add(
+                        "without the privilege " + name + ", stored programs that are not imported may be unlisted"));
+        if (privileges.contains("REPLICATION CLIENT")) {
+            checkBinlogFilters();
+        }
+    }
+
+    private void checkBinlogFilters() {
+        for (List<String> status :
+                connection.queryRows(getVersion() >= 80200 ? "SHOW BINARY LOG STATUS" : "SHOW MASTER STATUS")) {
+            String included = status.get(2);
+            String excluded = status.get(3);
+            if ((!included.isEmpty() && !containsDatabase(included)) || containsDatabase(excluded)) {
+                problems.add("the binary log omits the database: binlog-do-db='%s', binlog-ignore-db='%s'"
+                        .formatted(included, excluded));
+            }
+        }
+    }
+
+    private boolean containsDatabase(String names) {
+        return ("," + names + ",").contains("," + database + ",");
+    }
+
+    private List<SourceSchema.Table> readTables() {
+        List<SourceSchema.Table> tables = new ArrayList<>();
+        for (List<String> row : listSchemaRows(
+                "TABLE_NAME, TABLE_TYPE, ENGINE, IFNULL(TABLE_ROWS, 0), IFNULL(AVG_ROW_LENGTH, 0)",
+                "TABLES",
+                "TABLE_SCHEMA")) {
+            if (!row.get(1).equals("BASE TABLE")) {
+                continue;
+            }
+            String statement = connection
+                    .queryRows("SHOW CREATE TABLE " + quoteIdentifier(database) + "." + quoteIdentifier(row.get(0)))
+                    .getFirst()
+                    .get(1);
+            List<String> errors = listTableErrors(statement, row.get(2));
+            errors.forEach(error -> problems.add("table " + row.get(0) + ": " + error));
+            if (errors.isEmpty()) {
+                tables.add(new SourceSchema.Table(statement, Long.parseLong(row.get(3)), Long.parseLong(row.get(4))));
+            }
+        }
+        return tables;
+    }
+
+    private List<String> listTableErrors(String statement, String engine) {
+        List<String> errors = new ArrayList<>();
+        DdlParser.listErrors(statement).forEach(error -> errors.add(error.getMessage()));
+        if (!engine.equals("InnoDB")) {
+            errors.add("ENGINE=" + engine + " has no snapshots, expected InnoDB");
+        }
+        if (!errors.isEmpty()) {
+            return errors;
+        }
+        SourceTable table = new SourceTable(database, statement);
+        if (table.isKeyless() && !privileges.contains("LOCK TABLES")) {
+            errors.add("without a key it needs the privilege LOCK TABLES");
+        }
+        for (Column column : table.getColumns()) {
+            if (column.type().collation().getCharacterSet() == CharacterSet.UTF8MB4
+                    && column.type().enumValues().stream().anyMatch(label -> label.contains("?"))) {
+                errors.add("a label of column " + column.name()
+                        + " has '?', which MySQL also prints for any 4-byte character");
+            }
+        }
+        return errors;
+    }
+
+    private List<String> listOtherObjects() {
+        return Stream.of(
+                        listSchemaRows("'view', TABLE_NAME", "VIEWS", "TABLE_SCHEMA"),
+                        listSchemaRows("'trigger', TRIGGER_NAME", "TRIGGERS", "TRIGGER_SCHEMA"),
+                        listSchemaRows("LOWER(ROUTINE_TYPE), ROUTINE_NAME", "ROUTINES", "ROUTINE_SCHEMA"),
+                        listSchemaRows("'event', EVENT_NAME", "EVENTS", "EVENT_SCHEMA"))
+                .flatMap(List::stream)
+                .map(row -> String.join(" ", row))
+                .toList();
+    }
+
+    private List<List<String>> listSchemaRows(String items, String view, String databaseColumn) {
+        return connection.queryRows(
+                "SELECT %s FROM information_schema.%s WHERE %s = %s AND CAST(%3$s AS BINARY) = %4$s ORDER BY 1"
+                        .formatted(items, view, databaseColumn, quoteString(database)));
+    }
+}

@@ -1,0 +1,20 @@
+package io.quorate.importer.source;
+
+import com.github.shyiko.mysql.binlog.event.MySqlGtid;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of one source transaction to the imported tables, or a part of a large one.
+ *
+ * @param commitTimeMicros by the source's clock
+ * @param precedingChangeCount the number of changes in the earlier parts
+ */
+public record SourceTransaction(
+        MySqlGtid gtid, long commitTimeMicros, long precedingChangeCount, List<Change> changes, boolean isLastPart) {
+    /** An insertion has no {@code before}, and a deletion no {@code after}. */
+    public record Change(
+            SourceTable table,
+            @Nullable Object @Nullable [] before,
+            @Nullable Object @Nullable [] after) {}
+}

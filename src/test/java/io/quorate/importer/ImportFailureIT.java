@@ -1,0 +1,373 @@
+package io.quorate.importer;
+
+import static io.quorate.importer.TestImport.executeOn;
+import static io.quorate.testing.SqlAssertions.assertSqlError;
+import static io.quorate.testing.SqlAssertions.executeSql;
+import static io.quorate.testing.SqlAssertions.queryColumn;
+import static io.quorate.testing.SqlAssertions.queryLong;
+import static io.quorate.testing.SqlAssertions.queryString;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.cluster.Address;
+import io.quorate.cluster.admin.importer.SourceOptions;
+import io.quorate.importer.source.BinlogDecoder;
+import io.quorate.importer.source.BinlogStream;
+import io.quorate.schema.SqlQuoting;
+import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.CommandResult;
+import io.quorate.testing.MysqlServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What an import refuses, what stops it, and what clients and other programs can do meanwhile. */
+class ImportFailureIT {
+    @RegisterExtension
+    @Order(1)
+    static final MysqlServer SOURCE = new MysqlServer().withBinaryLog(1);
+
+    @RegisterExtension
+    @Order(2)
+    static final MysqlServer OTHER_SERVER = new MysqlServer().withBinaryLog(2);
+
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1);
+
+    private static final String[] SCHEMA = {
+        "DROP DATABASE IF EXISTS app",
+        "CREATE DATABASE app",
+        "CREATE TABLE app.items (id INT PRIMARY KEY, code INT, day DATE, data LONGBLOB, document JSON, UNIQUE (code))",
+        "INSERT INTO app.items (id, code, document) VALUES (1, 1, JSON_ARRAY(1, REPEAT('x', 99))), (2, 2, NULL), (3, 3, NULL)",
+        "CREATE TABLE app.keyless (n INT)",
+        "INSERT INTO app.keyless VALUES (1), (1), (2)"
+    };
+    private static final int DATABASE_ACCESS_DENIED = 1044;
+
+    private final TestImport app = new TestImport(CLUSTER, "app");
+
+    @BeforeAll
+    static void createAccounts() throws SQLException {
+        TestImport.createAccount(SOURCE);
+        TestImport.createAccount(OTHER_SERVER);
+    }
+
+    @BeforeEach
+    void createSourceTables() throws SQLException {
+        executeOn(SOURCE, SCHEMA);
+    }
+
+    @AfterEach
+    void removeImport() throws SQLException {
+        app.runCommand("cancel");
+        CLUSTER.executeSql("g1", "DROP DATABASE IF EXISTS app");
+    }
+
+    @Test
+    void listsEveryObstacleBeforeChangingAnything() throws Exception {
+        executeOn(
+                SOURCE,
+                "CREATE TABLE app.child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES app.items (id))",
+                "CREATE TABLE app.places (id INT PRIMARY KEY, location POINT)",
+                "CREATE TABLE app.old (id INT PRIMARY KEY) ENGINE=MyISAM",
+                "CREATE TABLE app.moods (mood ENUM('😀') PRIMARY KEY)",
+                "CREATE VIEW app.recent AS SELECT 1",
+                "CREATE TRIGGER app.audit BEFORE INSERT ON app.items FOR EACH ROW SET @n = 1",
+                "SET GLOBAL binlog_row_image = MINIMAL");
+        CommandResult refusal = app.startImport(SOURCE);
+        executeOn(SOURCE, "SET GLOBAL binlog_row_image = FULL", "DROP TABLE app.child, app.places, app.old, app.moods");
+
+        assertThat(readOutput(refusal.assertExitCode(3)))
+                .contains(
+                        "table child",
+                        "table places",
+                        "table old",
+                        "table moods",
+                        "view recent",
+                        "trigger audit",
+                        "binlog_row_image='MINIMAL'");
+        try (Connection target = CLUSTER.connectToPrimary("g1")) {
+            assertThat(queryColumn(target, "SHOW DATABASES")).doesNotContain("app");
+        }
+        assertThat(app.startImport(SOURCE, "--tables-only", "--wait")
+                        .assertExitCode(0)
+                        .stdout())
+                .contains("view recent is not imported");
+    }
+
+    @Test
+    void refusesAccountThatSeesOnlySomeTables() throws Exception {
+        executeOn(SOURCE, "CREATE USER partial", "GRANT SELECT ON app.items TO partial");
+        CommandResult result = app.startImport(TestImport.formatOptions(SOURCE) + "user=partial\npassword=");
+        assertThat(readOutput(result.assertExitCode(3))).contains("privilege SELECT", "privilege REPLICATION SLAVE");
+    }
+
+    @Test
+    void keepsTablesReadOnlyUntilCompletion() throws Exception {
+        startAndFollow();
+        try (Connection target = CLUSTER.connectToPrimary("g1")) {
+            for (String statement : List.of(
+                    "INSERT INTO app.items (id) VALUES (9)",
+                    "DELETE FROM app.keyless",
+                    "TRUNCATE app.items",
+                    "ALTER TABLE app.items ADD extra INT",
+                    "DROP TABLE app.items",
+                    "RENAME TABLE app.items TO app.other",
+                    "CREATE TABLE app.other (id INT PRIMARY KEY)",
+                    "DROP DATABASE app")) {
+                assertSqlError(DATABASE_ACCESS_DENIED, () -> executeSql(target, statement))
+                        .hasMessageContaining("import complete app");
+            }
+        }
+        assertThat(readOutput(app.runCommand("complete").assertExitCode(3))).contains("super_read_only=OFF");
+        executeOn(
+                SOURCE,
+                "CREATE DATABASE application",
+                "CREATE TABLE application.items SELECT POINT(1, 1) AS p",
+                "USE app",
+                "ANALYZE TABLE items",
+                "CREATE USER unrelated",
+                "FLUSH BINARY LOGS",
+                "/*!80300 SET gtid_next = 'AUTOMATIC:tagged' */",
+                "BEGIN",
+                "UPDATE items SET id = 7 WHERE id = 1",
+                "SAVEPOINT s",
+                "DELETE FROM items",
+                "ROLLBACK TO s",
+                "DELETE FROM keyless LIMIT 1",
+                "COMMIT");
+        app.runCommand("verify").assertExitCode(0);
+        app.runCommand("verify").assertExitCode(0);
+
+        app.completeImport(SOURCE).assertExitCode(0);
+        app.assertSameTables(SOURCE);
+        app.runCommand("complete").assertExitCode(0);
+        app.runCommand("cancel").assertExitCode(3);
+        assertThat(readOutput(app.startImport(SOURCE).assertExitCode(3))).contains("already has tables");
+        assertSqlError(1062, () -> CLUSTER.executeSql("g1", "INSERT INTO app.items (id, code) VALUES (9, 1)"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ALTER TABLE app.items ADD extra INT | DDL ran on the source
+            USE app; TRUNCATE keyless | DDL ran on the source: TRUNCATE
+            SET sql_mode = ''; UPDATE app.items SET day = '2020-00-00' WHERE id = 2 | column day of the row (id=2)
+            UPDATE app.items SET data = REPEAT('x', 5 << 20) WHERE id = 2 | too large
+            UPDATE app.items SET data = REPEAT('x', 60 << 20) WHERE id = 2 | too large
+            SET binlog_row_image = MINIMAL; UPDATE app.items SET code = 9 WHERE id = 2 | binlog_row_image=FULL
+            SET binlog_format = STATEMENT; UPDATE app.items SET code = 9 WHERE id = 2 | binlog_format=ROW
+            SET binlog_row_value_options = PARTIAL_JSON; UPDATE app.items SET document = JSON_SET(document, '$[0]', 2) | partial update
+            XA START 'x'; DELETE FROM app.items; XA END 'x'; XA PREPARE 'x'; XA ROLLBACK 'x' | XA transaction
+            """)
+    void stopsAtTransactionThatItCannotApplyExactly(String statements, String expectedCause) throws Exception {
+        startAndFollow();
+        executeOn(SOURCE, statements.split(";", -1));
+
+        assertThat(app.waitForError()).contains(expectedCause);
+        app.completeImport(SOURCE).assertExitCode(1);
+        try (Connection target = CLUSTER.connectToPrimary("g1")) {
+            assertThat(queryColumn(target, "SELECT code FROM app.items WHERE day IS NULL AND data IS NULL"))
+                    .containsExactly("1", "2", "3");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            day = '0000-00-00' | 0000-00-00 is not a valid date
+            data = REPEAT('x', 20 << 20) | too large
+            """)
+    void stopsAtCopiedValueThatItCannotStore(String assignment, String expectedCause) throws Exception {
+        executeOn(SOURCE, "SET sql_mode = ''", "UPDATE app.items SET " + assignment + " WHERE id = 2");
+        assertThat(app.startImport(SOURCE, "--wait").assertExitCode(1).stdout()).contains(expectedCause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE app.items SET code = 9 WHERE id = 2 | (id=2) of table app.items differs from the source in column code
+            DELETE FROM app.items WHERE id = 3 | (id=3) of table app.items is not on the source
+            INSERT INTO app.items (id) VALUES (0) | (id=0) of table app.items is only on the source
+            UPDATE app.keyless SET n = 2 LIMIT 1 | app.keyless differ from the source
+            ALTER TABLE app.items MODIFY code BIGINT | app.items was created, altered or dropped
+            """)
+    void verificationFindsChangeThatBypassedBinaryLog(String statement, String expectedCause) throws Exception {
+        startAndFollow();
+        executeOn(SOURCE, "SET sql_log_bin = 0", statement);
+        assertThat(app.runCommand("verify").assertExitCode(1).stdout()).contains(expectedCause);
+    }
+
+    @Test
+    void completionComparesKeylessTableThatChangedSinceVerification() throws Exception {
+        startAndFollow();
+        executeOn(
+                SOURCE,
+                "INSERT INTO app.keyless VALUES (8)",
+                "SET sql_log_bin = 0",
+                "DELETE FROM app.keyless WHERE n = 8");
+        assertThat(app.completeImport(SOURCE).assertExitCode(1).stdout()).contains("app.keyless differ");
+    }
+
+    @Test
+    void completionComparesRowThatChangedSinceVerification() throws Exception {
+        startAndFollow();
+        executeWhileDisconnected(
+                "UPDATE app.items SET code = 8 WHERE id = 2",
+                "SET sql_log_bin = 0",
+                "UPDATE app.items SET code = 9 WHERE id = 2");
+        assertThat(app.completeImport(SOURCE).assertExitCode(1).stdout()).contains("(id=2) of table app.items differs");
+    }
+
+    @Test
+    void stopsAtDuplicateInUniqueKey() throws Exception {
+        startAndFollow();
+        executeOn(
+                SOURCE,
+                "SET sql_log_bin = 0",
+                "DELETE FROM app.items WHERE id = 1",
+                "SET sql_log_bin = 1",
+                "UPDATE app.items SET code = 1 WHERE id = 2");
+        assertThat(app.waitForError()).contains("duplicate entry for key code");
+    }
+
+    @Test
+    void checksUniquenessAfterCopy() throws Exception {
+        executeOn(
+                SOURCE,
+                "INSERT INTO app.items (id) WITH RECURSIVE s (n) AS (SELECT 10 UNION SELECT n + 1 FROM s WHERE n < 999) SELECT n FROM s");
+        app.startImport(SOURCE, "--max-rows-per-second=5").assertExitCode(0);
+        app.waitForStatus(
+                "the first item is copied", status -> status.get("copied_rows").asLong() > 3);
+        executeOn(
+                SOURCE,
+                "SET sql_log_bin = 0",
+                "DELETE FROM app.items WHERE id = 1",
+                "UPDATE app.items SET code = 1 WHERE id = 999");
+        app.runCommand("throttle", "--max-rows-per-second=0").assertExitCode(0);
+        assertThat(app.waitForError()).contains("cannot add the indexes of table items", "Duplicate entry");
+    }
+
+    @Test
+    void stopsAtPurgedBinaryLog() throws Exception {
+        startAndFollow();
+        pointAtServerWithoutTransactions();
+        try (Connection source = SOURCE.openConnection()) {
+            executeSql(source, "DELETE FROM app.items", "FLUSH LOCAL BINARY LOGS");
+            ClusterFixture.waitUntil("the binary log is purged", () -> {
+                executeSql(
+                        source,
+                        "PURGE BINARY LOGS TO '"
+                                + queryColumn(source, "SHOW BINARY LOGS").getLast() + "'");
+                return queryLong(source, "SELECT GTID_SUBSET(@@gtid_executed, @@gtid_purged)") == 1;
+            });
+        }
+        app.startImport(SOURCE);
+        assertThat(app.waitForError()).contains("purged binary logs");
+    }
+
+    @Test
+    void followsFailoverOfSource() throws Exception {
+        try (Connection source = SOURCE.openConnection()) {
+            executeOn(
+                    OTHER_SERVER,
+                    "SET GLOBAL gtid_purged = '" + queryString(source, "SELECT @@gtid_executed") + "'",
+                    "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d, SOURCE_SSL = 1"
+                            .formatted(SOURCE.getPort()),
+                    "START REPLICA USER = 'importer' PASSWORD = " + SqlQuoting.quoteString(TestImport.PASSWORD));
+            executeSql(source, SCHEMA);
+            startAndFollow();
+            executeSql(source, "INSERT INTO app.keyless VALUES (1)");
+            executeOn(
+                    OTHER_SERVER,
+                    "DO WAIT_FOR_EXECUTED_GTID_SET('" + queryString(source, "SELECT @@gtid_executed") + "')");
+        }
+        app.startImport(OTHER_SERVER).assertExitCode(0);
+        assertThat(readOutput(app.completeImport(OTHER_SERVER).assertExitCode(3)))
+                .contains("running replica");
+        executeOn(
+                OTHER_SERVER,
+                "STOP REPLICA",
+                "INSERT INTO app.keyless VALUES (1)",
+                "DELETE FROM app.items WHERE id = 1");
+
+        app.completeImport(OTHER_SERVER).assertExitCode(0);
+        app.assertSameTables(OTHER_SERVER);
+    }
+
+    @Test
+    void sendsPasswordOnlyToVerifiedServer() throws Exception {
+        String options = TestImport.formatOptions(SOURCE);
+        assertThat(readOutput(app.startImport(options.replaceAll("ssl-ca=.*", "ssl-mode=REQUIRED"))
+                        .assertExitCode(2)))
+                .contains("ssl-ca");
+        for (String option : List.of("ssl-ca=" + OTHER_SERVER.getAuthorityFile(), "ssl-mode=VERIFY_IDENTITY")) {
+            // A server that received this password would deny the access.
+            assertThat(readOutput(app.startImport(options + "password=wrong\n" + option)
+                            .assertExitCode(3)))
+                    .containsIgnoringCase("certific")
+                    .doesNotContain("Access denied");
+        }
+        for (MysqlServer authority : List.of(OTHER_SERVER, SOURCE)) {
+            SourceOptions source = new SourceOptions(
+                    Address.ofLoopback(SOURCE.getPort()),
+                    "importer",
+                    "wrong",
+                    Files.readString(authority.getAuthorityFile()),
+                    authority.equals(SOURCE));
+            try (BinlogStream stream = new BinlogStream(source)) {
+                assertThatThrownBy(() -> stream.readEvents("", new BinlogDecoder("app", List.of(), _ -> {})))
+                        .hasMessageContaining("SSLHandshakeException");
+            }
+        }
+    }
+
+    @Test
+    void storesPasswordEncryptedAcrossTokenRotation() throws Exception {
+        startAndFollow();
+        CLUSTER.runCommand("credentials", "rotate-token").assertExitCode(0);
+        app.runCommand("verify").assertExitCode(0);
+        CLUSTER.getCluster().stopAll();
+        try (Stream<Path> files = Files.walk(CLUSTER.getCluster().getDirectory().resolve("nodes"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                assertThat(Files.readString(file, ISO_8859_1).contains("s3cret"))
+                        .as("%s has the password", file)
+                        .isFalse();
+            }
+        }
+        executeOn(SOURCE, "DELETE FROM app.items WHERE id = 1");
+        CLUSTER.getCluster().startAll(ClusterFixture.TIMEOUT);
+
+        app.completeImport(SOURCE).assertExitCode(0);
+        app.assertSameTables(SOURCE);
+    }
+
+    private void startAndFollow() throws IOException {
+        app.startImport(SOURCE, "--wait").assertExitCode(0);
+    }
+
+    private void pointAtServerWithoutTransactions() throws IOException {
+        app.startImport(OTHER_SERVER);
+        assertThat(app.waitForError()).contains("lacks transactions that are already imported");
+    }
+
+    private void executeWhileDisconnected(String... statements) throws IOException, SQLException {
+        pointAtServerWithoutTransactions();
+        executeOn(SOURCE, statements);
+        app.startImport(SOURCE);
+    }
+
+    private static String readOutput(CommandResult result) {
+        return result.stdout() + result.stderr();
+    }
+}
