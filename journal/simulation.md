@@ -41,3 +41,9 @@ Once no state was exempt from the liveness check, long runs failed again, a few 
 
 The fixes are in bugs-replication.md, and the changes to the simulator in test-change-review.md. Two million seeds had missed
 the safety bug, so a clean run does not exclude others as rare.
+
+**The commit pipeline.** The simulated clients had their own rule for replies, so early acknowledgements and step-downs ran only on real threads.
+`CommitPipeline`, `CommitReplies`, `ApplyFeeder` and `AppliedCommits` now take their clock, executor and apply queue as interfaces, and run in every seed.
+Running `ReplicationDriver` too would need simulated sockets and log files, so the simulator repeats its wiring. It releases a cut-over's hold before
+the entry is applied, which the product does not, because otherwise apply never rejects a write. Eight more seeded defects are reported.
+`bin/simulate 0 100000` found no bug: 12,421,588 early acknowledgements, 1,282,329 unknown outcomes and 61,393 cut-overs.

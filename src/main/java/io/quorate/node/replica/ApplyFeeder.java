@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes committed entries from the log to the apply thread, within a memory limit. Runs on the replication thread. */
@@ -28,19 +29,21 @@ final class ApplyFeeder {
     }
 
     private final EntrySource log;
-    private final ApplyLoop applyLoop;
+    private final ApplyQueue apply;
     /** When the entries above {@code queuedIndex} were committed. */
     private final Deque<CommitTime> commitTimes = new ArrayDeque<>();
 
     private final CommitReplies replies;
+    private final LongSupplier nanoClock;
     private long queuedIndex;
     private volatile long commitIndex;
     private volatile @Nullable CommitTime oldestCommitTime;
 
-    ApplyFeeder(EntrySource log, ApplyLoop applyLoop, CommitReplies replies) {
+    ApplyFeeder(EntrySource log, ApplyQueue apply, CommitReplies replies, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.replies = replies;
         this.log = log;
-        this.applyLoop = applyLoop;
+        this.apply = apply;
     }
 
     /** Thread-safe. */
@@ -51,11 +54,11 @@ final class ApplyFeeder {
     /** Thread-safe. */
     Duration measureApplyLag() {
         CommitTime unqueued = oldestCommitTime;
-        CommittedBatch queued = applyLoop.peekOldestBatch();
+        CommittedBatch queued = apply.peekOldestBatch();
         if (queued != null) {
-            return Duration.ofNanos(System.nanoTime() - queued.commitNanos());
+            return Duration.ofNanos(nanoClock.getAsLong() - queued.commitNanos());
         }
-        return unqueued == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - unqueued.nanos());
+        return unqueued == null ? Duration.ZERO : Duration.ofNanos(nanoClock.getAsLong() - unqueued.nanos());
     }
 
     boolean hasUnqueuedEntries() {
@@ -64,7 +67,7 @@ final class ApplyFeeder {
 
     void advanceCommitIndex(long index) {
         commitIndex = index;
-        long nanos = System.nanoTime();
+        long nanos = nanoClock.getAsLong();
         if (!commitTimes.isEmpty()) {
             long lagNanos = nanos - commitTimes.getFirst().nanos();
             if (nanos - commitTimes.getLast().nanos()
@@ -77,7 +80,7 @@ final class ApplyFeeder {
 
     /** Queues nothing while the tables are below {@code snapshotIndex}, because the log does not continue them. */
     void queueEntries(long snapshotIndex) {
-        long appliedIndex = applyLoop.getAppliedIndex();
+        long appliedIndex = apply.getAppliedIndex();
         queuedIndex = Math.max(queuedIndex, appliedIndex);
         replies.removeAppliedCommits(queuedIndex);
         while (!commitTimes.isEmpty()) {
@@ -85,7 +88,7 @@ final class ApplyFeeder {
             if (oldest.lastIndex() <= queuedIndex) {
                 commitTimes.removeFirst();
             } else if (appliedIndex < snapshotIndex
-                    || applyLoop.getQueuedBytes() >= MAX_QUEUED_BYTES
+                    || apply.getQueuedBytes() >= MAX_QUEUED_BYTES
                     || !queueBatch(oldest)) {
                 break;
             }
@@ -104,8 +107,7 @@ final class ApplyFeeder {
         List<LogEntry> entries = available.subList(0, (int) Math.min(maxCount, commitTime.lastIndex() - queuedIndex));
         queuedIndex += entries.size();
         Queue<PendingCommit> commits = replies.takeCommits(queuedIndex, measureApplyLag());
-        applyLoop.queueBatch(
-                new CommittedBatch(entries, EntryLists.measureBytes(entries), commitTime.nanos(), commits));
+        apply.queueBatch(new CommittedBatch(entries, EntryLists.measureBytes(entries), commitTime.nanos(), commits));
         return true;
     }
 }

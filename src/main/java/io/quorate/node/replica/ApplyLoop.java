@@ -4,7 +4,6 @@ import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
-import io.quorate.schema.SqlException;
 import io.quorate.store.Applier;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.ApplyResult;
@@ -12,8 +11,7 @@ import io.quorate.store.Batch;
 import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
-import java.util.ArrayList;
-import java.util.List;
+import io.quorate.store.catalog.Catalog;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,7 +24,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The apply thread: writes committed entries to the store, completes their commits, and runs tasks between batches. */
-public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
+public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable {
     /** Answering a large batch in parts lets its first clients send their next writes while the rest is applied. */
     static final int MAX_COMMITS_PER_WRITE = 48;
 
@@ -44,8 +42,6 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     /** One task follows a shorter write. After a longer one, tasks get as much time as it took, so that they do not starve. */
     private static final long LONG_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private record Outcome(PendingCommit commit, @Nullable SqlException error) {}
-
     private record Task<T extends @Nullable Object>(Supplier<T> action, CompletableFuture<T> result) {
         void run() {
             result.complete(action.get());
@@ -59,7 +55,7 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
     private final Queue<CommittedBatch> batches = new ConcurrentLinkedQueue<>();
     private final Queue<Task<?>> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
-    private final List<Outcome> outcomes = new ArrayList<>();
+    private final AppliedCommits commits = new AppliedCommits(this::applyEntry);
     private final Thread thread = Thread.ofPlatform().name("apply").daemon().unstarted(this::runLoop);
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private Runnable progressListener = () -> {};
@@ -119,7 +115,8 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         });
     }
 
-    void queueBatch(CommittedBatch batch) {
+    @Override
+    public void queueBatch(CommittedBatch batch) {
         queuedBytes.addAndGet(batch.byteCount());
         batches.add(batch);
         if (!deferring) {
@@ -137,11 +134,18 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         }
     }
 
-    long getQueuedBytes() {
+    @Override
+    public long getQueuedBytes() {
         return queuedBytes.get();
     }
 
-    long getAppliedIndex() {
+    @Override
+    public Catalog getCatalog() {
+        return store.getCatalog();
+    }
+
+    @Override
+    public long getAppliedIndex() {
         return store.getAppliedIndex();
     }
 
@@ -149,8 +153,8 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         return applier.getPartCount();
     }
 
-    @Nullable
-    CommittedBatch peekOldestBatch() {
+    @Override
+    public @Nullable CommittedBatch peekOldestBatch() {
         return batches.peek();
     }
 
@@ -249,11 +253,10 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         for (CommittedBatch batch = oldest;
                 batch != null
                         && Math.max(byteCount, applier.getBatch().getSizeBytes()) < MAX_WRITE_BYTES
-                        && (outcomes.size() < MAX_COMMITS_PER_WRITE
-                                || outcomes.getLast().commit().isAnswered())
+                        && !commits.isWriteDue()
                         && isDue(batch, dueNanos);
                 batch = batches.peek()) {
-            index = applyBatch(batch, index);
+            index = commits.applyBatch(batch, index);
             blocked = index < batch.getLastIndex();
             if (blocked) {
                 break;
@@ -262,7 +265,7 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         }
         applier.writeBatch();
         queuedBytes.addAndGet(-byteCount);
-        completeCommits();
+        commits.completeCommits();
         if (index > previousIndex && reportsLag) {
             long deferredNanos = Math.clamp(deferralEndNanos - oldest.commitNanos(), 0, MAX_DEFERRAL_NANOS);
             pacer.recordApplyLag(Math.max(0, dueNanos - oldest.commitNanos() - deferredNanos));
@@ -277,39 +280,12 @@ public final class ApplyLoop implements ApplyExecutor, AutoCloseable {
         return batch.commitNanos() - dueNanos <= 0 || !batch.commits().isEmpty();
     }
 
-    /** Adds the entries above {@code appliedIndex} to the store's batch, and returns the index that it has reached. */
-    private long applyBatch(CommittedBatch batch, long appliedIndex) {
-        for (LogEntry entry : batch.entries()) {
-            ApplyResult result = entry.index() <= appliedIndex ? null : applyEntry(entry);
-            if (result instanceof ApplyResult.Blocked) {
-                return entry.index() - 1;
-            }
-            PendingCommit commit = batch.commits().peek();
-            if (commit != null && commit.getIndex() == entry.index()) {
-                outcomes.add(new Outcome(batch.commits().remove(), findError(result)));
-            }
-        }
-        return Math.max(appliedIndex, batch.getLastIndex());
-    }
-
     private ApplyResult applyEntry(LogEntry entry) {
         if (entry.kind() == EntryKind.DATA) {
             return applier.apply(entry.index(), entry.payload());
         }
         applier.skipEntry(entry.index());
         return ApplyResult.APPLIED;
-    }
-
-    private static @Nullable SqlException findError(@Nullable ApplyResult result) {
-        if (result == null) {
-            return PendingCommit.createSnapshotError();
-        }
-        return result instanceof ApplyResult.Rejected(SqlException error) ? error : null;
-    }
-
-    private void completeCommits() {
-        outcomes.forEach(outcome -> outcome.commit().complete(outcome.error()));
-        outcomes.clear();
     }
 
     private void cancelTasks() {

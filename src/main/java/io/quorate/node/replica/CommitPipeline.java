@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +60,11 @@ final class CommitPipeline implements CommitService {
     }
 
     private final ReplicationProtocol protocol;
-    private final ReplicationExecutor executor;
+    private final InputExecutor executor;
     private final ReplicaState state;
     private final ApplyFeeder feeder;
     private final CommitReplies replies;
+    private final LongSupplier nanoClock;
     private final WriteAdmission admission = new WriteAdmission();
     /** Holds at most one request of each client session. */
     private final Queue<Request> requests = new MpscUnboundedArrayQueue<>(1024);
@@ -77,27 +79,23 @@ final class CommitPipeline implements CommitService {
     private long nextBatchNanos;
     private boolean isPrimary;
     private boolean isDraining;
-    private long stepDownNanos = System.nanoTime();
+    private long stepDownNanos;
     private @Nullable Future<?> holdTimer;
 
     CommitPipeline(
             ReplicationProtocol protocol,
-            ReplicationExecutor executor,
+            InputExecutor executor,
             ReplicaState state,
             ApplyFeeder feeder,
-            CommitReplies replies) {
+            CommitReplies replies,
+            LongSupplier nanoClock) {
         this.protocol = protocol;
         this.executor = executor;
         this.state = state;
         this.feeder = feeder;
         this.replies = replies;
-    }
-
-    static SqlException createUnknownOutcome(String cause) {
-        return new SqlException(
-                ErrorCode.OUTCOME_UNKNOWN,
-                "The outcome of the commit is unknown: " + cause
-                        + "; read the data on the primary before repeating the transaction");
+        this.nanoClock = nanoClock;
+        stepDownNanos = nanoClock.getAsLong();
     }
 
     @Override
@@ -205,7 +203,7 @@ final class CommitPipeline implements CommitService {
     }
 
     private void drainRequests() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = nanoClock.getAsLong();
         long previousIndex = lastAppendedIndex;
         int requestCount = requests.size();
         for (int remaining = requestCount; remaining > 0; remaining--) {
@@ -242,14 +240,14 @@ final class CommitPipeline implements CommitService {
     void completePoll(long appliedIndex) {
         if (holdTimer != null
                 && feeder.getCommitIndex() >= lastAppendedIndex
-                && System.nanoTime() - nextBatchNanos >= 0) {
+                && nanoClock.getAsLong() - nextBatchNanos >= 0) {
             holdTimer.cancel(false);
             executor.runInput(this::drainRequests);
         }
         while (!confirmedReads.isEmpty() && confirmedReads.element().threshold() <= appliedIndex) {
             confirmedReads.remove().request().callback().complete(null);
         }
-        if (!isPrimary && System.nanoTime() - stepDownNanos >= STEP_DOWN_TIMEOUT_NANOS) {
+        if (!isPrimary && nanoClock.getAsLong() - stepDownNanos >= STEP_DOWN_TIMEOUT_NANOS) {
             replies.abandonCommits("the primary stepped down before it could apply the entry");
             refuseReads(switchoverReads);
             refuseReads(confirmedReads);
@@ -289,7 +287,7 @@ final class CommitPipeline implements CommitService {
         boolean wasPrimary = isPrimary;
         isPrimary = role == Role.PRIMARY || role == Role.DRAINING;
         if (wasPrimary && !isPrimary) {
-            stepDownNanos = System.nanoTime();
+            stepDownNanos = nanoClock.getAsLong();
         }
         if (!isPrimary) {
             replies.handleStepDown(feeder.getCommitIndex(), "the primary stepped down (" + cause + ")");

@@ -1,8 +1,9 @@
 package io.quorate.node.replica;
 
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
-import io.quorate.store.Store;
+import io.quorate.store.ApplyResult;
 import io.quorate.store.payload.WriteEntryBuilder.TableHeader;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the client of each appended entry is answered (journal/early-acknowledgement.md). A committed write that
+ * Decides every reply to an appended entry, and its time (journal/early-acknowledgement.md). A committed write that
  * apply cannot reject is acknowledged at once while apply is prompt, and at a step-down. Any other entry gets the result
  * of its apply, or an unknown outcome after a step-down. Runs on the replication thread.
  */
@@ -23,7 +24,7 @@ final class CommitReplies {
     /** Writes do not wait for a stall of apply up to this length. Beyond it, waiting slows the clients down. */
     private static final Duration MAX_LAG_FOR_EARLY_ACKNOWLEDGEMENT = Duration.ofMillis(150);
 
-    private final Store store;
+    private final ApplyQueue apply;
     private final LongConsumer latencyRecorder;
     // Invariant: the three queues are in index order, and follow each other in this order.
     private final Deque<PendingCommit> acknowledged = new ArrayDeque<>();
@@ -32,22 +33,22 @@ final class CommitReplies {
     private volatile @Nullable PendingCommit lastAcknowledged;
 
     /** Passes the nanoseconds that each successful commit took to {@code latencyRecorder}, on any thread. */
-    CommitReplies(Store store, LongConsumer latencyRecorder) {
-        this.store = store;
+    CommitReplies(ApplyQueue apply, LongConsumer latencyRecorder) {
+        this.apply = apply;
         this.latencyRecorder = latencyRecorder;
     }
 
     /** Returns the last index that is applied or acknowledged. Thread-safe. */
     long getVisibleIndex() {
         PendingCommit commit = lastAcknowledged;
-        return Math.max(store.getAppliedIndex(), commit == null ? 0 : commit.getIndex());
+        return Math.max(apply.getAppliedIndex(), commit == null ? 0 : commit.getIndex());
     }
 
     /** Returns the outcome of the last acknowledged commit, or null if that is applied. Thread-safe. */
     @Nullable
     CompletableFuture<@Nullable SqlException> findUnappliedAcknowledgement() {
         PendingCommit commit = lastAcknowledged;
-        return commit != null && commit.getIndex() > store.getAppliedIndex() ? commit.getOutcome() : null;
+        return commit != null && commit.getIndex() > apply.getAppliedIndex() ? commit.getOutcome() : null;
     }
 
     boolean hasUnqueuedCommits() {
@@ -65,10 +66,10 @@ final class CommitReplies {
 
     /** Forgets the applied commits. Those up to {@code queuedIndex} that were never queued are in a snapshot. */
     void removeAppliedCommits(long queuedIndex) {
-        long appliedIndex = store.getAppliedIndex();
+        long appliedIndex = apply.getAppliedIndex();
         removeThrough(acknowledged, appliedIndex, _ -> {});
         removeThrough(awaitingApply, appliedIndex, _ -> {});
-        removeThrough(unqueued, queuedIndex, commit -> commit.complete(PendingCommit.createSnapshotError()));
+        removeThrough(unqueued, queuedIndex, commit -> completeAfterApply(commit, null));
     }
 
     /** Returns the commits up to {@code lastIndex}, which is committed, for the apply thread to complete. */
@@ -83,6 +84,16 @@ final class CommitReplies {
         return commits;
     }
 
+    /** {@code result} is null for an entry that a snapshot covers, whose apply this node never sees. Thread-safe. */
+    static void completeAfterApply(PendingCommit commit, @Nullable ApplyResult result) {
+        commit.complete(
+                switch (result) {
+                    case null -> createUnknownOutcome("the node installed a snapshot");
+                    case ApplyResult.Rejected(SqlException error) -> error;
+                    default -> null;
+                });
+    }
+
     /** Answers what is known now. Another primary may commit or replace the entries above {@code commitIndex}. */
     void handleStepDown(long commitIndex, String cause) {
         Deque<PendingCommit> uncommitted = new ArrayDeque<>();
@@ -91,7 +102,7 @@ final class CommitReplies {
         }
         for (PendingCommit commit :
                 Stream.concat(awaitingApply.stream(), unqueued.stream()).toList()) {
-            if (commit.getIndex() > store.getAppliedIndex() && !tryAcknowledge(commit)) {
+            if (commit.getIndex() > apply.getAppliedIndex() && !tryAcknowledge(commit)) {
                 break;
             }
         }
@@ -108,7 +119,7 @@ final class CommitReplies {
 
     /** Every earlier entry must be applied or acknowledged, so that none can change the catalog first. */
     private boolean tryAcknowledge(PendingCommit commit) {
-        if (!commit.isCertainToApply(store.getCatalog())) {
+        if (!commit.isCertainToApply(apply.getCatalog())) {
             return false;
         }
         // Set first, because the reply to a router carries this index.
@@ -120,7 +131,14 @@ final class CommitReplies {
     }
 
     private static void failCommits(Deque<PendingCommit> commits, String cause) {
-        removeThrough(commits, Long.MAX_VALUE, commit -> commit.complete(CommitPipeline.createUnknownOutcome(cause)));
+        removeThrough(commits, Long.MAX_VALUE, commit -> commit.complete(createUnknownOutcome(cause)));
+    }
+
+    private static SqlException createUnknownOutcome(String cause) {
+        return new SqlException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "The outcome of the commit is unknown: " + cause
+                        + "; read the data on the primary before repeating the transaction");
     }
 
     private static void removeThrough(Deque<PendingCommit> commits, long lastIndex, Consumer<PendingCommit> action) {

@@ -33,11 +33,6 @@ final class PendingCommit {
         this.latencyRecorder = latencyRecorder;
     }
 
-    /** Returns the outcome of an entry that a snapshot covers, whose apply result this node never sees. */
-    static SqlException createSnapshotError() {
-        return CommitPipeline.createUnknownOutcome("the node installed a snapshot");
-    }
-
     long getIndex() {
         return index;
     }

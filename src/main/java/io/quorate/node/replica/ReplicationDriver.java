@@ -87,12 +87,12 @@ public final class ReplicationDriver implements AutoCloseable {
         state = new ReplicaState(id, recovered.state().epoch());
         log = new DurableLog(dependencies.logFiles(), executor, new DiskInputs(), dependencies.syncLatencyRecorder());
         transport = new PeerTransport(dependencies.network(), new PeerInputs());
-        replies = new CommitReplies(dependencies.store(), dependencies.commitLatencyRecorder());
-        feeder = new ApplyFeeder(log::readEntries, applyLoop, replies);
+        replies = new CommitReplies(applyLoop, dependencies.commitLatencyRecorder());
+        feeder = new ApplyFeeder(log::readEntries, applyLoop, replies, System::nanoTime);
         promotions = new PromotionRecorder(node, dependencies.events(), executor::getRecentStallMillis);
         protocol = new ReplicationEngine(
                 id, settings, recovered, log, transport, new ProtocolEffects(), new SecureRandom());
-        commits = new CommitPipeline(protocol, executor, state, feeder, replies);
+        commits = new CommitPipeline(protocol, executor, state, feeder, replies, System::nanoTime);
         handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
         tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);
         retention = new LogRetention(

@@ -1,7 +1,6 @@
 package io.quorate.node.replica;
 
 import io.netty.channel.EventLoop;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
@@ -16,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * Runs the protocol's inputs on the replication thread, and one poll after each batch of them. After an exception the
  * protocol's state is undefined, so nothing more is run.
  */
-final class ReplicationExecutor implements Executor {
+final class ReplicationExecutor implements InputExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicationExecutor.class);
     private static final int STALL_WARNING_MILLIS = 250;
     private static final int MIN_STALL_MILLIS = 100;
@@ -63,12 +62,13 @@ final class ReplicationExecutor implements Executor {
         }
     }
 
-    Future<?> scheduleInput(Runnable input, long delayNanos) {
+    @Override
+    public Future<?> scheduleInput(Runnable input, long delayNanos) {
         return eventLoop.schedule(() -> runInput(input), delayNanos, TimeUnit.NANOSECONDS);
     }
 
-    /** Must be called on the replication thread, outside the protocol. */
-    void runInput(Runnable input) {
+    @Override
+    public void runInput(Runnable input) {
         runGuarded(input);
         requestPoll();
     }

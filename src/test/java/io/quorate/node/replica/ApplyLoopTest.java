@@ -37,9 +37,12 @@ class ApplyLoopTest {
     void startApply(@TempDir Path directory) {
         store = Store.open(directory, StoreOptions.SMALL);
         applyLoop = new ApplyLoop(store, new Pacer(), failure::complete);
-        replies = new CommitReplies(store, _ -> {});
+        replies = new CommitReplies(applyLoop, _ -> {});
         feeder = new ApplyFeeder(
-                (index, _) -> List.of(new LogEntry(1, index, EntryKind.EPOCH_START, new byte[0])), applyLoop, replies);
+                (index, _) -> List.of(new LogEntry(1, index, EntryKind.EPOCH_START, new byte[0])),
+                applyLoop,
+                replies,
+                System::nanoTime);
         applyLoop.start(() -> {});
     }
 

@@ -2,6 +2,7 @@ package io.quorate.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.migration.pacing.Pacer;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
@@ -31,7 +32,7 @@ class CommitRepliesTest {
     @BeforeEach
     void openStore(@TempDir Path directory) {
         fixture = new StoreFixture(directory);
-        replies = new CommitReplies(fixture.getStore(), _ -> {});
+        replies = new CommitReplies(new ApplyLoop(fixture.getStore(), new Pacer(), _ -> {}), _ -> {});
         write = fixture.startWrite(0).build(null);
     }
 

@@ -1,81 +1,145 @@
 package io.quorate.replication.simulation;
 
-import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.Role;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.CommitService;
+import io.quorate.store.payload.WriteEntryBuilder.TableHeader;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
-/** The writes and reads of one process's clients. Every answer goes to the {@link SafetyChecker}. */
+/** The requests of one process's clients to the production commit pipeline. Every reply goes to the {@link SafetyChecker}. */
 final class ClientRequests {
-    private record PendingWrite(long index, byte[] payload) {}
-
-    /** {@code visibleIndex} is the highest index that any client had observed when the read arrived. */
-    private record PendingRead(long ticket, long visibleIndex) {}
+    /** A deposed primary waits one second for its apply, and polls at each heartbeat. */
+    private static final long REPLY_TIMEOUT_MILLIS = 1100;
 
     private final SafetyChecker checker;
+    private final Scheduler scheduler;
     private final NodeProcess process;
-    private final Deque<PendingWrite> writes = new ArrayDeque<>();
-    private final Deque<PendingRead> reads = new ArrayDeque<>();
-    private final Deque<PendingRead> switchoverReads = new ArrayDeque<>();
+    private final CommitService commits;
+    private final SequencedSet<Request> pendingRequests = new LinkedHashSet<>();
+    private int pendingWriteCount;
     private long barrierIndex = Long.MAX_VALUE;
+    private long stepDownMillis;
 
-    ClientRequests(SafetyChecker checker, NodeProcess process) {
-        this.checker = checker;
+    ClientRequests(SimulatedGroup group, NodeProcess process) {
+        checker = group.checker;
+        scheduler = group.scheduler;
         this.process = process;
+        commits = process.pipeline.getCommitService();
     }
 
-    /** Returns false if the write is refused. */
+    /** Returns false if the write is refused at once. */
     boolean submitWrite(byte[] payload) {
-        long index = process.protocol.submit(process.roleState.epoch(), payload);
-        return index != ReplicationProtocol.REFUSED && writes.add(new PendingWrite(index, payload));
+        Request write = new Write(WriteKind.findHeader(payload));
+        pendingRequests.add(write);
+        pendingWriteCount++;
+        commits.submit(process.roleState.epoch(), payload, write);
+        return pendingRequests.contains(write);
     }
 
     void submitRead() {
-        long ticket = process.protocol.requestReadConfirmation(process.roleState.epoch());
-        if (ticket != ReplicationProtocol.REFUSED) {
-            reads.addLast(new PendingRead(ticket, checker.getVisibleIndex()));
-        }
+        Request read = new Read();
+        pendingRequests.add(read);
+        commits.confirmQuery(process.roleState.epoch(), read);
     }
 
     int countPendingWrites() {
-        return writes.size();
+        return pendingWriteCount;
     }
 
     boolean isServingReads() {
-        return process.store.getTables().appliedIndex() >= barrierIndex;
+        return process.store.getAppliedIndex() >= barrierIndex;
     }
 
-    void completeRequests() {
-        Tables tables = process.store.getTables();
-        while (!writes.isEmpty() && writes.getFirst().index() <= Math.min(process.commitIndex, tables.appliedIndex())) {
-            PendingWrite write = writes.removeFirst();
-            checker.checkAcknowledgement(write.index(), write.payload());
-        }
+    void checkRequests() {
         if (isServingReads()) {
-            checker.checkReplicaRead(process.machine.id, tables);
+            checker.checkReplicaRead(process.machine.id, process.store.getTables());
         }
+        SafetyChecker.require(
+                pendingRequests.isEmpty()
+                        || Math.max(stepDownMillis, pendingRequests.getFirst().startMillis)
+                                > scheduler.getNowMillis() - REPLY_TIMEOUT_MILLIS,
+                "P2: a deposed primary leaves a request without a reply",
+                process.machine);
     }
 
-    void abandonUncommitted() {
-        writes.removeIf(write -> write.index() > process.commitIndex);
-        if (process.roleState.role() == Role.DRAINING) {
-            switchoverReads.addAll(reads);
-        }
-        reads.clear();
-    }
-
-    void onReadsConfirmed(long ticket, long readIndex) {
-        while (!reads.isEmpty() && reads.getFirst().ticket() <= ticket) {
-            checker.checkPrimaryRead(reads.removeFirst().visibleIndex(), readIndex);
-        }
-    }
-
-    void onSwitchoverReadsConfirmed(long readIndex) {
-        switchoverReads.forEach(read -> checker.checkPrimaryRead(read.visibleIndex(), readIndex));
-        switchoverReads.clear();
+    void onRoleChanged(Role role) {
+        stepDownMillis = role == Role.PRIMARY || role == Role.DRAINING
+                ? Long.MAX_VALUE
+                : Math.min(stepDownMillis, scheduler.getNowMillis());
     }
 
     void onReadBarrier(long index) {
         barrierIndex = index;
+    }
+
+    private abstract class Request implements CommitService.Callback {
+        final long startMillis = scheduler.getNowMillis();
+
+        @Override
+        public void complete(SqlException error) {
+            SafetyChecker.require(pendingRequests.remove(this), "P1: a request has two outcomes", error);
+            checkOutcome(error);
+        }
+
+        abstract void checkOutcome(SqlException error);
+    }
+
+    private final class Read extends Request {
+        /** The highest index that any client had observed when the read arrived. */
+        private final long visibleIndex = checker.getVisibleIndex();
+
+        @Override
+        void checkOutcome(SqlException error) {
+            if (error == null) {
+                checker.checkPrimaryRead(visibleIndex, process.store.getAppliedIndex());
+            }
+        }
+    }
+
+    private final class Write extends Request {
+        /** Null for a migration entry. */
+        private final TableHeader header;
+
+        private boolean acknowledged;
+
+        Write(TableHeader header) {
+            this.header = header;
+        }
+
+        @Override
+        public void acknowledgeEarly() {
+            SafetyChecker.require(
+                    header != null, "P4: a migration entry is acknowledged before its apply", process.machine);
+            checker.countEvent("early acknowledgements");
+            checkAcknowledgement();
+        }
+
+        @Override
+        void checkOutcome(SqlException error) {
+            pendingWriteCount--;
+            if (header == null) {
+                return;
+            }
+            if (error == null) {
+                checkAcknowledgement();
+            } else if (error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+                checker.countEvent("unknown outcomes");
+            } else {
+                checker.checkEffect(header, false);
+            }
+        }
+
+        private void checkAcknowledgement() {
+            if (!acknowledged) {
+                acknowledged = true;
+                checker.checkAcknowledgement(
+                        header,
+                        commits.getVisibilityBarrier().isDone()
+                                ? process.store.getAppliedIndex()
+                                : commits.getVisibleIndex());
+            }
+        }
     }
 }

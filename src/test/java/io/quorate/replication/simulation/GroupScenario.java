@@ -46,9 +46,11 @@ abstract class GroupScenario {
     }
 
     void submitWrites(Machine primary, int writeCount) {
-        for (int count = 0; count < writeCount; count++) {
-            group.submitWrite(primary, WriteKind.PLAIN);
-        }
+        primary.process.pipeline.submitAsOneBatch(() -> {
+            for (int count = 0; count < writeCount; count++) {
+                group.submitWrite(primary, WriteKind.PLAIN);
+            }
+        });
     }
 
     void commitWrites(int writeCount) {

@@ -1,5 +1,6 @@
 package io.quorate.replication.simulation;
 
+import io.quorate.node.replica.SimulatedPipeline;
 import io.quorate.replication.DurableState;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.Member;
@@ -20,8 +21,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One process run of a node: the production protocol, with the event loop, apply and clients around it. */
-final class NodeProcess implements ReplicationListener {
+/** One process run of a node: the production protocol and commit pipeline, with the event loop, apply and clients around it. */
+final class NodeProcess implements ReplicationListener, SimulatedPipeline.Host {
     private static final int BATCH_MICROS = 20;
 
     final Machine machine;
@@ -31,6 +32,7 @@ final class NodeProcess implements ReplicationListener {
     final SimulatedApplier applier;
     final SimulatedMigrationDriver migrationDriver;
     final ClientRequests clients;
+    final SimulatedPipeline pipeline;
     final ReplicationProtocol protocol;
     RoleState roleState = new RoleState(Role.REPLICA, 0, null);
     Membership membership = Membership.EMPTY;
@@ -53,7 +55,6 @@ final class NodeProcess implements ReplicationListener {
         disk = new SimulatedDisk(group, this);
         migrationDriver = new SimulatedMigrationDriver(group, this);
         applier = new SimulatedApplier(group, this);
-        clients = new ClientRequests(group.checker, this);
         LogImage log = machine.durableLog;
         RecoveredState recovered = new RecoveredState(
                 DurableState.decode(log.state.encode()),
@@ -62,6 +63,13 @@ final class NodeProcess implements ReplicationListener {
                 machine.durableTables.appliedIndex());
         protocol = new ReplicationEngine(
                 machine.id, SimulatedGroup.SETTINGS, recovered, storage, this::sendEnvelope, this, scheduler.random);
+        pipeline = new SimulatedPipeline(machine.id, this, store, storage, protocol);
+        clients = new ClientRequests(group, this);
+    }
+
+    @Override
+    public long getNanos() {
+        return 1000 * scheduler.getNowMicros();
     }
 
     private void sendEnvelope(NodeId recipient, Envelope envelope) {
@@ -84,7 +92,8 @@ final class NodeProcess implements ReplicationListener {
     }
 
     /** Runs {@code input} on the event loop, unless the process has ended, and polls after the batch that it joins. */
-    void execute(Runnable input) {
+    @Override
+    public void execute(Runnable input) {
         if (paused) {
             pausedInputs.add(input);
         } else if (machine.process == this) {
@@ -96,7 +105,8 @@ final class NodeProcess implements ReplicationListener {
         }
     }
 
-    void scheduleMicros(long delayMicros, Runnable input) {
+    @Override
+    public void scheduleMicros(long delayMicros, Runnable input) {
         scheduler.scheduleMicros(delayMicros, () -> execute(input));
     }
 
@@ -111,7 +121,7 @@ final class NodeProcess implements ReplicationListener {
         protocol.setReadiness(machine.getDiskFault() == Machine.DiskFault.FULL ? Readiness.UNABLE : applyReadiness);
         long delayMicros = 1000L * protocol.poll(scheduler.getNowMillis() + machine.clockOffsetMillis);
         applier.scheduleApply();
-        clients.completeRequests();
+        clients.checkRequests();
         long dueMicros = scheduler.getNowMicros() + delayMicros;
         if (dueMicros < timerMicros) {
             timerMicros = dueMicros;
@@ -152,6 +162,7 @@ final class NodeProcess implements ReplicationListener {
     public void onCommitIndexAdvanced(long newCommitIndex) {
         group.checker.checkCommit(storage.getVisibleLog(), commitIndex, newCommitIndex);
         commitIndex = newCommitIndex;
+        pipeline.advanceCommitIndex(newCommitIndex);
     }
 
     @Override
@@ -160,9 +171,8 @@ final class NodeProcess implements ReplicationListener {
         if (state.role() == Role.STARTING) {
             group.checker.checkEpochStart(state, storage.getVisibleLog());
         }
-        if (state.role() != Role.PRIMARY && state.role() != Role.DRAINING) {
-            clients.abandonUncommitted();
-        }
+        pipeline.handleRoleChange(state, cause);
+        clients.onRoleChanged(state.role());
         roleState = state;
         migrationDriver.onRoleChanged();
         group.roleChangeListener.accept(machine);
@@ -170,12 +180,12 @@ final class NodeProcess implements ReplicationListener {
 
     @Override
     public void onReadsConfirmed(long ticket, long readIndex) {
-        clients.onReadsConfirmed(ticket, readIndex);
+        pipeline.confirmTickets(ticket, readIndex);
     }
 
     @Override
     public void onSwitchoverReadsConfirmed(long readIndex) {
-        clients.onSwitchoverReadsConfirmed(readIndex);
+        pipeline.confirmSwitchoverReads(readIndex);
     }
 
     @Override

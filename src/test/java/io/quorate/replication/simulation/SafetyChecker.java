@@ -1,8 +1,10 @@
 package io.quorate.replication.simulation;
 
+import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.RoleState;
+import io.quorate.store.payload.WriteEntryBuilder.TableHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,6 +24,8 @@ final class SafetyChecker {
     private final List<CommittedEntry> history = new ArrayList<>();
     private final Set<Long> startedEpochs = new HashSet<>();
     private final Map<NodeId, Tables> lastShownTables = new HashMap<>();
+    private final Map<TableHeader, Long> writeIndexes = new HashMap<>();
+    private final Map<TableHeader, Boolean> effects = new HashMap<>();
     private long visibleIndex;
 
     static void require(boolean condition, String violation, Object detail) {
@@ -70,6 +74,11 @@ final class SafetyChecker {
             if (index > history.size()) {
                 history.add(
                         new CommittedEntry(entry, log.state.epoch(), Tables.extendDigest(getDigest(index - 1), entry)));
+                TableHeader write = entry.kind() == EntryKind.DATA ? WriteKind.findHeader(entry.payload()) : null;
+                require(
+                        write == null || writeIndexes.put(write, index) == null,
+                        "P1: a write is committed twice",
+                        entry);
             }
             require(isCommitted(entry), "P1: two different entries are committed at one index", entry);
         }
@@ -95,11 +104,20 @@ final class SafetyChecker {
                 tables);
     }
 
-    void checkAcknowledgement(long index, byte[] payload) {
+    /** Every reply to a write and its apply on every node must agree on whether it {@code takesEffect}. */
+    void checkEffect(TableHeader write, boolean takesEffect) {
         require(
-                Arrays.equals(getCommitted(index).entry().payload(), payload),
-                "P1: an acknowledged write is not committed at its index",
-                index);
+                effects.computeIfAbsent(write, _ -> takesEffect) == takesEffect,
+                "P1: the reply to a write contradicts its effect",
+                write);
+    }
+
+    /** {@code readIndex} is the least index at which the client's next statement on that node would read. */
+    void checkAcknowledgement(TableHeader write, long readIndex) {
+        Long index = writeIndexes.get(write);
+        require(index != null, "P1: an acknowledged write is not committed", write);
+        checkEffect(write, true);
+        require(readIndex >= index, "P2: a statement can miss an acknowledged write", write);
         visibleIndex = Math.max(visibleIndex, index);
         countEvent("acknowledged writes");
     }

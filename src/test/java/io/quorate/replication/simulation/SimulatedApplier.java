@@ -31,13 +31,11 @@ final class SimulatedApplier {
     }
 
     private boolean canApply() {
-        return !machine.applyPaused
-                && getAppliedIndex() < process.commitIndex
-                && getAppliedIndex() >= requiredSnapshotIndex
-                && !store.isBlocked();
+        return !machine.applyPaused && process.pipeline.hasQueuedBatch() && !store.isBlocked();
     }
 
     void scheduleApply() {
+        process.pipeline.completePoll(requiredSnapshotIndex);
         if (!applyScheduled && canApply()) {
             applyScheduled = true;
             process.scheduleMicros(scheduler.random.nextInt(500), this::applyBatch);
@@ -46,8 +44,8 @@ final class SimulatedApplier {
 
     private void applyBatch() {
         applyScheduled = false;
-        for (int count = 0; count < MAX_BATCH_ENTRY_COUNT && canApply(); count++) {
-            store.applyEntry(process.storage.getVisibleLog().getEntry(getAppliedIndex() + 1));
+        if (canApply()) {
+            process.pipeline.applyBatches(MAX_BATCH_ENTRY_COUNT);
         }
         reportApplied();
         if (store.isBlocked()) {

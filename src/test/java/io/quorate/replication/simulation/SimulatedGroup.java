@@ -125,7 +125,8 @@ final class SimulatedGroup {
     void submitWrite(Machine machine, WriteKind kind) {
         machine.execute(process -> {
             if (!process.migrationDriver.isHoldingWrites()) {
-                process.clients.submitWrite(kind.createPayload(++writeCount));
+                process.clients.submitWrite(kind.createPayload(
+                        ++writeCount, process.store.getTables().layout().version()));
             }
         });
     }

@@ -6,16 +6,24 @@ import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationEnvironment;
 import io.quorate.migration.MigrationStateMachine;
 import io.quorate.migration.Stage;
+import io.quorate.node.replica.SimulatedPipeline;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
 import io.quorate.schema.ByteReader;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.GroupVersion;
+import io.quorate.store.StoreFixture;
+import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.PayloadKind;
+import io.quorate.store.payload.WriteEntryBuilder.TableHeader;
+import java.util.Map;
 
 /** Applies entries to {@link Tables}, with the production {@link MigrationStateMachine}. */
-final class SimulatedStore implements MigrationEnvironment {
+final class SimulatedStore implements MigrationEnvironment, SimulatedPipeline.AppliedState {
+    private static final ApplyResult OUTDATED_LAYOUT =
+            new ApplyResult.Rejected(new SqlException(ErrorCode.DEADLOCK, "outdated layout"));
 
     private final SimulatedGroup group;
     private final Machine machine;
@@ -76,21 +84,48 @@ final class SimulatedStore implements MigrationEnvironment {
         return blocked && !machine.build.isComplete(tables.layout().getBuildId());
     }
 
-    void applyEntry(LogEntry entry) {
+    @Override
+    public long getAppliedIndex() {
+        return tables.appliedIndex();
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        return new Catalog(
+                layoutVersion,
+                Map.of(),
+                Map.of(StoreFixture.ITEMS.id(), new Catalog.VersionedTable(StoreFixture.ITEMS, layoutVersion)));
+    }
+
+    @Override
+    public ApplyResult applyEntry(LogEntry entry) {
         TableLayout layout = tables.layout();
-        byte[] payload = entry.payload();
-        if (entry.kind() == EntryKind.DATA && !WriteKind.isWrite(payload)) {
-            blocked = applyMigrationEntry(entry) instanceof ApplyResult.Blocked;
-            layout = new TableLayout(
-                    layoutVersion,
-                    layout.hasConflict(),
-                    stateMachine.getMigrations().listAll());
-        } else if (entry.kind() == EntryKind.DATA && !WriteKind.PLAIN.matches(payload)) {
-            layout = new TableLayout(layoutVersion, WriteKind.ADD_CONFLICT.matches(payload), layout.migrations());
+        ApplyResult result = ApplyResult.APPLIED;
+        if (entry.kind() == EntryKind.DATA) {
+            TableHeader write = WriteKind.findHeader(entry.payload());
+            if (write == null) {
+                result = applyMigrationEntry(entry);
+                layout = new TableLayout(
+                        layoutVersion,
+                        layout.hasConflict(),
+                        stateMachine.getMigrations().listAll());
+            } else if (write.layoutVersion() != layoutVersion) {
+                group.checker.checkEffect(write, false);
+                group.checker.countEvent("rejected writes");
+                result = OUTDATED_LAYOUT;
+            } else {
+                group.checker.checkEffect(write, true);
+                WriteKind kind = WriteKind.fromHeader(write);
+                layout = kind == WriteKind.PLAIN
+                        ? layout
+                        : new TableLayout(layoutVersion, kind == WriteKind.ADD_CONFLICT, layout.migrations());
+            }
         }
+        blocked = result instanceof ApplyResult.Blocked;
         if (!blocked) {
             tables = new Tables(entry.index(), Tables.extendDigest(tables.digest(), entry), layout);
         }
+        return result;
     }
 
     private ApplyResult applyMigrationEntry(LogEntry entry) {
@@ -100,7 +135,7 @@ final class SimulatedStore implements MigrationEnvironment {
             return stateMachine.applyEntry(entry.index(), MigrationEntry.decode(reader));
         } catch (SqlException e) {
             group.checker.countEvent("rejected migration entries");
-            return ApplyResult.APPLIED;
+            return new ApplyResult.Rejected(e);
         }
     }
 

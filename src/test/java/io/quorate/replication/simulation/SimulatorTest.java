@@ -20,12 +20,16 @@ class SimulatorTest {
     private static final long SEED_COUNT = 3000;
     private static final String PROTOCOL = "io.quorate.replication.protocol.";
 
+    private static final String REPLICA = "io.quorate.node.replica.";
+
     @Test
     void keepsEveryPromiseAndRecoversInEverySeed() {
         Map<String, Long> coverage = Simulator.runSeeds(0, SEED_COUNT);
 
         assertThat(List.of(
                         "acknowledged writes",
+                        "early acknowledgements",
+                        "unknown outcomes",
                         "confirmed reads",
                         "promotions",
                         "snapshots",
@@ -37,7 +41,7 @@ class SimulatorTest {
                         "disks with lost state",
                         "undetectable rollbacks"))
                 .allSatisfy(name -> assertThat(coverage.get(name)).isGreaterThan(SEED_COUNT / 10));
-        assertThat(coverage).containsKey("uses of trust-disk");
+        assertThat(coverage).containsKeys("uses of trust-disk", "rejected writes");
     }
 
     @Test
@@ -47,6 +51,42 @@ class SimulatorTest {
 
     static Stream<Named<SeededDefect>> listDefects() {
         return Stream.of(
+                createDefect(
+                        "an early acknowledgement behind a cut-over",
+                        REPLICA + "CommitReplies",
+                        "&& awaitingApply.isEmpty() &&",
+                        "&&"),
+                createDefect(
+                        "a step-down acknowledges uncommitted writes",
+                        REPLICA + "CommitReplies",
+                        "unqueued.getLast().getIndex() > commitIndex",
+                        "false"),
+                createDefect(
+                        "an unknown outcome is reported as a refusal",
+                        REPLICA + "CommitReplies",
+                        "ErrorCode.OUTCOME_UNKNOWN",
+                        "ErrorCode.WRITE_REFUSED"),
+                createDefect(
+                        "a rejected write is acknowledged",
+                        REPLICA + "CommitReplies",
+                        "(SqlException error) -> error",
+                        "(SqlException error) -> null"),
+                createDefect("no visibility barrier", REPLICA + "CommitReplies", "lastAcknowledged = commit;", ""),
+                createDefect(
+                        "a read that does not wait for apply",
+                        REPLICA + "CommitPipeline",
+                        "threshold() <= appliedIndex",
+                        "threshold() >= 0"),
+                createDefect(
+                        "a reply that waits for apply after a step-down",
+                        REPLICA + "CommitReplies",
+                        "failCommits(awaitingApply, cause);",
+                        ""),
+                createDefect(
+                        "apply beyond the commit index",
+                        REPLICA + "ApplyFeeder",
+                        "Math.min(maxCount, commitTime.lastIndex() - queuedIndex)",
+                        "maxCount"),
                 createDefect(
                         "promotion by applied index",
                         "io.quorate.replication.message.NodeReport",

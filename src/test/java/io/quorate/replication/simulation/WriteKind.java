@@ -1,6 +1,9 @@
 package io.quorate.replication.simulation;
 
-import java.nio.ByteBuffer;
+import io.quorate.store.StoreFixture;
+import io.quorate.store.payload.WriteEntryBuilder;
+import io.quorate.store.payload.WriteEntryBuilder.TableHeader;
+import java.util.List;
 
 /** The effect of a client's write on the table. */
 enum WriteKind {
@@ -8,19 +11,29 @@ enum WriteKind {
     ADD_CONFLICT,
     FIX_CONFLICT;
 
-    /** Returns a payload that is shorter than every migration entry. */
+    private static final int KIND_COUNT = values().length;
+
     byte[] createPayload(long writeNumber) {
-        return ByteBuffer.allocate(Long.BYTES)
-                .putLong(writeNumber)
-                .put(0, (byte) name().charAt(0))
-                .array();
+        return createPayload(writeNumber, TableLayout.INITIAL.version());
     }
 
-    static boolean isWrite(byte[] payload) {
-        return payload.length == Long.BYTES;
+    /** Returns a write entry without rows, whose AUTO_INCREMENT value is the id of the write. */
+    byte[] createPayload(long writeNumber, long layoutVersion) {
+        WriteEntryBuilder entry = new WriteEntryBuilder();
+        entry.startTable(
+                StoreFixture.ITEMS.id(),
+                layoutVersion,
+                writeNumber * KIND_COUNT + List.of(values()).indexOf(this));
+        return entry.build(null);
     }
 
-    boolean matches(byte[] payload) {
-        return payload[0] == name().charAt(0);
+    /** Returns null for a migration entry. */
+    static TableHeader findHeader(byte[] payload) {
+        List<TableHeader> headers = TableHeader.findHeaders(payload);
+        return headers == null ? null : headers.getFirst();
+    }
+
+    static WriteKind fromHeader(TableHeader header) {
+        return values()[(int) (header.nextAutoIncrement() % KIND_COUNT)];
     }
 }
