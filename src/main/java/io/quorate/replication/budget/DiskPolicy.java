@@ -28,6 +28,10 @@ public final class DiskPolicy {
 
     private final NodeId id;
     private final Map<NodeId, ReceivedReport> reports = new HashMap<>();
+
+    /** A restarted member reports a lower index until it has learned the commit index again. */
+    private final Map<NodeId, Long> highestStoredIndexes = new HashMap<>();
+
     private long admittedBytes;
     private long fullSinceMillis = Long.MAX_VALUE;
     private long almostFullSinceMillis = Long.MAX_VALUE;
@@ -45,6 +49,7 @@ public final class DiskPolicy {
 
     public void onReport(NodeId sender, StorageReport report, long nowMillis) {
         reports.put(sender, new ReceivedReport(report, admittedBytes, nowMillis));
+        highestStoredIndexes.merge(sender, report.storedIndex(), Math::max);
     }
 
     public boolean hasReportOf(NodeId peer) {
@@ -106,6 +111,9 @@ public final class DiskPolicy {
             ReceivedReport received = reports.get(member.id());
             long storedIndex =
                     received == null ? budgetIndex : received.report().storedIndex();
+            if (storedIndex < budgetIndex) {
+                storedIndex = highestStoredIndexes.getOrDefault(member.id(), storedIndex);
+            }
             if (storedIndex >= budgetIndex) {
                 trimIndex = Math.min(trimIndex, storedIndex);
             }
