@@ -150,7 +150,8 @@ public final class PeerNetwork {
             @Override
             protected void initChannel(Channel channel) {
                 SslContext context = target == null ? tls.getPeerServerContext() : tls.getPeerClientContext();
-                SslHandler tlsHandler = context.newHandler(channel.alloc());
+                // Certificates are verified rarely, so by slow code, which must not delay commits.
+                SslHandler tlsHandler = context.newHandler(channel.alloc(), Thread::startVirtualThread);
                 tlsHandler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
                 channel.config().setWriteBufferWaterMark(SEND_BUFFER_LIMITS);
                 channel.pipeline().addLast(tlsHandler, new PeerConnection(channel, group, target, listeners));

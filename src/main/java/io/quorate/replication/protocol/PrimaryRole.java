@@ -168,7 +168,7 @@ final class PrimaryRole implements RoleHandler {
         // A sole voter confirms its reads in the next poll, and no reply triggers that poll.
         long deadlineMillis = readConfirmer.hasPendingReads() ? node.nowMillis : rounds.getNextHeartbeatMillis();
         for (ReplicaStream stream : replicas.getStreams()) {
-            deadlineMillis = Math.min(deadlineMillis, stream.getCommitNoticeMillis());
+            deadlineMillis = Math.min(deadlineMillis, stream.getDeadlineMillis());
         }
         return deadlineMillis;
     }

@@ -20,13 +20,11 @@ final class ReplicaStream {
     /** How long a new commit index waits for an append that carries it. */
     private static final int COMMIT_NOTICE_DELAY_MILLIS = 2;
 
-    /** Limits a replay to about 85 MiB/s, so that it leaves most of the replication thread to new writes. */
-    private static final int REPLAY_INTERVAL_MILLIS = 3;
-
     private final NodeContext node;
     private final LogOutline outline;
     private final NodeId id;
     private final Rounds rounds;
+    private final ReplayPacer replayPacer;
     private final SendWindow window = new SendWindow();
     private @Nullable ReplicaRun run;
     private long recordedIndex;
@@ -48,6 +46,7 @@ final class ReplicaStream {
         this.node = node;
         this.id = id;
         this.rounds = rounds;
+        replayPacer = new ReplayPacer(node);
         outline = node.log.getOutline();
         nextIndex = outline.getLastIndex() + 1;
         lastContactMillis = node.nowMillis;
@@ -102,19 +101,16 @@ final class ReplicaStream {
     /** Sends what the window allows. An unreachable replica gets only heartbeats. */
     void flush(boolean heartbeatDue) {
         boolean reachable = isReachable();
+        replayPacer.observeCommits(nextIndex);
         while (reachable
                 && !needsSnapshot()
                 && nextIndex <= outline.getLastIndex()
                 && hasWindowSpace()
                 && node.nowMillis >= nextBatchMillis) {
-            List<LogEntry> entries = node.log.readEntries(nextIndex, node.settings.maxBatchBytes());
+            int batchBytes = replayPacer.takeBatchBytes(nextIndex);
+            List<LogEntry> entries = batchBytes == 0 ? List.of() : node.log.readEntries(nextIndex, batchBytes);
             if (entries.isEmpty()) {
                 break;
-            }
-            // While the commit index stands still, this replica may be the one that a commit needs.
-            long commitIndex = node.log.getCommitIndex();
-            if (commitIndex > sentCommitIndex && commitIndex - nextIndex > node.settings.maxPromotionBacklog()) {
-                nextBatchMillis = node.nowMillis + REPLAY_INTERVAL_MILLIS;
             }
             sendAppend(entries);
             window.add(entries);
@@ -138,7 +134,11 @@ final class ReplicaStream {
         node.send(id, new Append(sentRound, previous, entries, sentCommitIndex));
     }
 
-    long getCommitNoticeMillis() {
+    long getDeadlineMillis() {
+        return Math.min(getCommitNoticeMillis(), replayPacer.getDeadlineMillis());
+    }
+
+    private long getCommitNoticeMillis() {
         boolean due = sentCommitIndex < Math.min(node.log.getCommitIndex(), nextIndex - 1) && isReachable();
         return due ? lastSendMillis + COMMIT_NOTICE_DELAY_MILLIS : Long.MAX_VALUE;
     }

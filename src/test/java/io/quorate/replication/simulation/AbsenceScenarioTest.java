@@ -52,6 +52,22 @@ class AbsenceScenarioTest extends GroupScenario {
         assertThat(group.checker.coverage).containsEntry("snapshot files", (long) SimulatedTransfer.FILE_COUNT);
     }
 
+    @Test
+    void pacesReplayWhileCommitsContinueAndStillGainsOnThem() {
+        commitGradually(BUDGET_ENTRY_COUNT / 2);
+        n5.start();
+
+        int burstCount = 0;
+        for (; getLastIndex(n1) - getLastIndex(n5) > 100; burstCount++) {
+            assertThat(burstCount).isLessThan(500);
+            submitWrites(n1, 4);
+            group.scheduler.runFor(2);
+        }
+
+        assertThat(group.checker.coverage).doesNotContainKey("snapshot files");
+        assertThat(burstCount).isGreaterThan(100);
+    }
+
     private void commitGradually(int writeCount) {
         for (int count = 0; count < writeCount; count += 5) {
             commitWrites(5);
