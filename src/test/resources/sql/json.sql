@@ -68,3 +68,7 @@ SELECT YEAR(j) FROM t
 --> error 1235
 SELECT JSON_VALUE(j, '$.a' DEFAULT 1 ON EMPTY) FROM t
 --> error 1235
+SELECT COALESCE(j, j) + 1 FROM t
+--> error 1235
+SELECT JSON_KEYS('{"a": 1}', '$[0]'), JSON_CONTAINS('[[{"a": 1}]]', '{}')
+--> (NULL|1) [JSON, INT]

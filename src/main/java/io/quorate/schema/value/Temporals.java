@@ -73,6 +73,11 @@ public final class Temporals {
         return local == null ? null : LocalDateTime.ofInstant(local.toInstant(ZoneOffset.of(parts.group(2))), zone);
     }
 
+    /** Returns whether {@code text} is a date and time that ends with an offset. */
+    public static boolean hasOffset(String text) {
+        return DATE_TIME_WITH_OFFSET.matcher(text).matches();
+    }
+
     /** Returns whether {@code text} is a date and time that ends with an offset which changes it in {@code zone}. */
     public static boolean hasOtherOffset(String text, ZoneId zone) {
         Matcher parts = DATE_TIME_WITH_OFFSET.matcher(text);

@@ -6,6 +6,7 @@ import io.quorate.schema.ColumnChange;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowExpressions;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
@@ -58,9 +59,12 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
                         || clauses.contains(TableClause.SetEngine.class));
         if (clauses.contains(TableClause.RequireInstant.class)
                 && target.indexes().stream().anyMatch(index -> index.keyspaceId() == IndexDefinition.UNASSIGNED)) {
-            throw new SqlException(
-                    ErrorCode.ALTER_ALGORITHM_NOT_SUPPORTED,
-                    "ALGORITHM=INSTANT is not supported for this operation. Try ALGORITHM=COPY/INPLACE.");
+            throw RowExpressions.ofChange(source, target).generatedColumns().stream()
+                            .anyMatch(Column::isVirtual)
+                    ? SqlException.unsupported("computing a VIRTUAL column with ALGORITHM=INSTANT")
+                    : new SqlException(
+                            ErrorCode.ALTER_ALGORITHM_NOT_SUPPORTED,
+                            "ALGORITHM=INSTANT is not supported for this operation. Try ALGORITHM=COPY/INPLACE.");
         }
         return new AlterPlan(target, clauses.getAutoIncrement());
     }

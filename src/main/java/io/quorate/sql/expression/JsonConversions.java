@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** MySQL's conversions of text to JSON, and of JSON values to numbers, dates and times. */
 public final class JsonConversions {
+    /** Normalization holds each element of a container as objects of its own. */
+    private static final long BUFFER_BYTES_PER_ELEMENT = 48;
+
     private static final Pattern INTEGER = Pattern.compile("[-+]?\\d++");
     private static final Pattern DATE_TIME =
             Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})?)?");
@@ -36,10 +39,10 @@ public final class JsonConversions {
         String location = "argument %d to function %s".formatted(argumentNumber, function.toLowerCase(Locale.ROOT));
         return operand.getKind() == TypeKind.JSON
                 ? operand
-                : operand.mapValue(ColumnType.JSON, (value, _) -> parseDocument(value, location));
+                : operand.mapValue(ColumnType.JSON, (value, context) -> parseDocument(value, location, context));
     }
 
-    public static Text parseDocument(Object value, String location) {
+    public static Text parseDocument(Object value, String location, EvaluationContext context) {
         if (value instanceof Binary) {
             throw createBinaryError();
         }
@@ -48,8 +51,13 @@ public final class JsonConversions {
                     ErrorCode.INVALID_JSON_ARGUMENT_TYPE,
                     "Invalid data type for JSON data in " + location + "; a JSON string or JSON type is required.");
         }
+        String document = ValueFormat.format(value, 0, ZoneOffset.UTC);
+        long elementCount =
+                document.chars().filter(character -> character == ',').count();
+        context.recordWork((int) elementCount);
+        ValueAccounting.reserveForBuffer(document.length() + BUFFER_BYTES_PER_ELEMENT * elementCount, context);
         try {
-            return JsonText.normalizeDocument(ValueFormat.format(value, 0, ZoneOffset.UTC), location);
+            return JsonText.normalizeDocument(document, location);
         } catch (SqlException e) {
             throw e.getCode() == ErrorCode.INVALID_JSON_TEXT
                     ? new SqlException(ErrorCode.INVALID_JSON_ARGUMENT, e.getMessage(), e)
@@ -68,7 +76,8 @@ public final class JsonConversions {
         if (operand.getKind() != TypeKind.JSON || !(kind.isNumeric() || kind.isTemporal())) {
             return operand;
         }
-        return operand.mapValue(
+        return requireDirectValue(operand)
+                .mapValue(
                         getScalarType(kind),
                         (value, context) -> readScalar(JsonValue.of((Text) value), kind, context::reportInvalidData))
                 .withNullable(true);
@@ -81,12 +90,22 @@ public final class JsonConversions {
         if (!kind.isTemporal()) {
             return toScalar(json, kind);
         }
-        return json.mapValue(
-                getScalarType(kind),
-                (value, context) -> readScalar(JsonValue.of((Text) value), kind, error -> {
-                    context.reportInvalidData(error);
-                    throw SqlException.unsupported("storing a zero " + kind + " in place of an invalid JSON value");
-                }));
+        return requireDirectValue(json)
+                .mapValue(
+                        getScalarType(kind),
+                        (value, context) -> readScalar(JsonValue.of((Text) value), kind, error -> {
+                            context.reportInvalidData(error);
+                            throw SqlException.unsupported(
+                                    "storing a zero " + kind + " in place of an invalid JSON value");
+                        }));
+    }
+
+    /** MySQL converts the result of some conditional functions as text, and not as JSON. */
+    private static Expression requireDirectValue(Expression json) {
+        if (json.evaluator() instanceof Evaluator.Converted) {
+            throw SqlException.unsupported("a JSON result of COALESCE, IFNULL, IF or CASE as a number, date or time");
+        }
+        return json;
     }
 
     /** Returns the type of the results of {@link #readScalar}. */

@@ -146,7 +146,7 @@ final class ConditionalFunctions {
         boolean keepsNumericValues = alternatives.stream()
                 .allMatch(alternative -> keepsNumericValue.test(alternative.getKind())
                         && !(alternative.evaluator() instanceof Evaluator.Converted));
-        return keepsNumericValues ? evaluator : new Evaluator.Converted(evaluator);
+        return keepsNumericValues && type.kind() != TypeKind.JSON ? evaluator : new Evaluator.Converted(evaluator);
     }
 
     private static Expression bindElement(FunctionCall call) {

@@ -170,11 +170,12 @@ final class JsonFunctions {
                     .withNullable(true)
                     .withCoercibility(Coercibility.COERCIBLE);
         }
-        return bindTextFunction(call, (text, _) -> {
+        return bindTextFunction(call, (text, context) -> {
             byte[] bytes = text.bytes();
             boolean isQuoted = bytes.length > 1 && bytes[0] == '"' && bytes[bytes.length - 1] == '"';
             return isQuoted
-                    ? JsonText.unquoteString(JsonConversions.parseDocument(text, "argument 1 to function json_unquote"))
+                    ? JsonText.unquoteString(
+                            JsonConversions.parseDocument(text, "argument 1 to function json_unquote", context))
                     : text;
         });
     }
@@ -199,15 +200,16 @@ final class JsonFunctions {
         return call.getArgument(0)
                 .mapValue(
                         ColumnType.BIGINT,
-                        (value, _) -> Conversions.fromBoolean(type.kind() == TypeKind.JSON
-                                || (type.hasCollation() && tryParseDocument(value, call, _ -> {}) != null)))
+                        (value, context) -> Conversions.fromBoolean(type.kind() == TypeKind.JSON
+                                || (type.hasCollation() && tryParseDocument(value, call, context, _ -> {}) != null)))
                 .withNullable(true);
     }
 
     /** Returns the first argument of {@code call} as a document, or null after passing a syntax error to {@code errorHandler}. */
-    static @Nullable Text tryParseDocument(Object value, FunctionCall call, Consumer<SqlException> errorHandler) {
+    static @Nullable Text tryParseDocument(
+            Object value, FunctionCall call, EvaluationContext context, Consumer<SqlException> errorHandler) {
         try {
-            return JsonConversions.parseDocument(value, "argument 1 to function " + call.getName());
+            return JsonConversions.parseDocument(value, "argument 1 to function " + call.getName(), context);
         } catch (SqlException e) {
             if (e.getCode() != ErrorCode.INVALID_JSON_ARGUMENT) {
                 throw e;
@@ -254,7 +256,10 @@ final class JsonFunctions {
                         "In " + call.getName()
                                 + ", path expressions may not contain the * and ** tokens or an array range.");
             }
-            return findMatches(document, path, context).stream().findFirst().orElse(null);
+            return findMatches(document, call.getName().equals("JSON_KEYS") ? path.withoutWrapping() : path, context)
+                    .stream()
+                    .findFirst()
+                    .orElse(null);
         };
     }
 

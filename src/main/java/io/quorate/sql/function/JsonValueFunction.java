@@ -42,7 +42,7 @@ final class JsonValueFunction {
                     Object value = source.evaluate(row, context);
                     Object document = value == null || source.getKind() == TypeKind.JSON
                             ? value
-                            : JsonFunctions.tryParseDocument(value, call, context::addWarning);
+                            : JsonFunctions.tryParseDocument(value, call, context, context::addWarning);
                     if (document == null) {
                         return null;
                     }

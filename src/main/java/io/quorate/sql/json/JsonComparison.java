@@ -74,10 +74,8 @@ public final class JsonComparison {
             JsonValue expected = required.next();
             found = false;
             for (Iterator<JsonValue> elements = target.listItems().iterator(); !found && elements.hasNext(); ) {
-                JsonValue element = elements.next();
-                scanListener.accept(element);
-                found = (element.getKind() == expected.getKind() || !expected.isContainer())
-                        && containsValue(element, expected, scanListener);
+
+                found = containsValue(elements.next(), expected, scanListener);
             }
         }
         return found;

@@ -43,8 +43,12 @@ public final class JsonPath {
 
     private final List<Leg> legs;
 
-    private JsonPath(List<Leg> legs) {
+    /** Whether a value that is not an array counts as an array of one element. */
+    private final boolean wrapsValues;
+
+    private JsonPath(List<Leg> legs, boolean wrapsValues) {
         this.legs = legs;
+        this.wrapsValues = wrapsValues;
     }
 
     /** Parses {@code text}, or throws error 3143. */
@@ -64,7 +68,7 @@ public final class JsonPath {
             }
             legs.add(createLeg(leg));
         }
-        return new JsonPath(legs);
+        return new JsonPath(legs, true);
     }
 
     private static Leg createLeg(Matcher leg) {
@@ -115,6 +119,11 @@ public final class JsonPath {
                 "Invalid JSON path expression. The error is around character position " + position + ".");
     }
 
+    /** Returns this path with indexes that select only from arrays. */
+    public JsonPath withoutWrapping() {
+        return new JsonPath(legs, false);
+    }
+
     public boolean canMatchSeveral() {
         return legs.stream()
                 .anyMatch(leg -> leg instanceof Elements elements ? elements.isRange : !(leg instanceof Member));
@@ -136,7 +145,7 @@ public final class JsonPath {
         return matches;
     }
 
-    private static void selectValues(Leg leg, JsonValue value, Consumer<JsonValue> output) {
+    private void selectValues(Leg leg, JsonValue value, Consumer<JsonValue> output) {
         switch (leg) {
             case Member(JsonValue key) -> value.findMember(key).ifPresent(output);
             case Wildcard(JsonValue.Kind kind) -> {
@@ -154,9 +163,11 @@ public final class JsonPath {
         }
     }
 
-    /** A value that is not an array counts as an array of one element. */
-    private static Stream<JsonValue> selectElements(Elements leg, JsonValue value) {
+    private Stream<JsonValue> selectElements(Elements leg, JsonValue value) {
         boolean isArray = value.getKind() == JsonValue.Kind.ARRAY;
+        if (!isArray && !wrapsValues) {
+            return Stream.empty();
+        }
         long count = isArray ? value.listChildren().count() : 1;
         long firstIndex = leg.firstIndex < 0 ? Math.max(count + leg.firstIndex, 0) : leg.firstIndex;
         long lastIndex = leg.lastIndex < 0 ? count + leg.lastIndex : leg.lastIndex;

@@ -3,8 +3,10 @@ package io.quorate.sql.json;
 import io.quorate.schema.value.JsonText;
 import io.quorate.schema.value.Text;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One value of a document in the form of {@link JsonText#normalizeDocument}: the range from {@code start} to the exclusive {@code end}.
@@ -79,18 +81,14 @@ public final class JsonValue {
         return new Text(Arrays.copyOfRange(document, start + 1, end - 1));
     }
 
-    boolean hasSameText(JsonValue other) {
+    private boolean hasSameText(JsonValue other) {
         return Arrays.equals(document, start, end, other.document, other.start, other.end);
     }
 
     /** Returns the elements of an array, or the keys and values of an object in alternation. A scalar has none. */
     Stream<JsonValue> listItems() {
         return isContainer()
-                ? Stream.iterate(
-                                findItemAt(start + 1),
-                                Optional::isPresent,
-                                item -> findItemAt(item.orElseThrow().end + SEPARATOR_LENGTH))
-                        .map(Optional::orElseThrow)
+                ? Stream.iterate(findItemAt(start + 1), Objects::nonNull, this::findItemAfter)
                 : Stream.empty();
     }
 
@@ -104,10 +102,11 @@ public final class JsonValue {
     }
 
     Optional<JsonValue> findMember(JsonValue key) {
-        return listKeys()
-                .filter(key::hasSameText)
-                .findFirst()
-                .flatMap(found -> findItemAt(found.end + SEPARATOR_LENGTH));
+        JsonValue item = getKind() == Kind.OBJECT ? findItemAt(start + 1) : null;
+        while (item != null && !(item.isKey() && item.hasSameText(key))) {
+            item = findItemAfter(item);
+        }
+        return Optional.ofNullable(item).map(this::findItemAfter);
     }
 
     /** Returns 1 for a scalar or an empty container, and otherwise one more than the depth of the deepest child. */
@@ -126,14 +125,18 @@ public final class JsonValue {
         return document[end] == ':';
     }
 
-    private Optional<JsonValue> findItemAt(int itemStart) {
+    private @Nullable JsonValue findItemAfter(JsonValue item) {
+        return findItemAt(item.end + SEPARATOR_LENGTH);
+    }
+
+    private @Nullable JsonValue findItemAt(int itemStart) {
         int offset = itemStart;
         int openCount = 0;
         while (offset < end - 1 && (openCount > 0 || (document[offset] != ',' && document[offset] != ':'))) {
             openCount += getDepthChange(offset);
             offset = skipToken(offset);
         }
-        return offset == itemStart ? Optional.empty() : Optional.of(new JsonValue(document, itemStart, offset));
+        return offset == itemStart ? null : new JsonValue(document, itemStart, offset);
     }
 
     private int getDepthChange(int offset) {

@@ -16,6 +16,8 @@ final class BoundedContext implements SessionlessContext {
     /** One evaluation may use three quarters of its private pool. */
     private static final long POOL_BYTES = 32L << 20;
 
+    // A row may use the base and one unit for each byte of its operands, up to the maximum.
+    private static final long BASE_WORK_UNITS = 5_000;
     private static final long MAX_WORK_UNITS = 200_000;
 
     private final StatementMemory memory;
@@ -24,6 +26,7 @@ final class BoundedContext implements SessionlessContext {
     /** The work of the current row, and of each earlier row that has added to {@link #constants}. */
     private long workUnits;
 
+    private long workLimit = MAX_WORK_UNITS;
     private long retainedWorkUnits;
     private int retainedConstantCount;
 
@@ -48,7 +51,8 @@ final class BoundedContext implements SessionlessContext {
         return new BoundedContext(POOL_BYTES / 2);
     }
 
-    void startRow() {
+    void startRow(long operandBytes) {
+        workLimit = Math.min(BASE_WORK_UNITS + operandBytes, MAX_WORK_UNITS);
         if (constants.size() > retainedConstantCount) {
             retainedConstantCount = constants.size();
             retainedWorkUnits = workUnits;
@@ -72,11 +76,11 @@ final class BoundedContext implements SessionlessContext {
     @Override
     public void recordWork(int units) {
         workUnits += units;
-        if (workUnits > MAX_WORK_UNITS) {
+        if (workUnits > workLimit) {
             throw new SqlException(
                     ErrorCode.OUT_OF_RESOURCES,
                     "The generated columns and CHECK constraints of one row need too much work: limit=%d units; use simpler expressions or smaller values"
-                            .formatted(MAX_WORK_UNITS));
+                            .formatted(workLimit));
         }
     }
 

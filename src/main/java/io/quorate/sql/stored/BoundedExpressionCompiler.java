@@ -26,20 +26,21 @@ public final class BoundedExpressionCompiler implements ExpressionCompiler {
 
         @Override
         public void completeRow(@Nullable Object[] values) {
+            long operandBytes = MemoryAccount.estimateRowBytes(values);
             try {
-                reusedContext.startRow();
-                evaluateRow(values, reusedContext);
+                evaluateRow(values, operandBytes, reusedContext);
             } catch (SqlException e) {
                 if (e.getCode() != ErrorCode.OUT_OF_RESOURCES) {
                     throw e;
                 }
                 // Earlier rows can be the cause, and they differ among nodes.
                 reusedContext = BoundedContext.createReusable();
-                evaluateRow(values, BoundedContext.createSingleUse());
+                evaluateRow(values, operandBytes, BoundedContext.createSingleUse());
             }
         }
 
-        private void evaluateRow(@Nullable Object[] values, BoundedContext context) {
+        private void evaluateRow(@Nullable Object[] values, long operandBytes, BoundedContext context) {
+            context.startRow(operandBytes);
             StatementMemory memory = context.getStatementMemory();
             long mark = memory.openScope();
             try {
@@ -51,6 +52,11 @@ public final class BoundedExpressionCompiler implements ExpressionCompiler {
                 if (violation != null) {
                     throw violation;
                 }
+            } catch (RuntimeException e) {
+                // A defect in a function must stop the migration, and not the apply thread of every node.
+                throw e instanceof SqlException
+                        ? e
+                        : new SqlException(ErrorCode.INTERNAL_ERROR, "cannot evaluate a stored expression: " + e, e);
             } finally {
                 memory.closeScope(mark);
             }

@@ -1,5 +1,7 @@
 package io.quorate.sql.stored;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.quorate.schema.Column;
@@ -8,14 +10,19 @@ import io.quorate.schema.RowExpressions;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Temporals;
+import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.expression.AssignmentConversion;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.Types;
 import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.parse.StatementParser;
 import io.quorate.sql.syntax.Node;
+import java.time.ZoneId;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
@@ -71,10 +78,21 @@ public final class TableExpressions {
         StoredExpression expression = column.findExpression().orElseThrow();
         BitSet operandPositions = new BitSet();
         expression.columnIds().forEach(id -> operandPositions.set(table.findColumnPositionById(id)));
+        Expression value = AssignmentConversion.convertSource(bindExpression(expression, table), column.type());
+        TypeKind kind = column.type().kind();
+        boolean parsesDate = kind.isTemporal() && kind != TypeKind.TIME && Types.isStringLike(value.type());
         return new GeneratedColumn(
                 table.findColumnPositionById(column.id()),
                 operandPositions,
-                AssignmentConversion.convertSource(bindExpression(expression, table), column.type()));
+                parsesDate ? value.mapValue(value.type(), TableExpressions::applyOffset) : value);
+    }
+
+    /** A statement would convert a string with a time zone offset to the zone of its session. */
+    private static Object applyOffset(Object string, EvaluationContext context) {
+        ZoneId zone = context.getTimeZone();
+        return Temporals.hasOffset(ValueFormat.format(string, 0, zone))
+                ? requireNonNullElse(Temporals.toDateTime(string, zone), string)
+                : string;
     }
 
     private static Expression bindExpression(StoredExpression expression, TableDefinition table) {

@@ -75,6 +75,7 @@ class AlterTableTest {
             strings = {
                 "ADD c INT ZEROFILL",
                 "ADD c INT AS (EXP(amount))",
+                "ADD c INT AS (amount), ALGORITHM=INSTANT",
                 "ADD c INT DEFAULT (1 + 1)",
                 "ADD c TIMESTAMP CHECK (c >= 0)",
                 "ADD c INT REFERENCES other (id)",

@@ -1,0 +1,148 @@
+package io.quorate.sql.stored;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.Collation;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableChange;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.codec.RowConverter;
+import io.quorate.schema.value.Binary;
+import io.quorate.sql.TestEngine;
+import io.quorate.sql.TestSession;
+import io.quorate.sql.ddl.CreateTable;
+import io.quorate.sql.ddl.DdlParser;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks what migrations plan and evaluate for generated columns and CHECK constraints, and within which limits. */
+class StoredExpressionTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"CHECK (id > 0)", "CHECK (id > 0) NOT ENFORCED", "twice INT AS (id * 2)"})
+    void needsGroupVersion2(String element, @TempDir Path directory) {
+        try (TestEngine engine = new TestEngine(directory)) {
+            TestSession session = engine.openSession();
+            String statement = "CREATE TABLE t (id INT PRIMARY KEY, " + element + ")";
+            assertThat(session.execute(statement)).isEqualTo("error 1235");
+            engine.raiseGroupVersion();
+            assertThat(session.execute(statement)).isEqualTo("ok 0");
+        }
+    }
+
+    @Test
+    void computesTheSameValuesInEverySession(@TempDir Path directory) {
+        try (TestEngine engine = new TestEngine(directory)) {
+            engine.raiseGroupVersion();
+            TestSession session = engine.openSession();
+            session.executeAll(
+                    "SET time_zone = '+05:00'",
+                    "SET NAMES utf8mb4 COLLATE utf8mb4_bin",
+                    "CREATE TABLE t (s CHAR(30) PRIMARY KEY, parsed DATETIME AS (s), is_equal BOOL AS ('a' = 'A'))",
+                    "INSERT INTO t (s) VALUES ('2020-01-01 12:00:00+02:00')");
+            assertThat(session.execute("SELECT parsed, is_equal FROM t")).isEqualTo("2020-01-01 10:00:00|1");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            DROP CHECK positive, DROP total                                | false
+            ADD CHECK (n < 9) NOT ENFORCED                                 | false
+            DROP CHECK positive, ADD CONSTRAINT renamed CHECK (NOT n <= 0) | false
+            ADD stock INT NOT NULL DEFAULT 1 CHECK (stock > 0)             | false
+            MODIFY state ENUM('new', 'paid', 'sent')                       | false
+            CHANGE total amount INT AS (N * 2) STORED FIRST                | false
+            MODIFY total INT                                               | false
+            ADD stock INT NOT NULL CHECK (stock > 0)                       | true
+            ALTER CHECK small ENFORCED                                     | true
+            MODIFY n DECIMAL(20)                                           | true
+            MODIFY state ENUM('new', 'paid') COLLATE utf8mb4_bin           | true
+            MODIFY total INT AS (n * 3) STORED                             | true
+            ADD half INT AS (n / 2)                                        | true
+            """)
+    void rewritesOnlyIfAResultCanChange(String actions, boolean expectedRewrite) {
+        TableDefinition source = createTable("""
+            n INT, state ENUM('new', 'paid') CHECK (state <> 'NEW'), total INT AS (n * 2) STORED,
+            CONSTRAINT positive CHECK (n > 0), CONSTRAINT small CHECK (n < 5) NOT ENFORCED""");
+
+        assertThat(new TableChange(source, alterTable(source, actions)).requiresRewrite())
+                .isEqualTo(expectedRewrite);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ADD a LONGTEXT AS (SPACE(n)), ADD b LONGTEXT AS (CONCAT(a, a, a, a, a, a, a, a, a, a, a, a, a, a, a, a))",
+                "ADD CHECK (SPACE(n) NOT REGEXP ' * * *x')"
+            })
+    void rejectsRowAboveTheLimitsAndThenConvertsOthers(String actions) {
+        LongPredicate fits = createFitTest(actions);
+
+        assertThat(LongStream.of(5, 4_000_000, 5).mapToObj(fits::test)).containsExactly(true, false, true);
+    }
+
+    @Test
+    void limitsTheMemoryOfOneRow() {
+        TableDefinition source = createTable("data LONGBLOB");
+        RowConverter converter = new RowConverter(
+                source,
+                alterTable(source, "ADD (a LONGBLOB AS (data), b LONGBLOB AS (a), c LONGBLOB AS (b))"),
+                ZoneOffset.UTC);
+        byte[] row = new RowCodec(source).encodeRow(new Object[] {1L, new Binary(new byte[9 << 20])});
+
+        assertThatThrownBy(() -> converter.convertRow(row, 0, row.length, new ByteWriter()))
+                .hasMessageContaining("too much memory");
+    }
+
+    /** Row 1 leaves the first constant cached. Row 2 needs both, which together exceed the limit on work. */
+    @Test
+    void decidesIndependentlyOfEarlierRows() {
+        String constant = "(SPACE(3000) LIKE REPEAT('_', 500))";
+        String actions = "ADD a INT AS (IF(n < 3, %s, 0) + IF(n > 1, %1$s, 0))".formatted(constant);
+
+        for (List<Integer> rows : List.of(List.of(2), List.of(1, 1, 2, 3), List.of(3, 1, 3, 2))) {
+            LongPredicate fits = createFitTest(actions);
+            rows.forEach(
+                    n -> assertThat(fits.test(n)).as("row %d of %s", n, rows).isEqualTo(n != 2));
+        }
+    }
+
+    /** Returns a test, on one converter, of whether the row with a given {@code n} is within the limits. */
+    private static LongPredicate createFitTest(String actions) {
+        TableDefinition source = createTable("n INT");
+        RowConverter converter = new RowConverter(source, alterTable(source, actions), ZoneOffset.UTC);
+        return n -> {
+            byte[] row = new RowCodec(source).encodeRow(new Object[] {1L, n});
+            try {
+                converter.convertRow(row, 0, row.length, new ByteWriter());
+                return true;
+            } catch (SqlException e) {
+                assertThat(e.getCode()).isEqualTo(ErrorCode.OUT_OF_RESOURCES);
+                return false;
+            }
+        };
+    }
+
+    private static TableDefinition createTable(String elements) {
+        return ((CreateTable) DdlParser.parseStatement("CREATE TABLE t (id INT PRIMARY KEY, " + elements + ")", "test"))
+                .buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
+    }
+
+    private static TableDefinition alterTable(TableDefinition source, String actions) {
+        return DdlParser.parseAlterTable("ALTER TABLE t " + actions, "test")
+                .planChange(source, Instant.EPOCH, ZoneOffset.UTC)
+                .target();
+    }
+}
