@@ -43,7 +43,9 @@ public final class Store implements AutoCloseable {
 
     /** Opens the store in {@code directory}, or creates an empty one. */
     public static Store open(Path directory, StoreOptions options) {
-        return new Store(new StoreDirectory(directory), options, RocksOptions.createCache(options));
+        StoreDirectory storeDirectory = new StoreDirectory(directory);
+StoreOptions limited = options.limitBlockCache(directory.toFile().getTotalSpace());
+return new Store(storeDirectory, limited, RocksOptions.createCache(limited));
     }
 
     public ImportTargets getImportTargets() {

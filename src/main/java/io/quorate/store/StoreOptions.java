@@ -27,6 +27,9 @@ public record StoreOptions(
     /** Index blocks need the block cache, so the row cache gets the larger share only of what exceeds this. */
     private static final long PREFERRED_BLOCK_CACHE_BYTES = 256L << 20;
 
+    /** Twice the share of indexes and filters in the files of the main job's table. */
+    private static final int MAX_INDEX_PERCENT = 1;
+
     public static final StoreOptions SMALL = new StoreOptions(2L << 20, 16L << 20, 16L << 20, 2);
 
     /** The sizes of files and levels follow the memtables, or level 0 would fill up during one compaction. */
@@ -48,6 +51,21 @@ public record StoreOptions(
         long rowCacheBytes = Math.min(
                 Math.max(cacheBytes / 4, (cacheBytes - PREFERRED_BLOCK_CACHE_BYTES) * 2 / 3), MAX_ROW_CACHE_BYTES);
         return new StoreOptions(rowCacheBytes, cacheBytes - rowCacheBytes, writeBufferBytes, 4);
+    }
+
+    /**
+     * Limits the block cache to what the indexes and filters of a full file system need. The page cache holds data blocks
+     * without the page faults that a growing block cache takes on request threads (journal/memory-budget.md).
+     */
+    public StoreOptions limitBlockCache(long fileSystemBytes) {
+        return new StoreOptions(
+                rowCacheBytes,
+                Math.min(blockCacheBytes, Math.max(PREFERRED_BLOCK_CACHE_BYTES, fileSystemBytes / 100 * MAX_INDEX_PERCENT)),
+                writeBufferBytes,
+                backgroundThreadCount,
+                memtableBytes,
+                fileBytes,
+                baseLevelBytes);
     }
 
     /** For scale models: divides the memtables, files and levels. RocksDB raises a memtable to at least 64 KiB. */
