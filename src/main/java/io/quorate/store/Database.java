@@ -42,6 +42,7 @@ final class Database extends ReferenceCounted {
     private final RocksDB rocksDb;
     private final BatchWriter writer;
     private final Flusher flusher = new Flusher(this);
+    private final CompactionPacer compactionPacer;
     private final RowCache rowCache;
     private final DiskReadDetector diskReadDetector = new DiskReadDetector(new DiskReadMonitor()::pollDiskReads);
     private final KeyspaceRegistry keyspaces = new KeyspaceRegistry(this);
@@ -53,6 +54,7 @@ final class Database extends ReferenceCounted {
         this.options = options;
         this.rocksDb = rocksDb;
         writer = new BatchWriter(rocksDb, options.getWriteOptions());
+        compactionPacer = new CompactionPacer(options::setBackgroundWriteRate, System.nanoTime());
         this.rowCache = rowCache;
     }
 
@@ -136,6 +138,7 @@ final class Database extends ReferenceCounted {
     }
 
     void write(Batch batch) {
+        compactionPacer.recordWrite(batch.getRecords().getSizeBytes());
         writer.writeRecords(batch.getRecords());
         cacheRowWrites(batch, rocksDb.getLatestSequenceNumber());
     }
@@ -152,7 +155,11 @@ final class Database extends ReferenceCounted {
     }
 
     void flushThrough(long sequence) {
-        flusher.flushThrough(sequence);
+        compactionPacer.runUnpaced(() -> flusher.flushThrough(sequence));
+    }
+
+    void adjustCompactionRate() {
+        compactionPacer.adjustRate(keyspaces::findMaxLevel0FileCount, System.nanoTime());
     }
 
     /** Reads every file and throws if a block is damaged. */

@@ -44,8 +44,16 @@ public final class Store implements AutoCloseable {
     /** Opens the store in {@code directory}, or creates an empty one. */
     public static Store open(Path directory, StoreOptions options) {
         StoreDirectory storeDirectory = new StoreDirectory(directory);
-StoreOptions limited = options.limitBlockCache(directory.toFile().getTotalSpace());
-return new Store(storeDirectory, limited, RocksOptions.createCache(limited));
+        StoreOptions limited = options.limitBlockCache(directory.toFile().getTotalSpace());
+        return new Store(storeDirectory, limited, RocksOptions.createCache(limited));
+    }
+
+    /** Call it every {@link CompactionPacer#ADJUSTMENT_INTERVAL}, or never for a store without pacing. */
+    public void adjustCompactionRate() {
+        var _ = callDatabase(database -> {
+            database.adjustCompactionRate();
+            return true;
+        });
     }
 
     public ImportTargets getImportTargets() {

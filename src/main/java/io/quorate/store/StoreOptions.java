@@ -60,7 +60,9 @@ public record StoreOptions(
     public StoreOptions limitBlockCache(long fileSystemBytes) {
         return new StoreOptions(
                 rowCacheBytes,
-                Math.min(blockCacheBytes, Math.max(PREFERRED_BLOCK_CACHE_BYTES, fileSystemBytes / 100 * MAX_INDEX_PERCENT)),
+                Math.min(
+                        blockCacheBytes,
+                        Math.max(PREFERRED_BLOCK_CACHE_BYTES, fileSystemBytes / 100 * MAX_INDEX_PERCENT)),
                 writeBufferBytes,
                 backgroundThreadCount,
                 memtableBytes,
