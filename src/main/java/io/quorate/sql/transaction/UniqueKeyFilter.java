@@ -1,11 +1,13 @@
 package io.quorate.sql.transaction;
 
 import io.quorate.platform.BackgroundScheduler;
+import io.quorate.schema.TableDefinition;
 import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
 import io.quorate.store.StoreException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,9 @@ final class UniqueKeyFilter {
     private static final int SCANNED_KEYS_PER_SEEK = 100;
     private static final int MIN_CAPACITY = 4096;
     private static final int KEYS_PER_YIELD = 200;
+    /** Limits the scan to about the processor time of the seeks that it will save at 5,000 inserts/s. */
+    private static final int IDLE_TO_SCAN_TIME_RATIO = 3;
+
     /** Bounds the time for which the scan holds a snapshot. */
     private static final int KEYS_PER_VIEW = 10_000;
 
@@ -43,12 +48,13 @@ final class UniqueKeyFilter {
         static final Contents EMPTY = new Contents(null, null);
     }
 
+    private record IndexLayout(TableLayout table, int indexNumber) {}
+
     private final UniqueKeyFilters owner;
-    private final TableLayout table;
-    private final int indexNumber;
     private final long keyspaceId;
     private final AtomicLong seekCount = new AtomicLong();
     private final AtomicBoolean building = new AtomicBoolean();
+    private volatile IndexLayout layout;
     private volatile Contents contents = Contents.EMPTY;
 
     /** Corrects an estimate of RocksDB that is too low. Guarded by {@link #building}. */
@@ -56,8 +62,7 @@ final class UniqueKeyFilter {
 
     UniqueKeyFilter(UniqueKeyFilters owner, TableLayout table, int indexNumber) {
         this.owner = owner;
-        this.table = table;
-        this.indexNumber = indexNumber;
+        layout = new IndexLayout(table, indexNumber);
         keyspaceId = table.getIndex(indexNumber).keyspaceId();
     }
 
@@ -81,8 +86,19 @@ final class UniqueKeyFilter {
         }
     }
 
+    void updateLayout(TableLayout table, int indexNumber) {
+        if (table.getVersion() > layout.table().getVersion()) {
+            layout = new IndexLayout(table, indexNumber);
+        }
+    }
+
+    /** Stays false once it is false, because no change makes an existing keyspace unique. */
     boolean isCurrent() {
-        return table.isCurrent(owner.store.getCatalog());
+        TableDefinition table = owner.store
+                .getCatalog()
+                .findTable(layout.table().getDefinition().id());
+        return table != null
+                && table.indexes().stream().anyMatch(index -> index.keyspaceId() == keyspaceId && index.unique());
     }
 
     long getCapacity() {
@@ -116,7 +132,7 @@ final class UniqueKeyFilter {
 
     private long estimateKeyCount() {
         try (ReadView view = owner.store.openReadView()) {
-            return table.isCurrent(view.getCatalog())
+            return layout.table().isCurrent(view.getCatalog())
                     ? view.getKeyspace(keyspaceId).estimateKeyCount()
                     : 0;
         }
@@ -150,25 +166,32 @@ final class UniqueKeyFilter {
     private boolean addStoredKeys(BloomFilter keys) {
         lastScannedKeyCount = 0;
         for (byte[] start = {}; start != null; ) {
+            long startNanos = System.nanoTime();
+            IndexLayout index = layout;
             try (ReadView view = owner.store.openReadView()) {
-                if (!table.isCurrent(view.getCatalog())) {
+                if (!index.table().isCurrent(view.getCatalog())) {
                     return false;
                 }
-                start = addKeysOfView(view, start, keys);
+
+                start = addKeysOfView(view, index, start, keys);
+            }
+
+            if (start != null) {
+                LockSupport.parkNanos(IDLE_TO_SCAN_TIME_RATIO * (System.nanoTime() - startNanos));
             }
         }
         return true;
     }
 
     /** Returns the key at which the scan continues, or null at the end of the index. */
-    private byte @Nullable [] addKeysOfView(ReadView view, byte[] start, BloomFilter keys) {
+    private byte @Nullable [] addKeysOfView(ReadView view, IndexLayout index, byte[] start, BloomFilter keys) {
         try (Cursor cursor = view.openCursor(keyspaceId, start, null, false)) {
             for (int count = 0; cursor.next(); count++) {
                 byte[] storedKey = cursor.getKey();
                 if (count == KEYS_PER_VIEW) {
                     return storedKey;
                 }
-                keys.addKey(storedKey, table.getIndexColumnsLength(indexNumber, storedKey));
+                keys.addKey(storedKey, index.table().getIndexColumnsLength(index.indexNumber(), storedKey));
                 if (++lastScannedKeyCount % KEYS_PER_YIELD == 0) {
                     BackgroundScheduler.yieldProcessor();
                 }

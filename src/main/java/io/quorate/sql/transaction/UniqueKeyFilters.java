@@ -9,26 +9,25 @@ final class UniqueKeyFilters {
     /** All filters together may use this fraction of the heap. */
     private static final int HEAP_DIVISOR = 16;
 
-    private record IndexVersion(long keyspaceId, long layoutVersion) {}
-
     final Store store;
     final LockTable locks;
 
-    private final Map<IndexVersion, UniqueKeyFilter> filters = new ConcurrentHashMap<>();
+    private final Map<Long, UniqueKeyFilter> filters = new ConcurrentHashMap<>();
 
     UniqueKeyFilters(Store store, LockTable locks) {
         this.store = store;
         this.locks = locks;
     }
 
-    /** Returns the same filter to every writer of {@code table} for as long as that layout is current. */
+    /** Returns the same filter to every writer of a keyspace, also after a layout change that keeps it. */
     UniqueKeyFilter getFilter(TableLayout table, int indexNumber) {
-        return filters.computeIfAbsent(
-                new IndexVersion(table.getIndex(indexNumber).keyspaceId(), table.getVersion()),
-                _ -> new UniqueKeyFilter(this, table, indexNumber));
+        UniqueKeyFilter filter = filters.computeIfAbsent(
+                table.getIndex(indexNumber).keyspaceId(), _ -> new UniqueKeyFilter(this, table, indexNumber));
+        filter.updateLayout(table, indexNumber);
+        return filter;
     }
 
-    /** Discards the filters of superseded layouts, and returns for how many more keys there is memory. */
+    /** Discards the filters of dropped indexes, and returns for how many more keys there is memory. */
     long computeFreeCapacity() {
         filters.values().removeIf(filter -> !filter.isCurrent());
         return BloomFilter.computeCapacity(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR)
