@@ -8,12 +8,12 @@ import java.util.Deque;
 import org.HdrHistogram.Histogram;
 
 /**
- * Compares one foreground latency during a build with its p99 from before the build. Thread-safe.
+ * Compares one foreground latency during a build with its p99 while no build ran. Thread-safe.
  *
  * <p>A build takes readings more often than a window ends, so only windows without a build set the limit.
  */
 final class LatencySignal {
-    private static final long WINDOW_NANOS = SECONDS.toNanos(2);
+    static final long WINDOW_NANOS = SECONDS.toNanos(2);
     private static final int BASELINE_WINDOW_COUNT = 4;
 
     /** Clients should see at most 1.5 times their p99, and they also wait in places that the node cannot measure. */

@@ -3,6 +3,7 @@ package io.quorate.migration.pacing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.quorate.platform.BackgroundScheduler;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives the builds of one node the worker time that its foreground latencies leave free. Thread-safe.
  *
- * <p>The budget, in workers that may run at once, grows while every signal stays near its value from before the
+ * <p>The budget, in workers that may run at once, grows while every signal stays near its value without
  * builds, and shrinks otherwise. A migration raises latencies a little at any speed, so only overload takes the budget
  * below a base value, and nothing takes it below a floor (journal/background-scheduling.md). Every node's build affects
  * the write latency but only the primary can measure it, so the primary shares its readings.
@@ -43,13 +44,14 @@ public final class Pacer {
     private static final String SYNC_SIGNAL = "fsync_latency";
 
     private final LatencySignal writeLatency = new LatencySignal(MILLISECONDS.toNanos(2));
-    private final LatencySignal syncLatency = new LatencySignal(MILLISECONDS.toNanos(10));
+    private final LatencySignal syncLatency = new LatencySignal(MILLISECONDS.toNanos(4));
     private final LatencySignal readLatency = new LatencySignal(MILLISECONDS.toNanos(5));
     private final LatencySignal applyLag = new LatencySignal(MILLISECONDS.toNanos(250));
     private final Map<String, LatencySignal> localSignals =
             Map.of(SYNC_SIGNAL, syncLatency, "read_latency", readLatency, "apply_lag", applyLag);
     private final Map<String, LatencyReading> unusedReadings = new HashMap<>();
     private final RateLimiter workerTime = new RateLimiter();
+    private final BaselinePauses baselinePauses;
     private final int workerCount;
     private final double minBudget;
     private final double baseBudget;
@@ -66,10 +68,11 @@ public final class Pacer {
     }
 
     public Pacer(int workerCount) {
-        this(workerCount, BackgroundScheduler::hasSpareTime);
+        this(workerCount, BackgroundScheduler::hasSpareTime, InstantSource.system());
     }
 
-    Pacer(int workerCount, BooleanSupplier hasSpareTime) {
+    Pacer(int workerCount, BooleanSupplier hasSpareTime, InstantSource clock) {
+        baselinePauses = new BaselinePauses(clock);
         this.hasSpareTime = hasSpareTime;
         this.workerCount = workerCount;
         minBudget = Math.max(0.5, workerCount / 8.0);
@@ -84,7 +87,8 @@ public final class Pacer {
 
     /** On the primary, during migrations: returns the reading to pass to every node's pacer, if one is due. */
     public synchronized Optional<LatencyReading> pollWriteReading(long nowNanos) {
-        if (nowNanos - writeReadingNanos < ADJUSTMENT_INTERVAL_NANOS) {
+        if (nowNanos - writeReadingNanos < ADJUSTMENT_INTERVAL_NANOS
+                || baselinePauses.pollRemainingNanos(nowNanos) > 0) {
             return Optional.empty();
         }
         writeReadingNanos = nowNanos;
@@ -148,6 +152,11 @@ public final class Pacer {
 
     /** Charges {@code workNanos} of one worker to the budget, and returns the nanoseconds that it must sleep. */
     synchronized long chargeWork(long workNanos, long nowNanos) {
+        long pauseNanos = baselinePauses.pollRemainingNanos(nowNanos);
+        if (pauseNanos > 0) {
+            return pauseNanos;
+        }
+
         if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
             adjustmentNanos = nowNanos;
             adjustBudget();

@@ -2,6 +2,7 @@ package io.quorate.migration.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,8 +12,8 @@ class PacerTest {
     private static final long MILLISECOND = 1_000_000;
 
     private boolean hasSpareTime;
-    private final Pacer primary = new Pacer(8);
-    private final Pacer replica = new Pacer(8, () -> hasSpareTime);
+    private final Pacer primary = new Pacer(8, () -> false, this::getWallTime);
+    private final Pacer replica = new Pacer(8, () -> hasSpareTime, this::getWallTime);
     private long replicaSyncMillis = 1;
     private long nowNanos = System.nanoTime();
 
@@ -78,6 +79,20 @@ class PacerTest {
         nowNanos += 3000 * MILLISECOND;
         replica.recordEpoch(3, nowNanos);
         assertThat(replica.chargeWork(0, nowNanos)).isZero();
+    }
+
+    @Test
+    void adoptsALatencyThatPersistsWhileTheBuildsPause() {
+        simulateCommits(primary, 20, false);
+        for (int seconds = 0; seconds < 200; seconds += 10) {
+            simulateCommits(primary, 40, true);
+        }
+
+        assertThat(replica.getBudget()).isEqualTo(8);
+    }
+
+    private Instant getWallTime() {
+        return Instant.parse("2027-01-01T00:00:00Z").plusNanos(nowNanos);
     }
 
     private void simulateCommits(Pacer committer, long latencyMillis, boolean isBuilding) {
