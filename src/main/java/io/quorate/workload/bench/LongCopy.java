@@ -94,9 +94,11 @@ public final class LongCopy implements FaultPlan {
             }
         });
         tasks.start("observer", () -> {
-            while (tasks.isRunning()) {
-                observeGroup(target);
-                Timing.sleep(Duration.ofMillis(500));
+            try (SqlSession session = new SqlSession(Duration.ofSeconds(5))) {
+                while (tasks.isRunning()) {
+                    observeGroup(target, session);
+                    Timing.sleep(Duration.ofMillis(500));
+                }
             }
         });
     }
@@ -194,7 +196,7 @@ public final class LongCopy implements FaultPlan {
     }
 
     /** A request that meets a fault is repeated in the next round. */
-    private void observeGroup(FaultPlan.Target target) {
+    private void observeGroup(FaultPlan.Target target, SqlSession session) {
         GroupAdmin admin = target.group().getAdmin();
         List<String> healthyIds = listHealthyNodes(target).stream()
                 .map(node -> node.getEndpoint().getName())
@@ -208,13 +210,14 @@ public final class LongCopy implements FaultPlan {
                         target.group().getNodeControl().measureUsage(nodeId).fileBytes())
                 .max()
                 .orElseThrow();
-        readTableBytes(target).ifPresent(tableBytes -> peakFilesOverTable.accumulate((double) fileBytes / tableBytes));
+        readTableBytes(target, session)
+                .ifPresent(tableBytes -> peakFilesOverTable.accumulate((double) fileBytes / tableBytes));
     }
 
-    private static OptionalLong readTableBytes(FaultPlan.Target target) {
+    private static OptionalLong readTableBytes(FaultPlan.Target target, SqlSession session) {
         String query = "SELECT MAX(DATA_LENGTH + INDEX_LENGTH) FROM information_schema.TABLES WHERE TABLE_SCHEMA = '"
                 + TableLayout.DATABASE + "'";
-        try (SqlSession session = new SqlSession(Duration.ofSeconds(5))) {
+        try {
             return OptionalLong.of(
                     session.execute(target.monitor().waitForPrimary().getEndpoint(), () -> session.queryLong(query)));
         } catch (SQLException _) {
