@@ -42,6 +42,18 @@ class UniqueKeyTest extends EngineTestBase {
     }
 
     @Test
+    void findsDuplicatesAcrossALayoutChangeThatKeepsTheIndex() {
+        for (int number = 0; number < 20_000; number += 1000) {
+            first.executeAll(formatInsert(number, 1000));
+            if (number % 4000 == 0) {
+                cutOver(EngineTestBase::addColumn);
+            }
+        }
+
+        assertThat(first.execute(formatInsert(0, 20_001))).isEqualTo("ok 1");
+    }
+
+    @Test
     void insertsEachKeyOnceFromConcurrentSessions() {
         for (int number = 0; number < 20_000; number += 50) {
             String statement = formatInsert(Math.max(0, number - 50), 100);
