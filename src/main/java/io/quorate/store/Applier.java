@@ -138,6 +138,8 @@ public final class Applier {
         if (!groupVersion.isAtLeast(version)) {
             Generation.writeGroupVersion(version, batch);
             groupVersion = version;
+            IndexPartitioning.enableIfAllowed(store.getGeneration().database(), version);
+            store.getMaintenance().scheduleSpareCreation(store.getGeneration());
         }
         return ApplyResult.APPLIED;
     }

@@ -17,7 +17,9 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
     private static final String FORMAT_KEY = "format-version";
 
     static Generation open(Path directory, StoreOptions options, Cache cache) {
-        return load(Database.open(directory, options, cache, false));
+        Generation generation = load(Database.open(directory, options, cache, false));
+        IndexPartitioning.enableIfAllowed(generation.database, readGroupVersion(generation.database));
+        return generation;
     }
 
     /** Takes over {@code database}. */

@@ -40,6 +40,11 @@ public enum GroupVersion {
         return number;
     }
 
+    /** Release 0.1.0 cannot migrate a table whose files, received in a snapshot, have partitioned index blocks. */
+    public boolean allowsPartitionedIndexes() {
+        return isAtLeast(V2);
+    }
+
     public boolean isAtLeast(GroupVersion other) {
         return number >= other.number;
     }

@@ -13,6 +13,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
@@ -44,6 +45,7 @@ final class RocksOptions implements AutoCloseable {
             new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
     private final RateLimiter rateLimiter =
             new RateLimiter(CompactionPacer.UNLIMITED_BYTES_PER_SECOND, RATE_REFILL_MICROS);
+    private final Cache cache;
     private final WriteBufferManager writeBufferManager;
     private final SstFileManager fileManager = createFileManager();
     private final DBOptions databaseOptions;
@@ -51,14 +53,14 @@ final class RocksOptions implements AutoCloseable {
     private final ColumnFamilyOptions filteredKeyspaceOptions;
 
     RocksOptions(StoreOptions options, Cache cache, int tableFileCount) {
+        this.cache = cache;
         writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
         databaseOptions = createDatabaseOptions(options)
                 .setMaxOpenFiles(tableFileCount < MIN_FILE_COUNT_FOR_LAZY_OPEN ? -1 : MAX_OPEN_FILE_COUNT)
                 .setWriteBufferManager(writeBufferManager)
                 .setRateLimiter(rateLimiter)
                 .setSstFileManager(fileManager);
-        keyspaceOptions = createKeyspaceOptions(options)
-                .setTableFormatConfig(createTableConfig(cache).setFilterPolicy(bloomFilter));
+        keyspaceOptions = createKeyspaceOptions(options).setTableFormatConfig(createTableConfig());
         // About 8 bits for each row of 200 bytes.
         filteredKeyspaceOptions = new ColumnFamilyOptions(keyspaceOptions)
                 .setMemtableWholeKeyFiltering(true)
@@ -126,13 +128,24 @@ final class RocksOptions implements AutoCloseable {
     }
 
     /** Indexes and filters take about 0.5% of the size of the files, and stay in the cache longer than data blocks. */
-    private static BlockBasedTableConfig createTableConfig(Cache cache) {
+    private BlockBasedTableConfig createTableConfig() {
         return new BlockBasedTableConfig()
                 .setBlockCache(cache)
+                .setFilterPolicy(bloomFilter)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinL0FilterAndIndexBlocksInCache(true)
                 .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
+    }
+
+    /** For keyspaces that are opened later: a cache miss reads 4 KiB of a file's index or filter instead of all of it. */
+    void enablePartitionedIndexes() {
+        BlockBasedTableConfig config = createTableConfig()
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setPinTopLevelIndexAndFilter(true);
+        keyspaceOptions.setTableFormatConfig(config);
+        filteredKeyspaceOptions.setTableFormatConfig(config);
     }
 
     DBOptions getDatabaseOptions() {

@@ -38,7 +38,10 @@ public final class Store implements AutoCloseable {
         generation = Generation.open(directory.getCurrentPath(), options, cache);
         version = generation.tables().createVersion(generation.database().readNumber(Database.APPLIED_INDEX_KEY));
         applier = new Applier(this, version.appliedIndex);
-        maintenance.scheduleSpareCreation(generation);
+        // An empty store does not know the group version yet, on which the options of a keyspace depend.
+        if (version.appliedIndex > 0) {
+            maintenance.scheduleSpareCreation(generation);
+        }
     }
 
     /** Opens the store in {@code directory}, or creates an empty one. */

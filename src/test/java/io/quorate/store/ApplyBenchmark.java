@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 /**
  * Measures the CPU time of apply, of RocksDB's background threads and of reads, on the table and the request mix of
  * the main job, without replication or SQL. Arguments: directory, row count, write count, entries per batch.
+ * System properties: {@code store.mib} is the store's memory, and {@code group.version=V1} keeps index blocks whole.
  */
 final class ApplyBenchmark {
     private static final int CHUNK_SIZE = 50_000;
@@ -72,7 +73,12 @@ final class ApplyBenchmark {
                 new CatalogChange.CreateDatabase(new DatabaseDefinition("shop", COLLATION)),
                 new CatalogChange.CreateTable(ORDERS, 0));
         if (store.getAppliedIndex() == 0) {
-            store.getApplier().apply(logIndex, new CatalogEntry(changes, List.of(), null).encode());
+            store.getApplier()
+                    .apply(
+                            logIndex,
+                            GroupVersion.valueOf(System.getProperty("group.version", "V2"))
+                                    .encodeEntry());
+            store.getApplier().apply(++logIndex, new CatalogEntry(changes, List.of(), null).encode());
             store.getApplier().writeBatch();
         }
         table = store.getCatalog().getTable("shop", "orders");
@@ -84,12 +90,16 @@ final class ApplyBenchmark {
     static void main(String[] arguments) throws IOException {
         int rowCount = Integer.parseInt(arguments[1]);
         int writeCount = Integer.parseInt(arguments[2]);
-        try (Store store = Store.open(Path.of(arguments[0]), StoreOptions.forMemory(2L << 30))) {
+        try (Store store = Store.open(Path.of(arguments[0]), createStoreOptions())) {
             ApplyBenchmark benchmark = new ApplyBenchmark(store, rowCount + writeCount);
             benchmark.measureWrites("load", rowCount, 500, benchmark::createInsert);
             benchmark.measureWrites("mix", writeCount, Integer.parseInt(arguments[3]), benchmark::createMixedWrite);
             benchmark.measureReads();
         }
+    }
+
+    static StoreOptions createStoreOptions() {
+        return StoreOptions.forMemory(Long.getLong("store.mib", 2048) << 20);
     }
 
     private void measureWrites(String phase, int writeCount, int batchSize, Supplier<byte[]> payloads)

@@ -147,7 +147,7 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     }
 
     private Store openStore() {
-        return Store.open(directory.resolve("store"), StoreOptions.forMemory(Long.getLong("store.mib", 2048) << 20));
+        return Store.open(directory.resolve("store"), ApplyBenchmark.createStoreOptions());
     }
 
     private ShadowBuilder openBuilder(ShadowPlan plan) {

@@ -1,5 +1,6 @@
 package io.quorate.store.bulk;
 
+import io.quorate.store.GroupVersion;
 import io.quorate.store.entry.EntrySink;
 import io.quorate.store.sst.OutputFile;
 import io.quorate.store.sst.SstWriter;
@@ -14,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 public final class TableFileWriter implements EntrySink, AutoCloseable {
     private final Path pathPrefix;
     private final long maxFileBytes;
+    private final GroupVersion version;
     private final OutputFile.Factory fileFactory;
     private final List<String> fileNames = new ArrayList<>();
     private @Nullable SstWriter file;
     private byte @Nullable [] firstKey;
 
-    public TableFileWriter(Path pathPrefix, long maxFileBytes, OutputFile.Factory fileFactory) {
+    public TableFileWriter(Path pathPrefix, long maxFileBytes, GroupVersion version, OutputFile.Factory fileFactory) {
+        this.version = version;
         this.fileFactory = fileFactory;
         this.pathPrefix = pathPrefix;
         this.maxFileBytes = maxFileBytes;
@@ -61,7 +64,7 @@ public final class TableFileWriter implements EntrySink, AutoCloseable {
             }
             finishFile();
             fileNames.add(pathPrefix.getFileName() + "-" + fileNames.size() + ".sst");
-            file = new SstWriter(fileFactory.createFile(pathPrefix.resolveSibling(fileNames.getLast())));
+            file = new SstWriter(fileFactory.createFile(pathPrefix.resolveSibling(fileNames.getLast())), version);
         }
         return file;
     }

@@ -4,12 +4,15 @@ import static io.quorate.store.sst.SstFormat.KEY_TRAILER_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.entry.KeyPrefix;
 import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,10 +25,16 @@ public final class SstWriter implements Closeable {
     private static final int FORMAT_VERSION = 5;
     private static final int BLOCK_BYTES = 4000;
     private static final int BUFFER_BYTES = 32 << 10;
+    private static final int INDEX_PARTITION_BYTES = 4000;
     private static final int SESSION_ID_LENGTH = 20;
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    /** A finished block in {@code indexBuffer}. */
+    private record IndexPartition(int start, int end, byte[] lastKey) {}
+
     private final OutputFile file;
+    private final boolean partitionsIndex;
+    private final List<IndexPartition> indexPartitions = new ArrayList<>();
     private final ByteWriter buffer = new ByteWriter(2 * BUFFER_BYTES);
     private final BlockBuilder block = new BlockBuilder(buffer);
     private final ByteWriter indexBuffer = new ByteWriter();
@@ -38,8 +47,9 @@ public final class SstWriter implements Closeable {
     private long valueBytes;
     private long dataBlockCount;
 
-    /** Takes ownership of {@code file}. */
-    public SstWriter(OutputFile file) {
+    /** Takes ownership of {@code file}, which every node of a group at {@code version} can then read. */
+    public SstWriter(OutputFile file, GroupVersion version) {
+        partitionsIndex = version.allowsPartitionedIndexes();
         this.file = file;
     }
 
@@ -70,10 +80,7 @@ public final class SstWriter implements Closeable {
     public void finish() throws IOException {
         finishDataBlock();
         long dataBytes = getSize();
-        index.finishBlock();
-        int indexStart = buffer.length();
-        buffer.writeBytes(indexBuffer.array(), 0, indexBuffer.length());
-        BlockHandle indexHandle = appendTrailer(indexStart, SstFormat.COMPRESSION_NONE);
+        BlockHandle indexHandle = appendIndex();
         BlockHandle properties = appendMetaBlock(listProperties(dataBytes, getSize() - dataBytes));
         BlockHandle metaIndex = appendMetaBlock(new TreeMap<>(Map.of(SstFormat.PROPERTIES_BLOCK, properties.encode())));
         appendFooter(metaIndex, indexHandle);
@@ -120,9 +127,37 @@ public final class SstWriter implements Closeable {
                 lastKey.toByteArray(),
                 appendTrailer(blockStart, compressionType).encode());
         dataBlockCount++;
+        if (partitionsIndex && index.getLength() >= INDEX_PARTITION_BYTES) {
+            finishIndexPartition();
+        }
         if (buffer.length() >= BUFFER_BYTES) {
             writeBuffer();
         }
+    }
+
+    private void finishIndexPartition() {
+        indexPartitions.add(new IndexPartition(index.finishBlock(), indexBuffer.length(), lastKey.toByteArray()));
+    }
+
+    /** Appends the partitions and, if there are several, a block that indexes them. */
+    private BlockHandle appendIndex() {
+        if (index.getLength() > 0) {
+            finishIndexPartition();
+        }
+        List<BlockHandle> handles = new ArrayList<>();
+        for (IndexPartition partition : indexPartitions) {
+            int blockStart = buffer.length();
+            buffer.writeBytes(indexBuffer.array(), partition.start(), partition.end() - partition.start());
+            handles.add(appendTrailer(blockStart, SstFormat.COMPRESSION_NONE));
+        }
+        if (handles.size() == 1) {
+            return handles.getFirst();
+        }
+        for (int number = 0; number < handles.size(); number++) {
+            block.addWholeEntry(
+                    indexPartitions.get(number).lastKey(), handles.get(number).encode());
+        }
+        return appendTrailer(block.finishBlock(), SstFormat.COMPRESSION_NONE);
     }
 
     private BlockHandle appendTrailer(int blockStart, int compressionType) {
@@ -139,7 +174,8 @@ public final class SstWriter implements Closeable {
 
     private SortedMap<String, byte[]> listProperties(long dataBytes, long indexBytes) {
         SortedMap<String, byte[]> properties = new TreeMap<>();
-        properties.put(SstFormat.INDEX_TYPE_PROPERTY, new byte[Integer.BYTES]);
+        int indexType = indexPartitions.size() > 1 ? SstFormat.INDEX_PARTITIONED : SstFormat.INDEX_SINGLE_BLOCK;
+        properties.put(SstFormat.INDEX_TYPE_PROPERTY, new byte[] {(byte) indexType, 0, 0, 0});
         // A resumed snapshot recognizes an unchanged file by its properties.
         properties.put("quorate.file.id", UUID.randomUUID().toString().getBytes(UTF_8));
         properties.put("rocksdb.comparator", "leveldb.BytewiseComparator".getBytes(UTF_8));
@@ -159,6 +195,8 @@ public final class SstWriter implements Closeable {
                 dataBytes,
                 "rocksdb.index.size",
                 indexBytes,
+                "rocksdb.index.partitions",
+                indexType == SstFormat.INDEX_PARTITIONED ? indexPartitions.size() : 0L,
                 "rocksdb.num.data.blocks",
                 dataBlockCount,
                 "rocksdb.num.entries",

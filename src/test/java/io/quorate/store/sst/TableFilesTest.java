@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.platform.FileAccess;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
@@ -31,7 +32,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.TableProperties;
 
 /** Checks the reader and the writer against RocksDB, with the store's options. Keys and values are hexadecimal text. */
 class TableFilesTest {
@@ -68,6 +72,9 @@ class TableFilesTest {
     @MethodSource("generateSeeds")
     void agreesWithRocksDbAfterFlushesIngestsAndCompactions(int seed) throws IOException, RocksDBException {
         random.setSeed(seed * 7919L);
+        if (seed % 2 == 1) {
+            replaceKeyspaceAtVersion2();
+        }
         keyspace.getRocksDb().disableFileDeletions();
         for (int round = 0; round < 10; round++) {
             switch (random.nextInt(5)) {
@@ -113,6 +120,18 @@ class TableFilesTest {
     }
 
     @Test
+    void partitionsIndexesOnlyFromVersion2AndAfterRestarts() throws IOException, RocksDBException {
+        assertThat(addFilesAndCountPartitions()).containsExactly(0L, 0L);
+
+        replaceKeyspaceAtVersion2();
+        assertThat(addFilesAndCountPartitions()).hasSize(2).allMatch(count -> count > 1);
+
+        store.close();
+        openStore();
+        assertThat(addFilesAndCountPartitions()).filteredOn(count -> count > 1).hasSize(2);
+    }
+
+    @Test
     void refusesDamagedBlock() throws IOException, RocksDBException {
         ingestChanges();
         var file = keyspace.getRocksDb().getLiveFilesMetaData().getFirst();
@@ -137,12 +156,51 @@ class TableFilesTest {
 
     @Test
     void refusesKeysOutOfOrder() throws IOException {
-        try (SstWriter writer =
-                new SstWriter(new Throttle(new Pacer(1)).startTask().createFile(directory.resolve("unordered.sst")))) {
+        try (SstWriter writer = new SstWriter(
+                new Throttle(new Pacer(1)).startTask().createFile(directory.resolve("unordered.sst")),
+                GroupVersion.V2)) {
             writer.addTombstone(new byte[] {-1}, 0, 1);
             assertThatThrownBy(() -> writer.addTombstone(new byte[] {1}, 0, 1))
                     .hasMessageContaining("not in key order");
         }
+    }
+
+    private void replaceKeyspaceAtVersion2() {
+        store.getApplier().apply(1, GroupVersion.V2.encodeEntry());
+        store.getApplier().writeBatch();
+        keyspace =
+                store.openKeyspaces(List.of(new KeyspaceName.Local(2, "test"))).getFirst();
+    }
+
+    /** Ingests one large file and flushes another, checks that both readers find their keys, and describes all files. */
+    private List<Long> addFilesAndCountPartitions() throws IOException, RocksDBException {
+        RocksDB rocksDb = keyspace.getRocksDb();
+        rocksDb.setOptions(
+                keyspace.getHandle(),
+                MutableColumnFamilyOptions.builder()
+                        .setDisableAutoCompactions(true)
+                        .build());
+        IntStream.range(0, 3000)
+                .forEach(number -> expected.put(
+                        "%08x".formatted(number), "%08x".formatted(number).repeat(500)));
+        ingestChanges(expected.headMap("00000600"));
+        store.getApplier().runTask(batch -> {
+            expected.tailMap("00000600")
+                    .forEach((key, value) -> batch.put(keyspace, HEX.parseHex(key), HEX.parseHex(value)));
+            return true;
+        });
+        store.flush();
+        for (Map.Entry<String, String> entry : expected.entrySet()) {
+            assertThat(rocksDb.get(keyspace.getHandle(), HEX.parseHex(entry.getKey())))
+                    .isEqualTo(HEX.parseHex(entry.getValue()));
+        }
+        assertThat(readEntries(new KeyRange(HEX.parseHex("00000123"), HEX.parseHex("00000a00"))))
+                .isEqualTo(List.copyOf(expected.subMap("00000123", "00000a00").entrySet()));
+        store.verifyFiles();
+        assertThat(store.isDamaged()).isFalse();
+        return rocksDb.getPropertiesOfAllTables(keyspace.getHandle()).values().stream()
+                .map(TableProperties::getIndexPartitions)
+                .toList();
     }
 
     private List<Map.Entry<String, String>> readEntries(KeyRange range) throws IOException {
@@ -194,7 +252,7 @@ class TableFilesTest {
     private void ingestChanges(Map<String, String> changes) throws IOException, RocksDBException {
         Path path = directory.resolve("changes.sst");
         try (SstWriter writer =
-                new SstWriter(new Throttle(new Pacer(1)).startTask().createFile(path))) {
+                new SstWriter(new Throttle(new Pacer(1)).startTask().createFile(path), store.getGroupVersion())) {
             for (Map.Entry<String, String> change : changes.entrySet()) {
                 int keyLength = change.getKey().length() / 2;
                 if (change.getValue() == null) {
