@@ -171,7 +171,7 @@ public final class ConflictScan implements AutoCloseable {
                 workers.awaitAll(merger.submitMerge(
                         "merge-" + keys.part().number(),
                         List.copyOf(keys.runs()),
-                        limits.getMergeLimits(limits.maxFileBytes()),
+                        limits.getMergeLimits(limits.maxFileBytes(), Long.MAX_VALUE),
                         partition -> steps.runStep(partition.name(), _ -> findDuplicates(keys.part(), partition))));
             }
         }

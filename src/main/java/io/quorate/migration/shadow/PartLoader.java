@@ -35,6 +35,8 @@ final class PartLoader implements Pass {
     static void loadPart(BuildContext context, Part part, TaskScheduler scheduler) throws IOException {
         List<SortedRun> runs = context.work().listRuns(part.number());
         if (!runs.isEmpty()) {
+            long maxTaskBytes = context.limits()
+                    .getMaxMergeTaskBytes(runs, context.environment().throttle().getMaxRowsPerSecond());
             new RunMerger(
                             context.manifest().getDirectory(),
                             context.environment().throttle(),
@@ -43,7 +45,7 @@ final class PartLoader implements Pass {
                     .visitSections(
                             "merge-" + part.number(),
                             runs,
-                            context.limits().getMergeLimits(context.getTaskBytes()),
+                            context.limits().getMergeLimits(context.getTaskBytes(), maxTaskBytes),
                             section -> {
                                 if (!section.ranges().isEmpty()) {
                                     scheduler.runPass(new PartLoader(context, part, section));

@@ -8,7 +8,7 @@ import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 
-/** Reads each range of a part once it is complete, while its pages are cached, for its digest and its duplicate keys. */
+/** Reads each range of a part once it is complete, for its digest and its duplicate keys. */
 final class ReadBack implements Pass {
     private final BuildContext context;
     private final Part part;

@@ -8,13 +8,11 @@ import java.util.List;
  * @param memoryBytes the memory for the current frame and entry of each run
  * @param maxFanIn the most runs that the task reads
  * @param taskBytes the size of the task's input
+ * @param maxTaskBytes the size up to which a task that reads many runs grows; it overrides a larger {@code taskBytes}
  */
-public record MergeLimits(long memoryBytes, int maxFanIn, long taskBytes) {
+public record MergeLimits(long memoryBytes, int maxFanIn, long taskBytes, long maxTaskBytes) {
     /** A task also reads the index of each run, and about one frame outside its range. */
     private static final int MIN_BYTES_PER_RUN = 6 * RunWriter.FRAME_BYTES;
-
-    /** Tasks grow at most by this factor to reach {@link #MIN_BYTES_PER_RUN}. */
-    private static final int MAX_TASK_GROWTH = 4;
 
     /** Returns how many of {@code runs} one task may read. */
     int getFanIn(List<SortedRun> runs) {
@@ -26,6 +24,6 @@ public record MergeLimits(long memoryBytes, int maxFanIn, long taskBytes) {
 
     /** Returns the size of a task that reads {@code runCount} runs. */
     long getTaskBytes(int runCount) {
-        return Math.clamp((long) runCount * MIN_BYTES_PER_RUN, taskBytes, MAX_TASK_GROWTH * taskBytes);
+        return Math.min(Math.max((long) runCount * MIN_BYTES_PER_RUN, taskBytes), maxTaskBytes);
     }
 }

@@ -119,7 +119,7 @@ class ExternalSortTest {
     private List<String> mergeRuns(int fanIn, int expectedValueLength, StepRunner steps) throws IOException {
         try (WorkerPool workers = new WorkerPool(1)) {
             RunMerger merger = new RunMerger(directory, throttle, workers, steps);
-            MergeLimits limits = new MergeLimits(1 << 30, fanIn, 50_000);
+            MergeLimits limits = new MergeLimits(1 << 30, fanIn, 50_000, 200_000);
             return workers.awaitConcatenation(merger.submitMerge("merge", runs, limits, partition -> {
                 ByteReader keys =
                         steps.runStep(partition.name(), result -> writeKeys(partition, expectedValueLength, result));

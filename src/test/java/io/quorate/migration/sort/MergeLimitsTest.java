@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class MergeLimitsTest {
-    private final MergeLimits limits = new MergeLimits(10_000_000, 256, 1 << 20);
+    private final MergeLimits limits = new MergeLimits(10_000_000, 256, 1 << 20, 4 << 20);
 
     @ParameterizedTest
     @CsvSource({"17000, 256", "1000000, 5", "16000000, 2"})
