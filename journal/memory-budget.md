@@ -26,8 +26,8 @@ One run each, on a loaded 32-core machine:
 | Option | Verdict |
 |---|---|
 | Outside the cache, as before | Memory grows by 0.55% of the data. |
-| Partitioned, in the cache | Point reads were 12% and 45% slower in [store.md](store.md), and the builds of 0.1.0 could not read a snapshot of such files during an upgrade. |
-| **Whole, in the cache at high priority, and pinned in level 0** | Chosen. Once they exceed the cache, a miss reads a whole index; partitions would then be better. |
+| Whole, in the cache at high priority, and pinned in level 0 | The first choice. Once they exceed the cache, a miss reads a whole index. |
+| **Partitioned, with the top level pinned** | Chosen from group version 2 on, because the builds of 0.1.0 cannot read a snapshot of such files. |
 
 `ApplyBenchmark DIRECTORY 2000000 1000000 5`, alternately on the loaded machine. The row cache serves most of its point reads.
 
@@ -35,6 +35,17 @@ One run each, on a loaded 32-core machine:
 |---|---|---|
 | Outside the cache | 1.18, 1.17, 1.59 | 19.9, 18.3, 24.5 |
 | In the cache | 1.23, 1.46, 1.64 | 22.8, 25.3, 26.0 |
+
+Partitions had been rejected as 12% and 45% slower ([store.md](store.md)), but that was against indexes outside the cache. Uniformly random
+reads of 10 million rows (2.4 GB, in the page cache) on an 8-core virtual machine, thread CPU time in the last of three rounds:
+
+| Block cache | Point read, whole and partitioned (µs) | Range read, whole and partitioned (µs) |
+|---|---|---|
+| 600 MiB, two runs | 11.2, 14.6; 13.8, 13.6 | 12.4, 14.7; 20.3, 21.0 |
+| 5 MiB, which is to this table what 1.2 GiB is to 600 GB | 77.1, 22.7 | 24.0, 31.2 |
+
+The whole indexes of the range reads still fit in 5 MiB. A store of 600 GB was not run. The Java API cannot change the index type of
+an open column family, so a marker file carries the decision to the next start.
 
 A store of 256 files or more opens only a few dozen at its start. RocksDB's key count then extrapolates by the number of files
 from the small ones that it has opened, so `KeyCountEstimator` extrapolates by size.
