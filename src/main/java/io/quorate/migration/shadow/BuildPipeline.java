@@ -7,6 +7,7 @@ import io.quorate.migration.shadow.ShadowProgress.Phase;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 
 /** Takes a build through its passes on the calling thread, from where its manifest ends (journal/range-pipeline.md). */
@@ -32,8 +33,12 @@ final class BuildPipeline {
      * Builds the shadow table and keeps it ready. Ends only with an exception, on cancellation or failure.
      *
      * @param unmergedResults the value of {@link Capture#restoreTasks}
+     * @param stateFlush the job that makes the attempt durable, which only a build without a row limit overlaps with its scan
      */
-    void run(List<TaskResult> unmergedResults) throws IOException {
+    void run(List<TaskResult> unmergedResults, CompletableFuture<Boolean> stateFlush) throws IOException {
+        if (environment.throttle().getMaxRowsPerSecond() > 0) {
+            context.workers().awaitAll(List.of(stateFlush));
+        }
         environment.throttle().setFileAccess(context.selectFileAccess());
         recoverTasks(unmergedResults);
         InitialSource initialSource = InitialSource.measureOnce(context);
@@ -42,6 +47,7 @@ final class BuildPipeline {
             context.progress().startPhase(Phase.BACKFILL);
 
             scheduler.runPass(new Backfill(context, Task.Kind.SCAN, initialSource));
+            context.workers().awaitAll(List.of(stateFlush));
             context.progress().startPhase(Phase.MERGE);
             for (Part part : listLoadOrder()) {
                 PartLoader.loadPart(context, part, scheduler);

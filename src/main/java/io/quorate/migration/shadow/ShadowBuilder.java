@@ -66,13 +66,13 @@ public final class ShadowBuilder implements AutoCloseable {
     private volatile @Nullable Attempt attempt;
     private volatile ProgressTracker progress;
     private volatile @Nullable String failure;
+    private volatile boolean isStateDurable;
 
     /** Held to add to the manifest, to ingest files and to export them. */
     private final ReentrantLock fileLock = new ReentrantLock();
 
     // After the constructor, only the build thread uses these.
     private boolean isAttemptInvalid;
-    private boolean isStateDurable;
     private int errorCount;
     private int taskCountAtLastRun;
 
@@ -291,14 +291,9 @@ public final class ShadowBuilder implements AutoCloseable {
         Attempt resumed = attempt;
         Attempt current = resumed == null ? startAttempt() : resumed;
         Capture capture = current.capture();
-        if (!isStateDurable) {
-            // Without the state, a restart would discard the files.
-            environment.store().flush();
-            capture.listReaders().forEach(BulkReader::confirmInitialFlush);
-            isStateDurable = true;
-        }
         try (TaskManifest manifest = openManifest(capture.getState());
                 WorkerPool workers = environment.throttle().createWorkerPool()) {
+            CompletableFuture<Boolean> stateFlush = workers.submit(() -> makeStateDurable(capture));
             Recovery recovery = restoreTasks(manifest, capture, environment::callOnApplyThread);
             if (recovery.work().getTaskCount() != taskCountAtLastRun) {
                 taskCountAtLastRun = recovery.work().getTaskCount();
@@ -306,8 +301,18 @@ public final class ShadowBuilder implements AutoCloseable {
             }
             new BuildPipeline(new BuildContext(
                             environment, current.keyspaces(), capture, manifest, recovery.work(), workers, progress))
-                    .run(recovery.unmergedResults());
+                    .run(recovery.unmergedResults(), stateFlush);
         }
+    }
+
+    /** Until then a restart discards the attempt. */
+    private boolean makeStateDurable(Capture capture) {
+        if (!isStateDurable) {
+            environment.store().flush();
+            capture.listReaders().forEach(BulkReader::confirmInitialFlush);
+            isStateDurable = true;
+        }
+        return true;
     }
 
     private Recovery restoreTasks(

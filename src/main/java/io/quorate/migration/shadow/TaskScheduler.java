@@ -25,6 +25,9 @@ final class TaskScheduler {
     /** Finished tasks can wait for an earlier one without leaving their workers idle. */
     private static final int SPARE_TASK_COUNT = 2;
 
+    /** A read-back is that much shorter than the scan for which it usually waits. */
+    private static final double FINISHED_READ_BACK_WEIGHT = 0.2;
+
     private static final int ROWS_PER_SECOND_PER_TASK = 50_000;
 
     private record OpenTask(Task task, CompletableFuture<TaskResult> result) {}
@@ -106,7 +109,7 @@ final class TaskScheduler {
         Frontier from = getStartedFrontier(pass);
         Frontier limit = pass.getLimit();
         if (!limit.isAheadOf(from)
-                || openTasks.size() >= environment.throttle().getWorkerCount() + SPARE_TASK_COUNT
+                || isWindowFull()
                 || capture.isConflictSetFull()
                 || !environment.throttle().canStartTask()
                 || !(isRepeated(pass.getKind(), pass.getPartNumber(), from) ? includesRepeated : isWithinRowLimit())) {
@@ -120,6 +123,15 @@ final class TaskScheduler {
         Optional<ReadView> view = startOnApplyThread(pass, task);
         view.ifPresent(taskView -> submitTask(pass, task, taskView));
         return view.isPresent();
+    }
+
+    private boolean isWindowFull() {
+        double weight = 0;
+        for (OpenTask open : openTasks) {
+            weight +=
+                    open.task().kind() == Task.Kind.READ_BACK && open.result().isDone() ? FINISHED_READ_BACK_WEIGHT : 1;
+        }
+        return weight + 1 > environment.throttle().getWorkerCount() + SPARE_TASK_COUNT;
     }
 
     /** A slow build completes a few tasks soon instead of many late, so that it stays close to its row limit. */
