@@ -1,17 +1,20 @@
 package io.quorate.migration.shadow;
 
+import static io.quorate.migration.shadow.ScaleTable.CODE;
+import static io.quorate.migration.shadow.ScaleTable.ID;
+import static io.quorate.migration.shadow.ScaleTable.createCategoryIndex;
+import static io.quorate.migration.shadow.ScaleTable.createPrimaryKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.shadow.ShadowLayout.Part;
+import io.quorate.migration.sort.SortedRun;
 import io.quorate.platform.Directories;
-import io.quorate.schema.Collation;
-import io.quorate.schema.Column;
-import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.Cursor;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
@@ -20,114 +23,141 @@ import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.LevelMetaData;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.TableProperties;
 
 /**
- * A scale model of a copy of hours. Task, file, sort and memtable sizes are hundreds to thousands of times smaller than
- * the defaults, so that a small table has hundreds of files, several levels and a merge in several passes. The build
- * runs under writes, restarts, and a pause in which a fifth of the rows change.
+ * A scale model of a copy of hours. Task, file, level and memtable sizes are a thousandth of those of a large node, so that
+ * two million rows have thousands of files, the levels of two billion, and a merge in several passes. The build runs
+ * under writes, restarts, two absences, and a pause in which a fifth of the rows change.
  */
 class BuildScaleTest {
-    private static final int ROW_COUNT = Integer.getInteger("scale.row.count", 150_000);
-    private static final int TASK_BYTES = 8 << 10;
-
-    /** A merge task can have four times the usual size, an entry takes 8 bytes or more, and sizes are estimates. */
-    private static final int MAX_TASK_ENTRIES = 4 * (4 * TASK_BYTES / 8);
-
+    private static final int ROW_COUNT = Integer.getInteger("scale.row.count", 2_000_000);
     private static final int DRAIN_ENTRIES = 16;
-    private static final BuildLimits LIMITS =
-            new BuildLimits(TASK_BYTES, 2 * TASK_BYTES, 256 << 10, 32, DRAIN_ENTRIES, 10, 10, 0);
-    private static final StoreOptions STORE_OPTIONS = new StoreOptions(2 << 20, 16 << 20, 1 << 20, 2);
     private static final int WORKER_COUNT = 2;
-    private static final int RESTART_COUNT = 6;
-    private static final int CHANGES_PER_ENTRY = 100;
+    private static final int OPEN_TASK_COUNT = WORKER_COUNT + 2;
+    private static final int FILE_BYTES = 64 << 10;
+    private static final StoreOptions STORE_OPTIONS = createStoreOptions(1 << 20);
 
-    // The ids of the columns.
-    private static final int ID = 0;
-    private static final int CODE = 1;
-    private static final int CATEGORY = 2;
-    private static final int NOTE = 3;
-
-    private final Random random = new Random(1);
-    private final List<Map<Integer, String>> rows = new ArrayList<>();
+    private final ScaleTable table = new ScaleTable();
+    private Change change;
     private TestNode node;
     private ShadowPlan plan;
     private RandomWriter writer;
     private Throttle throttle;
-    private int nextNumber;
 
+    /** The smaller tables have smaller tasks, and so the same passes. */
     private enum Change {
-        REWRITE,
-        NEW_UNIQUE_INDEX,
-        REPLACED_PRIMARY_KEY
+        REWRITE(ROW_COUNT, FILE_BYTES / 2),
+        NEW_UNIQUE_INDEX(150_000, FILE_BYTES / 8),
+        REPLACED_PRIMARY_KEY(150_000, FILE_BYTES / 8);
+
+        final int rowCount;
+        final int taskBytes;
+
+        Change(int rowCount, int taskBytes) {
+            this.rowCount = rowCount;
+            this.taskBytes = taskBytes;
+        }
     }
 
     @ParameterizedTest
     @EnumSource
-    @Timeout(600)
-    void keepsEveryStepBounded(Change change, @TempDir Path directory) throws IOException, RocksDBException {
-        try (TestNode startedNode = new TestNode(directory, createTable(), STORE_OPTIONS)) {
+    @Timeout(1800)
+    void keepsEveryStepBounded(Change testedChange, @TempDir Path directory) throws Throwable {
+        change = testedChange;
+        try (TestNode startedNode = new TestNode(directory, ScaleTable.createTable(), createStoreOptions(128 << 20))) {
             node = startedNode;
-            plan = new ShadowPlan(1, node.getSource(), planTarget(change), ZoneOffset.UTC);
-            writer = new RandomWriter(random, plan.source(), node::getLayoutVersion, node::commitPayload, _ -> true);
-            writeChanges(ROW_COUNT, this::insertRow);
+            plan = new ShadowPlan(1, node.getSource(), planTarget(), ZoneOffset.UTC);
+            writer = createWriter(node::commitPayload);
+            loadTable();
             openBuilder();
-
-            for (int restartNumber = 1; restartNumber <= RESTART_COUNT; restartNumber++) {
-                double fraction = restartNumber / (RESTART_COUNT + 1.0);
-                writeUntil(() -> getProgress().copiedRowCount() >= fraction * ROW_COUNT);
-                if (restartNumber == RESTART_COUNT / 2) {
-                    changeRowsDuringPause();
-                } else {
-                    restartNode();
-                }
+            List<Executable> faults = List.of(
+                    this::restartNode,
+                    this::returnWithSnapshot,
+                    this::restartNode,
+                    this::changeRowsDuringPause,
+                    this::returnWithLogReplay,
+                    this::restartNode,
+                    this::restartNode,
+                    this::restartNode);
+            for (int index = 0; index < faults.size(); index++) {
+                double fraction = (index + 1.0) / (faults.size() + 1);
+                writeUntil(() -> getProgress().copiedRowCount() >= fraction * change.rowCount);
+                faults.get(index).execute();
             }
             writeUntil(node::confirmReady);
 
-            new ModelTable(plan.target()).assertStoreHasRows(node.getStore(), rows);
+            table.assertStoreHasRows(node.getStore(), plan.target());
             assertNoWriteStop();
             assertThat(node.getMaxTaskBatchBytes())
                     .as("bytes of the longest step on the apply thread")
                     .isLessThan(64 << 10);
+            if (change == Change.REWRITE) {
+                assertTreeIsLarge();
+            }
             node.getStore().flush();
             node.crashAndReopenStore();
             assertTasksAreBounded();
         }
     }
 
-    private static TableDefinition createTable() {
-        return new TableDefinition(
-                0,
-                TestNode.DATABASE,
-                "t",
-                List.of(
-                        Column.of(ID, "id", ColumnType.INT, false),
-                        Column.of(CODE, "code", ColumnType.INT, false),
-                        Column.of(CATEGORY, "category", ColumnType.INT, false),
-                        Column.of(NOTE, "note", ColumnType.ofVarchar(40, Collation.UTF8MB4_BIN), false)),
-                List.of(
-                        createPrimaryKey(IndexDefinition.UNASSIGNED, ID),
-                        createCategoryIndex(IndexDefinition.UNASSIGNED)),
-                4,
-                Collation.UTF8MB4_BIN,
-                "");
+    private static StoreOptions createStoreOptions(long writeBufferBytes) {
+        return new StoreOptions(
+                2 << 20, 16 << 20, writeBufferBytes, 4, writeBufferBytes / 4, FILE_BYTES, 4 * FILE_BYTES);
     }
 
-    private TableDefinition planTarget(Change change) {
+    private RandomWriter createWriter(Consumer<byte[]> payloadSink) {
+        return new RandomWriter(new Random(1), plan.source(), node::getLayoutVersion, payloadSink, _ -> true);
+    }
+
+    /** Large memtables make the load fast, and a compaction then divides their files. */
+    private void loadTable() throws RocksDBException {
+        node.commitPayload(GroupVersion.LATEST.encodeEntry());
+        for (Keyspace keyspace : openSourceKeyspaces()) {
+            keyspace.getRocksDb()
+                    .setOptions(
+                            keyspace.getHandle(),
+                            MutableColumnFamilyOptions.builder()
+                                    .setDisableAutoCompactions(true)
+                                    .build());
+        }
+        table.insertRows(change.rowCount, writer);
+
+        node.getStore().flush();
+        try (CompactRangeOptions options = new CompactRangeOptions()
+                .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce)) {
+            for (Keyspace keyspace : openSourceKeyspaces()) {
+                keyspace.getRocksDb().compactRange(keyspace.getHandle(), null, null, options);
+            }
+        }
+        node.setStoreOptions(STORE_OPTIONS);
+        node.crashAndReopenStore();
+    }
+
+    private List<Keyspace> openSourceKeyspaces() {
+        return node.getStore()
+                .openKeyspaces(plan.source().indexes().stream()
+                        .map(index -> new KeyspaceName.Index(index.keyspaceId()))
+                        .toList());
+    }
+
+    private TableDefinition planTarget() {
         TableDefinition source = node.getSource();
         IndexDefinition uniqueIndex = new IndexDefinition(102, "by_code", true, List.of(CODE));
         return source.withIndexes(
@@ -139,21 +169,13 @@ class BuildScaleTest {
                 });
     }
 
-    private static IndexDefinition createPrimaryKey(long keyspaceId, int columnId) {
-        return new IndexDefinition(keyspaceId, IndexDefinition.PRIMARY_NAME, true, List.of(columnId));
-    }
-
-    private static IndexDefinition createCategoryIndex(long keyspaceId) {
-        return new IndexDefinition(keyspaceId, "by_category", false, List.of(CATEGORY));
-    }
-
     private void writeUntil(BooleanSupplier condition) {
         long changeCount = getProgress().copiedRowCount() / 10;
         while (!condition.getAsBoolean()) {
             assertThat(getProgress().failure()).isNull();
             // One change for every ten copied rows, however fast the machine is.
             int dueCount = (int) (getProgress().copiedRowCount() / 10 - changeCount);
-            writeChanges(dueCount, this::changeRow);
+            table.changeRows(dueCount, writer);
             changeCount += dueCount;
             LockSupport.parkNanos(1_000_000);
         }
@@ -161,8 +183,22 @@ class BuildScaleTest {
 
     private void changeRowsDuringPause() {
         throttle.setControls(true, 0, false);
-        writeChanges(ROW_COUNT / 5, this::changeRow);
+        table.changeRows(change.rowCount / 5, writer);
         throttle.setControls(false, 0, true);
+    }
+
+    /** An absence within the retention of the log. */
+    private void returnWithLogReplay() throws IOException, RocksDBException {
+        table.changeRows(change.rowCount / 50, createWriter(node::appendPayload));
+        restartNode();
+    }
+
+    /** An absence beyond the retention of the log. The node's own state stands for that of the snapshot's source. */
+    private void returnWithSnapshot() throws IOException {
+        long sourceRowCount = getProgress().copiedRowCount();
+        node.replaceStoreWithExport();
+        openBuilder();
+        assertThat(getProgress().copiedRowCount()).isGreaterThanOrEqualTo(sourceRowCount);
     }
 
     private void restartNode() throws IOException, RocksDBException {
@@ -183,7 +219,9 @@ class BuildScaleTest {
                     repeatedRowCount++;
                 }
             }
-            assertThat(repeatedRowCount).as("rows that a restart scans again").isLessThanOrEqualTo(ROW_COUNT / 100);
+            assertThat(repeatedRowCount)
+                    .as("rows that a restart scans again")
+                    .isLessThanOrEqualTo(change.rowCount / 100);
             assertThat(Directories.listChildren(manifest.getDirectory()))
                     .filteredOn(file -> file.toString().endsWith(".sst"))
                     .as("files that await an ingest")
@@ -204,32 +242,77 @@ class BuildScaleTest {
             List<LevelMetaData> levels = keyspace.getRocksDb()
                     .getColumnFamilyMetaData(keyspace.getHandle())
                     .levels();
-            // All entries of an ingested file have one sequence number.
+            Map<String, TableProperties> properties =
+                    keyspace.getRocksDb().getPropertiesOfAllTables(keyspace.getHandle());
             assertThat(levels.subList(0, levels.size() - 1))
                     .flatMap(LevelMetaData::files)
+                    .map(file -> properties.get(file.path() + file.fileName()))
                     .as("ingested files of %s above the bottom level, which add compaction debt", keyspace)
-                    .noneMatch(file -> file.numEntries() > 1 && file.smallestSeqno() == file.largestSeqno());
+                    .noneMatch(BuildScaleTest::isIngested);
         }
+    }
+
+    /** {@code properties} is null if a compaction has replaced the file. */
+    private static boolean isIngested(TableProperties properties) {
+        return properties != null && properties.getUserCollectedProperties().containsKey("quorate.file.id");
+    }
+
+    private void assertTreeIsLarge() throws RocksDBException {
+        Keyspace index = node.getStore()
+                .openKeyspaces(List.of(new KeyspaceName.Index(101)))
+                .getFirst();
+        assertThat(index.getRocksDb()
+                        .getPropertiesOfAllTables(index.getHandle())
+                        .values())
+                .anyMatch(BuildScaleTest::isIngested);
+        Keyspace rows = openSourceKeyspaces().getFirst();
+        assertThat(rows.getRocksDb().getLiveFilesMetaData().size())
+                .as("table files")
+                .isGreaterThan(change.rowCount / 500);
+        assertThat(rows.getRocksDb().getColumnFamilyMetaData(rows.getHandle()).levels())
+                .filteredOn(level -> level.size() > 0)
+                .hasSizeGreaterThanOrEqualTo(3);
     }
 
     private void assertTasksAreBounded() throws IOException {
         try (TaskManifest manifest = openManifest()) {
             List<TaskResult> results = manifest.takeTasks();
+            // A merge task can have four times the usual size, an entry takes 8 bytes or more, and sizes are estimates.
             assertThat(results.stream().mapToLong(TaskResult::rowCount).max().orElseThrow())
                     .as("entries of the largest task")
-                    .isLessThan(MAX_TASK_ENTRIES);
+                    .isLessThan(4L * (4L * change.taskBytes / 8));
+            if (change == Change.REWRITE) {
+                // A merge is less than a third of the work.
+                assertThat(OPEN_TASK_COUNT
+                                * results.stream()
+                                        .filter(result -> result.task().kind() == Task.Kind.LOAD)
+                                        .mapToLong(TaskResult::rowCount)
+                                        .max()
+                                        .orElseThrow())
+                        .as("entries that a restart merges again")
+                        .isLessThan(change.rowCount * 3L / 100);
+                assertThat(results.stream()
+                                .flatMap(result -> result.runs().stream())
+                                .mapToLong(runs -> runs.stream()
+                                        .mapToLong(SortedRun::dataBytes)
+                                        .sum())
+                                .max()
+                                .orElseThrow())
+                        .as("bytes of one task's sorted runs for one index")
+                        .isLessThan(2L * change.taskBytes);
+            }
             assertThat(results.stream()
-                            .filter(result -> result.task().partNumber() == Task.SOURCE)
+                            .filter(result -> result.task().kind() == Task.Kind.SCAN)
                             .mapToLong(TaskResult::rowCount)
                             .sum())
                     .as("source rows read")
-                    .isBetween(ROW_COUNT * 9L / 10, ROW_COUNT * 11L / 10);
+                    .isBetween(change.rowCount * 9L / 10, change.rowCount * 11L / 10);
             assertThat(manifest.listResults("merge-"))
                     .as("steps of intermediate merges")
                     .hasSizeGreaterThan(20);
             assertThat(Directories.listChildren(manifest.getDirectory()))
                     .as("files that outlast their use")
-                    .hasSizeLessThan(10 * RESTART_COUNT);
+                    .hasSizeLessThan(60);
         }
     }
 
@@ -248,52 +331,10 @@ class BuildScaleTest {
     private void openBuilder() {
         throttle = new Throttle(new Pacer(WORKER_COUNT));
         throttle.setControls(false, 0, true);
-        node.openBuilder(plan, LIMITS, throttle, () -> {});
-    }
-
-    private void writeChanges(int count, Runnable change) {
-        for (int number = 1; number <= count; number++) {
-            change.run();
-            if (number % CHANGES_PER_ENTRY == 0 || number == count) {
-                writer.commitChanges();
-            }
-        }
-    }
-
-    private void insertRow() {
-        rows.add(generateRow(String.valueOf(nextNumber)));
-        writer.addChange(null, encodeRow(rows.getLast()));
-    }
-
-    private void changeRow() {
-        int choice = random.nextInt(20);
-        if (choice < 3) {
-            insertRow();
-            return;
-        }
-        Collections.swap(rows, random.nextInt(rows.size()), rows.size() - 1);
-        Map<Integer, String> before = rows.removeLast();
-        Map<Integer, String> after = choice == 3 ? null : generateRow(before.get(ID));
-        if (after != null) {
-            rows.add(after);
-        }
-        writer.addChange(encodeRow(before), encodeRow(after));
-    }
-
-    /** Multiplying by an odd number gives distinct codes in no order. */
-    private Map<Integer, String> generateRow(String id) {
-        return Map.of(
-                ID,
-                id,
-                CODE,
-                String.valueOf(nextNumber++ * 0x9E3779B1),
-                CATEGORY,
-                String.valueOf(random.nextInt(1000)),
-                NOTE,
-                new UUID(random.nextLong(), random.nextLong()).toString());
-    }
-
-    private byte[] encodeRow(Map<Integer, String> row) {
-        return new ModelTable(plan.source()).encodeRow(row);
+        node.openBuilder(
+                plan,
+                new BuildLimits(change.taskBytes, 2L * change.taskBytes, 256 << 10, 32, DRAIN_ENTRIES, 10, 10, 0),
+                throttle,
+                () -> {});
     }
 }

@@ -30,12 +30,13 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
     static final String APPLY_THREAD_NAME = "apply";
 
     private final Path directory;
-    private final StoreOptions options;
+
     private final List<byte[]> log = new ArrayList<>();
     private final ExecutorService applyThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name(APPLY_THREAD_NAME).factory());
     private final TableDefinition source;
     private final AtomicInteger maxTaskBatchBytes = new AtomicInteger();
+    private StoreOptions options;
     private volatile Store store;
     private volatile ShadowBuilder builder;
 
@@ -85,8 +86,18 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
         return store.getCatalog().getLayoutVersion(source.id());
     }
 
-    void commitPayload(byte[] payload) {
+    /** Takes effect at the next restart. */
+    void setStoreOptions(StoreOptions nextOptions) {
+        options = nextOptions;
+    }
+
+    /** Adds an entry to the log without applying it. */
+    void appendPayload(byte[] payload) {
         log.add(payload);
+    }
+
+    void commitPayload(byte[] payload) {
+        appendPayload(payload);
         applyLog();
     }
 
