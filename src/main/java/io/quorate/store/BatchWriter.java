@@ -94,8 +94,8 @@ final class BatchWriter {
         }
     }
 
-    /** Writes and clears {@code records}. A snapshot must not be taken during the call. */
-    void writeRecords(BatchRecords records) {
+    /** Writes and clears {@code records}. A snapshot must not be taken during the call. Also runs {@code concurrentWork}, for a large batch on another thread. */
+    void writeRecords(BatchRecords records, Runnable concurrentWork) {
         boolean isWorthPartitioning = records.getRecordCount() >= MIN_PARALLEL_RECORD_COUNT
                 && records.getSizeBytes()
                         <= Math.min(MAX_PARALLEL_BYTES, (long) records.getRecordCount() * MAX_PARALLEL_BYTES_PER_RECORD)
@@ -104,13 +104,16 @@ final class BatchWriter {
 
             records.distributeSortedRecords(List.of(ownPartition));
             records.clearRecords();
+            concurrentWork.run();
             writeAtomically(ownPartition);
             return;
         }
+        CompletableFuture<?> work = CompletableFuture.runAsync(concurrentWork, WRITERS);
         try {
             writePartitions(records);
         } finally {
             atomicityLock.writeLock().unlock();
+            awaitWrites(work);
         }
     }
 

@@ -140,8 +140,9 @@ final class Database extends ReferenceCounted {
 
     void write(Batch batch) {
         compactionPacer.recordWrite(batch.getRecords().getSizeBytes());
-        writer.writeRecords(batch.getRecords());
-        cacheRowWrites(batch, rocksDb.getLatestSequenceNumber());
+        // Every existing snapshot precedes nextSequence, and every later one contains the whole batch.
+        long nextSequence = rocksDb.getLatestSequenceNumber() + 1;
+        writer.writeRecords(batch.getRecords(), () -> cacheRowWrites(batch, nextSequence));
     }
 
     void cacheRowWrites(Batch batch, long sequence) {

@@ -72,7 +72,6 @@ final class SpilledBatch {
             }
             file.appendPart(part);
         });
-        // Every existing snapshot precedes nextSequence, and every later one contains the whole batch.
         database.cacheRowWrites(batch, nextSequence);
         progressListener.run();
     }
@@ -93,7 +92,7 @@ final class SpilledBatch {
             batch.putMetadata(REDO_FILE_KEY, record.toByteArray());
             database.write(batch);
             parts.readParts(part -> {
-                database.getWriter().writeRecords(new BatchRecords(part));
+                database.getWriter().writeRecords(new BatchRecords(part), () -> {});
                 progressListener.run();
             });
             deleteRecord(database);
