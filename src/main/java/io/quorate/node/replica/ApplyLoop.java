@@ -32,9 +32,9 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
 
     /**
      * A large write costs less for each entry. Deferring the next one by this long for each entry of the last makes
-     * writes grow to the maximum deferral above 10,000 entries/s, and delays nothing well below that rate.
+     * writes grow to the maximum deferral above 2,000 entries/s, and delays nothing well below that rate.
      */
-    private static final long DEFERRAL_NANOS_PER_ENTRY = TimeUnit.MICROSECONDS.toNanos(100);
+    private static final long DEFERRAL_NANOS_PER_ENTRY = TimeUnit.MICROSECONDS.toNanos(500);
 
     private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long BLOCKED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
