@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -15,10 +17,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutorChooserFactory;
-import io.netty.util.concurrent.ThreadPerTaskExecutor;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 
 /** Selects Netty's epoll transport where it is available, and NIO elsewhere. */
 public final class NettyTransport {
@@ -26,21 +25,17 @@ public final class NettyTransport {
 
     /** Creates {@code threadCount} event loops on daemon threads. */
     public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
-        return createEventLoopGroup(threadName, threadCount, () -> threadCount);
+        return createEventLoopGroup(threadName, threadCount, UnaryOperator.identity());
     }
 
-    /**
-     * Creates event loops of which only the first {@code activeCount} get new channels. An unused one has no thread.
-     */
-    public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount, IntSupplier activeCount) {
-        AtomicInteger channelCounter = new AtomicInteger();
+    /** Creates event loops that use the I/O handlers that {@code decorator} returns. */
+    public static EventLoopGroup createEventLoopGroup(
+            String threadName, int threadCount, UnaryOperator<IoHandler> decorator) {
+        IoHandlerFactory factory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
-                new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, true)),
-                (EventExecutorChooserFactory) loops -> () -> loops[
-                        Math.floorMod(
-                                channelCounter.getAndIncrement(), Math.min(activeCount.getAsInt(), loops.length))],
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                new DefaultThreadFactory(threadName, true),
+                executor -> decorator.apply(factory.newHandler(executor)));
     }
 
     public static Class<? extends SocketChannel> getSocketChannelClass() {

@@ -19,14 +19,12 @@ public record NodeOptions(
         boolean faultInjectionEnabled) {
     private static final int LOCAL_GROUP_SIZE = 5;
 
-    /**
-     * Event loops bound the read rate (journal/client-performance.md); on loopback, the whole group shares the host.
-     */
+    /** Returns the most event loops that the SQL listener uses. On loopback, the whole group shares the host. */
     int getSqlThreadCount() {
         return Math.clamp(
-                Runtime.getRuntime().availableProcessors() / 2,
+                Runtime.getRuntime().availableProcessors() * 3L / 4,
                 1,
-                config.peerAddress().isLoopback() ? 6 : 8);
+                config.peerAddress().isLoopback() ? 8 : 12);
     }
 
     /** Returns this node's share of the host's processors. */

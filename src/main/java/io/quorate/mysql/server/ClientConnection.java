@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
@@ -21,8 +22,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     private static final int MAX_QUEUED_COMMANDS = 4;
 
     private final Channel channel;
+    private final ChannelExecutor executor;
     private final String description;
     private final ListenerLimits limits;
     private final Function<ClientConnection, CommandHandler> handlerFactory;
@@ -51,6 +55,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     /** Not null while the connection counts toward the limit on connections. */
     private @Nullable CommandHandler handler;
 
+    private @Nullable ChannelFuture lastWrite;
     private boolean tlsStarting;
     private boolean commandRunning;
     private boolean dispatching;
@@ -69,12 +74,37 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         this.description = description;
         this.limits = limits;
         this.handlerFactory = handlerFactory;
-        admission = new PacketAdmission(channel, limits, this::readDeferredInput);
+        executor = new ChannelExecutor(channel);
+        admission = new PacketAdmission(channel, executor, limits, this::readDeferredInput);
         assembler = new PacketAssembler(admission);
     }
 
     public Channel getChannel() {
         return channel;
+    }
+
+    /** Returns the thread-safe executor of the connection's event loop, which follows {@link #moveIfIdle}. */
+    public Executor getExecutor() {
+        return executor;
+    }
+
+    /**
+     * Soon moves the connection to {@code target}, unless it then has work in progress. Otherwise {@code prepareMove} runs on the
+     * present loop, and the move is certain if it returns true.
+     */
+    public void moveIfIdle(EventLoop target, BooleanSupplier prepareMove) {
+        if (isIdle()) {
+            executor.moveChannel(target, () -> isIdle() && prepareMove.getAsBoolean());
+        }
+    }
+
+    private boolean isIdle() {
+        return !commandRunning
+                && !closeAfterCommand
+                && !closed
+                && queue.isEmpty()
+                && !admission.hasLargePacket()
+                && (lastWrite == null || lastWrite.isDone());
     }
 
     /**
@@ -144,7 +174,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
             if (closeAfterCommand) {
                 sendAndClose(packets);
             } else {
-                var _ = sendPackets(packets);
+                lastWrite = sendPackets(packets);
             }
         }
         dispatchQueuedPackets();
@@ -167,7 +197,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     /** Closes the socket at once. Thread-safe. */
     public void close() {
-        var _ = channel.close();
+        executor.closeChannel();
     }
 
     @Override
@@ -237,6 +267,12 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
             handler.close();
             handler = null;
         }
+    }
+
+    /** Netty omits {@link #channelInactive} for a channel that is closed just before a move. */
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        channelInactive(context);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ final class PacketAdmission implements PacketAssembler.SizePolicy {
     private static final int STALL_TIMEOUT_SECONDS = 60;
 
     private final Channel channel;
+    private final Executor executor;
     private final ListenerLimits limits;
     private final MemoryPool memory;
     private final Consumer<ByteBuf> inputHandler;
@@ -44,8 +46,9 @@ final class PacketAdmission implements PacketAssembler.SizePolicy {
     private int incompletePacketReservation;
 
     /** {@code inputHandler} gets the deferred input at the end of a wait, and is called at least once then. */
-    PacketAdmission(Channel channel, ListenerLimits limits, Consumer<ByteBuf> inputHandler) {
+    PacketAdmission(Channel channel, Executor executor, ListenerLimits limits, Consumer<ByteBuf> inputHandler) {
         this.channel = channel;
+        this.executor = executor;
         this.limits = limits;
         this.inputHandler = inputHandler;
         memory = limits.getRequestMemory();
@@ -63,6 +66,11 @@ final class PacketAdmission implements PacketAssembler.SizePolicy {
         return request != null;
     }
 
+    /** Returns whether an incomplete packet has memory or waits for it. */
+    boolean hasLargePacket() {
+        return requestedBytes > 0;
+    }
+
     void recordInput() {
         inputCount++;
     }
@@ -78,7 +86,7 @@ final class PacketAdmission implements PacketAssembler.SizePolicy {
             if (request.granted().isDone()) {
                 endRequest();
             } else {
-                var _ = request.granted().thenRunAsync(this::resumeIfGranted, channel.eventLoop());
+                var _ = request.granted().thenRunAsync(this::resumeIfGranted, executor);
             }
             scheduleStallCheck();
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.server.ClientConnection;
@@ -12,9 +13,10 @@ import io.quorate.mysql.server.Handshake;
 import io.quorate.node.account.Account;
 import io.quorate.node.account.Authenticator;
 import io.quorate.sql.Session;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The session of a client that is connected to this node without a router. Confined to its event loop. */
+/** The session of a client that is connected to this node without a router. Confined to its event loop, which can change between commands. */
 final class DirectSession implements CommandHandler, ResponseTarget {
 
     private final ClientConnection connection;
@@ -22,14 +24,21 @@ final class DirectSession implements CommandHandler, ResponseTarget {
     private final Session session;
     private final CommandProcessor processor;
     private final IdleTimer idleTimer;
+    private final Supplier<EventLoop> loopSelector;
     private @Nullable Packet runningCommand;
     private boolean closed;
 
-    private DirectSession(ListenerContext context, ClientConnection connection, Login login, Account account) {
+    private DirectSession(
+            ListenerContext context,
+            ClientConnection connection,
+            Login login,
+            Account account,
+            Supplier<EventLoop> loopSelector) {
+        this.loopSelector = loopSelector;
         this.connection = connection;
         openLogins = context.openLogins();
         Channel channel = connection.getChannel();
-        session = context.openSession(login, account.role(), channel.eventLoop(), connection::close);
+        session = context.openSession(login, account.role(), connection.getExecutor(), connection::close);
         ResponseWriter response =
                 new ResponseWriter(session, login.capabilities(), channel, this, context.statistics());
         processor = new CommandProcessor(session, login.capabilities(), response, StateRecorder.DISCARDING, context);
@@ -38,10 +47,15 @@ final class DirectSession implements CommandHandler, ResponseTarget {
     }
 
     /** Opens the session of an authenticated client, and completes its login. */
-    static void open(ListenerContext context, Handshake handshake, Login login, Authenticator.Acceptance acceptance) {
+    static void open(
+            ListenerContext context,
+            Handshake handshake,
+            Login login,
+            Authenticator.Acceptance acceptance,
+            Supplier<EventLoop> loopSelector) {
         ClientConnection connection = handshake.getConnection();
         Account account = acceptance.account();
-        DirectSession direct = new DirectSession(context, connection, login, account);
+        DirectSession direct = new DirectSession(context, connection, login, account, loopSelector);
         handshake.startSession(direct);
         if (!login.database().isEmpty()) {
             direct.session.useDatabase(login.database());
@@ -70,6 +84,7 @@ final class DirectSession implements CommandHandler, ResponseTarget {
         } else if (completion.nextStatementOffset() == 0) {
             idleTimer.markIdle(session.getIdleTimeout());
             connection.finishCommand(completion.packets());
+            moveToSelectedLoop();
         } else {
             // A new task for each statement bounds the stack depth and lets other connections run in between.
             Runnable next = () -> executeStatement(
@@ -88,6 +103,18 @@ final class DirectSession implements CommandHandler, ResponseTarget {
         session.close();
         if (runningCommand == null) {
             processor.closeStatements();
+        }
+    }
+
+    private void moveToSelectedLoop() {
+        EventLoop selected = loopSelector.get();
+        if (!selected.inEventLoop()) {
+            connection.moveIfIdle(selected, () -> {
+                if (!closed) {
+                    idleTimer.moveTo(selected);
+                }
+                return !closed;
+            });
         }
     }
 

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends a session that has had no command for its wait_timeout. Confined to the session's event loop. */
 final class IdleTimer {
-    private final EventLoop eventLoop;
     private final Runnable endSession;
+    private EventLoop eventLoop;
     private @Nullable Future<?> check;
     private long timeoutNanos;
     private long idleSinceNanos;
@@ -33,6 +33,13 @@ final class IdleTimer {
 
     void markBusy() {
         idle = false;
+    }
+
+    /** Continues on {@code target}, directly after {@link #markIdle}. The calling loop must not use this timer again. */
+    void moveTo(EventLoop target) {
+        cancel();
+        eventLoop = target;
+        check = target.schedule(this::checkExpiry, timeoutNanos, TimeUnit.NANOSECONDS);
     }
 
     void cancel() {

@@ -40,10 +40,7 @@ final class OpenLogins {
     void closeDirectConnections() {
         entries.forEach((connection, entry) -> {
             if (!entry.relayed()) {
-                connection
-                        .getChannel()
-                        .eventLoop()
-                        .execute(() -> connection.closeAfterResponse(STEP_DOWN_IDLE_TIMEOUT));
+                connection.getExecutor().execute(() -> connection.closeAfterResponse(STEP_DOWN_IDLE_TIMEOUT));
             }
         });
     }

@@ -52,10 +52,6 @@ final class RouterConnections implements LoginHandler {
         handshake.acceptLogin("");
     }
 
-    boolean hasConnections() {
-        return !channels.isEmpty();
-    }
-
     /** Aborts every connection with a TCP reset, which discards the messages in transit, and returns their number. */
     int resetConnections() {
         List<Channel> openChannels = List.copyOf(channels);

@@ -30,8 +30,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Serves the MySQL protocol to clients and routers, on event loops of its own. */
 public final class SqlListener implements AutoCloseable {
-    private static final int FEW_CONNECTIONS_LIMIT = 48;
-    private static final int FEW_CONNECTIONS_LOOP_COUNT = 3;
+
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
 
     /** The parts of the node that execute what the listener receives. */
@@ -48,7 +47,7 @@ public final class SqlListener implements AutoCloseable {
     private final ListenerContext context;
     private final NodeStatePublisher publisher;
     private final RouterConnections routers;
-    private final EventLoopGroup eventLoops;
+    private final SqlEventLoops eventLoops;
 
     /** A loop that also ran statements would accept one connection for each pass over its busy ones. */
     private final EventLoopGroup acceptor = NettyTransport.createEventLoopGroup("sql-acceptor", 1);
@@ -69,14 +68,7 @@ public final class SqlListener implements AutoCloseable {
         publisher = new NodeStatePublisher(backend);
         routers = new RouterConnections(
                 context, publisher, backend.replica().getNodeId().name(), credentials.adminTokens());
-        // Few busy event loops need fewer wake-ups for each statement than many idle ones. A router opens its
-        // connections before most of their sessions, so their number says nothing about the load.
-        eventLoops = NettyTransport.createEventLoopGroup(
-                "sql",
-                eventLoopCount,
-                () -> limits.getConnectionCount() < FEW_CONNECTIONS_LIMIT && !routers.hasConnections()
-                        ? FEW_CONNECTIONS_LOOP_COUNT
-                        : eventLoopCount);
+        eventLoops = new SqlEventLoops(eventLoopCount);
         lastWritableEpoch = backend.commits().getWritableEpoch();
         backend.accounts().addListener(openLogins::closeRevokedLogins);
         backend.replica().addStateListener(this::handleStateChange);
@@ -90,7 +82,9 @@ public final class SqlListener implements AutoCloseable {
                 tls::getServerContext,
                 (handshake, login, proof) -> startLogin(handshake, removeGroup(login, group), proof));
         NettyTransport.bindListener(
-                new ServerBootstrap().group(acceptor, eventLoops).childHandler(new ConnectionInitializer(settings)),
+                new ServerBootstrap()
+                        .group(acceptor, eventLoops.getGroup())
+                        .childHandler(new ConnectionInitializer(settings)),
                 address);
     }
 
@@ -102,7 +96,7 @@ public final class SqlListener implements AutoCloseable {
     @Override
     public void close() {
         context.authenticator().close();
-        for (EventLoopGroup loops : List.of(acceptor, eventLoops)) {
+        for (EventLoopGroup loops : List.of(acceptor, eventLoops.getGroup())) {
             loops.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         }
@@ -129,7 +123,8 @@ public final class SqlListener implements AutoCloseable {
                     login,
                     proof,
                     true,
-                    acceptance -> DirectSession.open(context, handshake, login, acceptance));
+                    acceptance ->
+                            DirectSession.open(context, handshake, login, acceptance, eventLoops.createLoopSelector()));
         }
     }
 

@@ -1,0 +1,103 @@
+package io.quorate.node.sql;
+
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reports the utilization of an event loop: all time in which it does not wait for events, so disk reads and preemption
+ * count too. Confined to that loop, except for {@link #wakeup}.
+ */
+final class MeteredIoHandler implements IoHandler {
+    private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    private final class MeteredContext implements IoHandlerContext {
+        private final IoHandlerContext context;
+
+        MeteredContext(IoHandlerContext context) {
+            this.context = context;
+        }
+
+        @Override
+        public boolean canBlock() {
+            return context.canBlock();
+        }
+
+        @Override
+        public long delayNanos(long currentTimeNanos) {
+            return context.delayNanos(currentTimeNanos);
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return context.deadlineNanos();
+        }
+
+        @Override
+        public boolean shouldReportActiveIoTime() {
+            return true;
+        }
+
+        @Override
+        public void reportActiveIoTime(long activeNanos) {
+            idleNanos -= activeNanos;
+        }
+    }
+
+    private final IoHandler handler;
+    private final ActiveLoopCount activeLoops;
+    private long sampleStartNanos;
+    private long idleNanos;
+
+    MeteredIoHandler(IoHandler handler, ActiveLoopCount activeLoops) {
+        this.handler = handler;
+        this.activeLoops = activeLoops;
+    }
+
+    @Override
+    public void initialize() {
+        handler.initialize();
+        sampleStartNanos = System.nanoTime();
+    }
+
+    @Override
+    public int run(IoHandlerContext context) {
+        long startNanos = System.nanoTime();
+        long sampleNanos = startNanos - sampleStartNanos;
+        if (sampleNanos >= SAMPLE_NANOS) {
+            activeLoops.recordSample(sampleNanos - idleNanos, sampleNanos, startNanos);
+            sampleStartNanos = startNanos;
+            idleNanos = 0;
+        }
+        int eventCount = handler.run(new MeteredContext(context));
+        idleNanos += System.nanoTime() - startNanos;
+        return eventCount;
+    }
+
+    @Override
+    public void prepareToDestroy() {
+        handler.prepareToDestroy();
+    }
+
+    @Override
+    public void destroy() {
+        handler.destroy();
+    }
+
+    @Override
+    public IoRegistration register(IoHandle handle) throws Exception {
+        return handler.register(handle);
+    }
+
+    @Override
+    public void wakeup() {
+        handler.wakeup();
+    }
+
+    @Override
+    public boolean isCompatible(Class<? extends IoHandle> handleType) {
+        return handler.isCompatible(handleType);
+    }
+}

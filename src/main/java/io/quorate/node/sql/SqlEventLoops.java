@@ -1,0 +1,34 @@
+package io.quorate.node.sql;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.quorate.cluster.NettyTransport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** The event loops that run statements. Direct sessions use only as many of them as the load needs. Thread-safe. */
+final class SqlEventLoops {
+    private final ActiveLoopCount activeLoops;
+    private final EventLoopGroup group;
+    private final List<EventLoop> loops = new ArrayList<>();
+    private final AtomicInteger sessionCounter = new AtomicInteger();
+
+    SqlEventLoops(int maxCount) {
+        activeLoops = new ActiveLoopCount(maxCount, System.nanoTime());
+        group = NettyTransport.createEventLoopGroup(
+                "sql", maxCount, handler -> new MeteredIoHandler(handler, activeLoops));
+        group.forEach(loop -> loops.add((EventLoop) loop));
+    }
+
+    EventLoopGroup getGroup() {
+        return group;
+    }
+
+    /** Returns, for a new session, the source of the loop on which it should currently run. */
+    Supplier<EventLoop> createLoopSelector() {
+        int sessionNumber = sessionCounter.getAndIncrement();
+        return () -> loops.get(Math.floorMod(sessionNumber, activeLoops.getCount()));
+    }
+}

@@ -1,0 +1,45 @@
+package io.quorate.node.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ActiveLoopCountTest {
+    private static final long SAMPLE_NANOS = 25_000_000;
+
+    private final ActiveLoopCount activeLoops = new ActiveLoopCount(8, 0);
+    private long nowNanos;
+
+    @Test
+    void shrinksToTheLoadAndKeepsTwoLoops() {
+        assertThat(runLoad(1.4, 100)).isEqualTo(3);
+        assertThat(runLoad(0.01, 100)).isEqualTo(2);
+    }
+
+    @Test
+    void growsOneLoopAtATimeUnderRisingLoad() {
+        runLoad(0.5, 100);
+
+        assertThat(runLoad(1.8, 2)).isEqualTo(3);
+        assertThat(runLoad(1.8, 100)).isEqualTo(3);
+    }
+
+    @Test
+    void activatesAllLoopsAfterOneSaturatedSample() {
+        runLoad(0.5, 100);
+
+        assertThat(runLoad(2, 1)).isEqualTo(8);
+    }
+
+    /** Spreads the work of {@code busyLoopCount} saturated loops over the active ones, and returns their final number. */
+    private int runLoad(double busyLoopCount, int sampleCount) {
+        for (int sample = 0; sample < sampleCount; sample++) {
+            nowNanos += SAMPLE_NANOS;
+            int loopCount = activeLoops.getCount();
+            for (int loop = 0; loop < loopCount; loop++) {
+                activeLoops.recordSample((long) (busyLoopCount * SAMPLE_NANOS / loopCount), SAMPLE_NANOS, nowNanos);
+            }
+        }
+        return activeLoops.getCount();
+    }
+}
