@@ -10,8 +10,6 @@ import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.Expression;
 import java.util.function.Function;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 
 /** Binds LIKE and REGEXP. A constant pattern is compiled once in an execution. */
 final class PatternMatching {
@@ -20,56 +18,7 @@ final class PatternMatching {
 
     private static final long REGULAR_EXPRESSION_BYTES_PER_CHARACTER = 128;
 
-    /** Compiling a literal of repeated characters takes the square of its length. */
-    private static final int MAX_REGULAR_EXPRESSION_LENGTH = 32 << 10;
-
-    private static final Pattern POSIX_CLASS = Pattern.compile("\\[:(\\^?)([a-zA-Z]+):]");
-
     private static final long MAX_MATCH_STEPS = 2_000_000_000L;
-    private static final int MAX_REGULAR_EXPRESSION_STEPS = 50_000_000;
-
-    /** Counts the character reads and probes of a regular expression, so that backtracking is bounded and can be killed. */
-    private static final class MeteredText implements CharSequence {
-        private final String text;
-        private final EvaluationContext context;
-        private int stepCount;
-
-        MeteredText(String text, EvaluationContext context) {
-            this.text = text;
-            this.context = context;
-        }
-
-        private void countStep() {
-            if (++stepCount % SqlLimits.BYTES_PER_WORK_UNIT == 0) {
-                context.recordWork(1);
-                if (stepCount > MAX_REGULAR_EXPRESSION_STEPS) {
-                    throw createComplexityError();
-                }
-            }
-        }
-
-        @Override
-        public char charAt(int index) {
-            countStep();
-            return text.charAt(index);
-        }
-
-        @Override
-        public int length() {
-            countStep();
-            return text.length();
-        }
-
-        @Override
-        public CharSequence subSequence(int start, int end) {
-            return text.subSequence(start, end);
-        }
-
-        @Override
-        public String toString() {
-            return text;
-        }
-    }
 
     @FunctionalInterface
     private interface MatchFunction<P> {
@@ -111,42 +60,17 @@ final class PatternMatching {
         return bindMatch(
                 call,
                 collation,
-                Pattern.class,
-                pattern -> compileRegularExpression(pattern, collation),
-                (pattern, subject, context) -> {
-                    CaseFolding.checkSupported(pattern, subject);
-                    try {
-                        return pattern.matcher(new MeteredText(subject, context))
-                                .useTransparentBounds(true)
-                                .find();
-                    } catch (StackOverflowError e) {
-                        throw createComplexityError();
-                    }
-                });
+                RegularExpression.class,
+                pattern -> RegularExpression.compilePattern(
+                        checkEncoding(pattern, collation), collation.isCaseInsensitive()),
+                (pattern, subject, context) -> pattern.matches(checkEncoding(subject, collation), context));
     }
 
-    private static Pattern compileRegularExpression(String pattern, Collation collation) {
-        if (pattern.length() > MAX_REGULAR_EXPRESSION_LENGTH) {
-            throw createComplexityError();
+    private static String checkEncoding(String text, Collation collation) {
+        if (collation == Collation.BINARY && text.chars().anyMatch(character -> character > Byte.MAX_VALUE)) {
+            throw SqlException.unsupported("a regular expression on binary strings with non-ASCII bytes");
         }
-        if (pattern.isEmpty() || pattern.contains("[[:<:]]") || pattern.contains("[[:>:]]")) {
-            throw new SqlException(
-                    ErrorCode.REGULAR_EXPRESSION_ARGUMENT,
-                    "Illegal argument to a regular expression: "
-                            + (pattern.isEmpty() ? "the pattern is empty" : "write a word boundary as \\b"));
-        }
-        try {
-            return RegularExpressionProbes.compilePattern(
-                    POSIX_CLASS
-                            .matcher(pattern)
-                            .replaceAll(match -> match.group(1).isEmpty() ? "\\\\p{Is$2}" : "\\\\P{Is$2}"),
-                    Pattern.UNICODE_CHARACTER_CLASS | (collation.isCaseInsensitive() ? Pattern.CASE_INSENSITIVE : 0));
-        } catch (PatternSyntaxException e) {
-            throw new SqlException(
-                    ErrorCode.REGULAR_EXPRESSION_SYNTAX,
-                    "Syntax error in regular expression: " + e.getDescription(),
-                    e);
-        }
+        return text;
     }
 
     private static <P> Expression bindMatch(
@@ -162,7 +86,7 @@ final class PatternMatching {
                     context.recordEvaluations(source.length());
                     context.getStatementMemory()
                             .addScopeBytes(source.length()
-                                    * (patternClass == Pattern.class
+                                    * (patternClass == RegularExpression.class
                                             ? REGULAR_EXPRESSION_BYTES_PER_CHARACTER
                                             : LIKE_BYTES_PER_CHARACTER));
                     return compiler.apply(source);
@@ -178,7 +102,7 @@ final class PatternMatching {
         });
     }
 
-    private static SqlException createComplexityError() {
+    static SqlException createComplexityError() {
         return new SqlException(
                 ErrorCode.PATTERN_MATCH_TIMEOUT, "Timeout exceeded in pattern match; simplify the pattern");
     }
