@@ -39,3 +39,10 @@ is now a log entry.
 The new value depends on the largest id at the cut-over, which each node reads from its own index while applying that entry. The
 batch is written before every migration entry, not in the middle of one: a submission that also cuts over would otherwise be half
 durable, and its replay would skip the cut-over.
+
+## Affected rows
+
+`ALTER TABLE` reported 0 rows, where MySQL reports the table's rows if it uses `ALGORITHM=COPY`. The cut-over entry now carries the
+number that the primary's build scanned, so a statement that a router repeats gets it too. `CopyAlgorithm` decides whether MySQL would
+report it. A change that needs no build here, such as `INT` to `BIGINT`, still reports 0: counting would add a scan of the whole table to a
+change that otherwise takes one log entry.

@@ -20,3 +20,11 @@
 | Grouping in index order counted the memory of finished groups, and failed with error 1038 | Review; now `SessionTest` |
 | Savepoints, aliases, warning messages and one system variable had no size limit | The same |
 | A deposed primary granted a waiting `GET_LOCK` when it closed the holder's session, although the router kept the lock for that holder. A grant now needs a majority's confirmation. | The promise check, during a partition; now `SessionTest` |
+
+## Safe updates on random predicates
+
+`SafeUpdatesRun` requires that Quorate refuses whatever MySQL refuses. It found that MySQL derives no ranges from a list of rows whose first
+column is in no index, or from `NOT IN` and `NOT BETWEEN` with a value that the column cannot have; row inequalities were already known.
+Those are now refused. Quorate also refused 3.5% of 20,000 predicates that MySQL accepts; the test bounds that share. The generator omits
+two forms that still differ: `BETWEEN 1.5 AND 1.5`, which matches no row and which only MySQL refuses, and a fraction in a list of rows, which
+MySQL rounds.

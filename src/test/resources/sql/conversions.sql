@@ -76,3 +76,17 @@ SELECT CONCAT(DATE '2024-01-01', 1)
 --> error 1235
 SELECT -DATE '2024-01-01'
 --> error 1235
+CREATE TABLE mixed_lists (day DATETIME NOT NULL, duration TIME NOT NULL, name VARCHAR(8), flags BIT(8))
+--> ok 0
+INSERT INTO mixed_lists VALUES ('2024-02-03', '01:23:47', 'a', 65), ('2025-02-03', '01:23:47', NULL, 66)
+--> ok 2
+SELECT name IN ('b', day) FROM mixed_lists
+--> error 1235
+SELECT duration BETWEEN MOD(2000, 0) AND 32 FROM mixed_lists
+--> error 1235
+SELECT COUNT(*) FROM mixed_lists WHERE day BETWEEN 20240101 AND 20241231
+--> (1) [INT]
+SELECT MIN(flags) + 0, MAX(flags) + 0 FROM mixed_lists
+--> (65|66) [INT, INT]
+SELECT IFNULL(name, DATE '2020-01-02') FROM mixed_lists
+--> (a; 2020-01-02) [TEXT]

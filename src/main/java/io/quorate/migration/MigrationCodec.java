@@ -27,6 +27,7 @@ final class MigrationCodec {
         ByteWriter writer = new ByteWriter();
         boolean extended = migration.wasPostponed()
                 || !migration.attachedIds().isEmpty()
+                || (migration.stage() instanceof Stage.Completed completed && completed.copiedRowCount() != 0)
                 || migration
                         .findPlan()
                         .filter(MigrationCodec::needsExtendedForm)
@@ -72,6 +73,9 @@ final class MigrationCodec {
                 writeRunning(completed.build(), extended, writer);
                 writer.writeVarLong(completed.schemaVersion());
                 writer.writeList(completed.leftOutNodes(), writer::writeString);
+                if (extended) {
+                    writer.writeVarLong(completed.copiedRowCount());
+                }
             }
             case Stage.RolledBack rolledBack -> {
                 writeFinished(ROLLED_BACK, rolledBack, writer);
@@ -98,7 +102,8 @@ final class MigrationCodec {
                         readTime(reader),
                         readRunning(reader, extended),
                         reader.readVarLong(),
-                        reader.readList(reader::readString));
+                        reader.readList(reader::readString),
+                        extended ? reader.readVarLong() : 0);
             case ROLLED_BACK ->
                 new Stage.RolledBack(
                         reader.readVarLong(),

@@ -48,7 +48,13 @@ public sealed interface MigrationEntry {
     record Retry(String id, int attempt, Instant time) implements MigrationEntry {}
 
     /** The primary appends it only while it holds the table's writes and its own shadow table is ready. */
-    record CutOver(String id, long buildId, Instant time, List<String> leftOutNodes) implements MigrationEntry {
+    record CutOver(String id, long buildId, Instant time, List<String> leftOutNodes, long copiedRowCount)
+            implements MigrationEntry {
+        /** Creates an entry without {@code copiedRowCount}, which needs group version 2. */
+        public CutOver(String id, long buildId, Instant time, List<String> leftOutNodes) {
+            this(id, buildId, time, leftOutNodes, 0);
+        }
+
         @Override
         public boolean includesCutOver() {
             return true;

@@ -32,7 +32,7 @@ final class MigrationEntryCodec {
     private static final int ROLLBACK = 6;
     private static final int PREPARE = 7;
     private static final int ATTACH = 8;
-    /** Precedes the tag of an entry whose plan has the extended form. */
+    /** Precedes the tag of an entry whose plan has the extended form, and of a cut-over with a row count. */
     private static final int EXTENDED = 9;
 
     private static final int NUMBERING_CHECKPOINT = 10;
@@ -45,6 +45,7 @@ final class MigrationEntryCodec {
             case Submit submit -> submit.plan() != null && MigrationCodec.needsExtendedForm(submit.plan());
             case Prepare prepare -> MigrationCodec.needsExtendedForm(prepare.plan());
             case Start start -> MigrationCodec.needsExtendedForm(start.plan());
+            case CutOver cutOver -> cutOver.copiedRowCount() != 0;
             default -> false;
         };
         if (extended) {
@@ -84,6 +85,9 @@ final class MigrationEntryCodec {
                 writer.writeVarLong(cutOver.buildId());
                 writeTime(cutOver.time(), writer);
                 writer.writeList(cutOver.leftOutNodes(), writer::writeString);
+                if (extended) {
+                    writer.writeVarLong(cutOver.copiedRowCount());
+                }
             }
             case Rollback rollback -> {
                 writeHeader(ROLLBACK, rollback.id(), writer);
@@ -132,7 +136,12 @@ final class MigrationEntryCodec {
                 new Control(body.readString(), Controls.Action.valueOf(body.readString()), body.readVarLong());
             case RETRY -> new Retry(body.readString(), body.readVarInt(), readTime(body));
             case CUT_OVER ->
-                new CutOver(body.readString(), body.readVarLong(), readTime(body), body.readList(body::readString));
+                new CutOver(
+                        body.readString(),
+                        body.readVarLong(),
+                        readTime(body),
+                        body.readList(body::readString),
+                        extended ? body.readVarLong() : 0);
             case ROLLBACK ->
                 new Rollback(
                         body.readString(),

@@ -191,8 +191,8 @@ public final class MigrationStateMachine {
         }
         try {
             long schemaVersion = environment.cutOver(running);
-            saveMigration(migration.withStage(
-                    new Stage.Completed(index, cutOver.time(), running, schemaVersion, cutOver.leftOutNodes())));
+            saveMigration(migration.withStage(new Stage.Completed(
+                    index, cutOver.time(), running, schemaVersion, cutOver.leftOutNodes(), cutOver.copiedRowCount())));
         } catch (SqlException e) {
             rollBackMigration(migration, new Stage.RolledBack(index, cutOver.time(), e.getCode(), e.getMessage()));
         }

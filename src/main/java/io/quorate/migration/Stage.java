@@ -21,8 +21,17 @@ public sealed interface Stage {
         Instant time();
     }
 
-    /** {@code leftOutNodes} were not known to be ready when the primary decided to cut over. */
-    record Completed(long logIndex, Instant time, Running build, long schemaVersion, List<String> leftOutNodes)
+    /**
+     * {@code leftOutNodes} were not known to be ready when the primary decided to cut over. {@code copiedRowCount} is the
+     * number of rows that its build scanned.
+     */
+    record Completed(
+            long logIndex,
+            Instant time,
+            Running build,
+            long schemaVersion,
+            List<String> leftOutNodes,
+            long copiedRowCount)
             implements Finished {}
 
     record RolledBack(long logIndex, Instant time, ErrorCode code, String reason) implements Finished {}

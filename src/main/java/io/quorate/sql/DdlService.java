@@ -1,5 +1,6 @@
 package io.quorate.sql;
 
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.SessionResult;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs DDL through the replicated log. Failures are {@code SqlException}. */
 public interface DdlService {
+    /** A completed migration, and the number of rows that its build read. */
+    record Alteration(TableChange change, long copiedRowCount) {}
+
     /** Holds writes to the affected tables and commits {@code changes} as one entry. */
     CompletableFuture<@Nullable Void> changeCatalog(
             long epoch, List<CatalogChange> changes, @Nullable SessionResult sessionResult);
@@ -20,7 +24,7 @@ public interface DdlService {
      * once the earlier migrations of the table have finished. {@code table} is not resolved for a statement that a
      * router repeats, because its migration may have renamed the table.
      */
-    void alterTable(long epoch, Supplier<TableDefinition> table, String statement, StatementContext context);
+    Alteration alterTable(long epoch, Supplier<TableDefinition> table, String statement, StatementContext context);
 
     /** Returns the result of SHOW MIGRATIONS. */
     RowSet listMigrations();

@@ -4,6 +4,7 @@ import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.parse.LexicalMode;
+import io.quorate.store.payload.SessionResult;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.concurrent.CompletableFuture;
@@ -81,8 +82,11 @@ public interface Session extends AutoCloseable {
     /** Restores a result of {@link #exportStatementState}; fails if the session held table locks. */
     void importStatementState(byte[] state);
 
-    /** Records the outcome of a statement that ended its transaction on another connection. */
-    void recordOutcome(@Nullable UpdateResult update, @Nullable SqlException error);
+    /** Records a statement that has committed on another connection, and returns its response. */
+    UpdateResult recoverResult(SessionResult result);
+
+    /** Records the failure of a statement whose transaction has ended on another connection. */
+    void recordFailure(SqlException error);
 
     /** Returns a number that changes whenever the result of {@link #exportState} does. */
     int getStateVersion();

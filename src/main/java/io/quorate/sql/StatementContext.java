@@ -48,6 +48,8 @@ public interface StatementContext {
 
     void addWarning(SqlException condition);
 
+    int getWarningCount();
+
     /** Raises the warning count by conditions that SHOW WARNINGS does not list. */
     void countOmittedConditions(long count);
 

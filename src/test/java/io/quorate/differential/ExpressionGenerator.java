@@ -91,9 +91,9 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
     /** Returns a comparison of a column with values of its own type, which an index can serve and which cannot fail. */
     String generateColumnPredicate() {
         Column column = schemas.chooseElement(
-                random.nextBoolean()
+                random.nextBoolean() || table.declaredIndexes().isEmpty()
                         ? table.declaredColumns()
-                        : table.getIndexColumns(schemas.chooseElement(table.indexes())));
+                        : table.getIndexColumns(schemas.chooseElement(table.declaredIndexes())));
         Supplier<String> literals = () -> generateLiteral(column.type());
         return column.name()
                 + switch (column.type().kind() == TypeKind.JSON ? 0 : random.nextInt(7)) {

@@ -99,8 +99,11 @@ final class ServerPair {
         } else if (prepared && !expected.matches(actual) && (rejectedValue || rejectedParameter)) {
             exemption = rejectedParameter ? Exemption.PARAMETER_AS_LITERAL : Exemption.UNCHECKED_PARAMETER;
             expected = callReference(sql, () -> new ParameterizedStatement(referenceSql, List.of()).executeOn(mysql));
-        } else if (isAlteration(sql) && expected instanceof Outcome.Update) {
-            // MySQL counts rows only because the reference copies the table. An online change affects none.
+        } else if (isAlteration(sql)
+                && expected instanceof Outcome.Update
+                && actual.equals(new Outcome.Update(0))
+                && !sql.contains("ALGORITHM=COPY")) {
+            // The reference always copies the table and counts its rows. A change without a copy affects none.
             expected = new Outcome.Update(0);
         }
         boolean matches = expected.matches(actual);

@@ -55,6 +55,29 @@ class StatementDifferentialIT {
         report.assertAgreement();
     }
 
+    @Test
+    void matchesRegularExpressionsAsMysqlOrRefuses() throws SQLException {
+        ComparisonReport report = new ComparisonReport();
+        try (Connection quorate = CLUSTER.connectToPrimary("g1");
+                Connection mysql = MYSQL.openConnection()) {
+            RegularExpressionRun run = new RegularExpressionRun(quorate, mysql, report);
+            run.compareCharacters();
+            Seeds.listSeeds().forEach(run::compareRandomPatterns);
+        }
+
+        report.assertAgreement();
+    }
+
+    @Test
+    void refusesEveryUnsafeUpdateThatMysqlRefuses() throws SQLException {
+        try (Connection quorate = CLUSTER.connectToPrimary("g1");
+                Connection mysql = MYSQL.openConnection()) {
+            SafeUpdatesRun run = new SafeUpdatesRun(quorate, mysql);
+            Seeds.listSeeds().forEach(run::compareServers);
+            run.assertAgreement();
+        }
+    }
+
     /** The scripts have DDL as applications and frameworks write it, so error 1235 is not accepted. */
     @ParameterizedTest
     @ValueSource(strings = {"blog", "expressions", "keyless", "orders", "orm", "shop"})
@@ -78,6 +101,45 @@ class StatementDifferentialIT {
             }
 
             report.assertAgreement();
+        }
+    }
+
+    /** Here MySQL chooses its own algorithms. */
+    @Test
+    void reportsAffectedRowsOfAlterTableAsMysql() throws SQLException {
+        try (Connection quorate = CLUSTER.connectToPrimary("g1");
+                Connection mysql = MYSQL.openConnection()) {
+            """
+            CREATE DATABASE affected_rows
+            USE affected_rows
+            CREATE TABLE t (id INT PRIMARY KEY, amount DECIMAL(8,2), name VARCHAR(20), size ENUM('s', 'm'), KEY (name))
+            INSERT INTO t VALUES (1, 1, 'a', 's'), (2, 2, 'b', 'm'), (3, 3, 'c', 's')
+            ALTER TABLE t MODIFY amount DECIMAL(10,3)
+            ALTER TABLE t MODIFY amount DECIMAL(10,3) NOT NULL
+            ALTER TABLE t MODIFY name VARCHAR(10)
+            ALTER TABLE t MODIFY name VARCHAR(30) NOT NULL
+            ALTER TABLE t MODIFY name VARCHAR(300) NOT NULL, FORCE
+            ALTER TABLE t MODIFY name VARCHAR(300) COLLATE utf8mb4_bin NOT NULL
+            ALTER TABLE t MODIFY size ENUM('s', 'm', 'l'), ADD KEY (size)
+            ALTER TABLE t MODIFY size ENUM('l', 'm', 's')
+            ALTER TABLE t ADD note INT
+            ALTER TABLE t DROP note, ALGORITHM=COPY
+            ALTER TABLE t ENGINE=InnoDB
+            ALTER TABLE t ADD CHECK (amount > 0)
+            ALTER TABLE t ADD doubled INT AS (amount * 2) STORED
+            ALTER TABLE t ADD tripled INT AS (amount * 3) VIRTUAL
+            ALTER TABLE t CONVERT TO CHARACTER SET latin1
+            ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (name)
+            ALTER TABLE t DROP PRIMARY KEY
+            ALTER TABLE t ADD number INT AUTO_INCREMENT PRIMARY KEY
+            ALTER TABLE t DROP number
+            ALTER TABLE t ADD PRIMARY KEY (id), ADD UNIQUE (amount)
+            ALTER TABLE t DROP PRIMARY KEY
+            ALTER TABLE t MODIFY id INT AUTO_INCREMENT UNIQUE
+            """.lines().forEach(sql -> assertThat(Outcome.executeStatement(quorate, sql))
+                    .as(sql)
+                    .isInstanceOf(Outcome.Update.class)
+                    .isEqualTo(Outcome.executeStatement(mysql, sql)));
         }
     }
 

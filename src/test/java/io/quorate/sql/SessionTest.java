@@ -154,7 +154,7 @@ class SessionTest extends EngineTestBase {
     void recordsResultUnderCommitTag() {
         first.updateSession(session -> session.setCommitTag(new CommitTag(77, 2)));
         first.executeAll("INSERT INTO t (n) VALUES (1), (2)", "BEGIN", "DELETE FROM t");
-        assertThat(engine.findSessionResult(77)).isEqualTo(new SessionResult(77, 2, 2, 3, 3L));
+        assertThat(engine.findSessionResult(77)).isEqualTo(new SessionResult(77, 2, 2, 3, 3L, null));
         first.updateSession(session -> session.setCommitTag(new CommitTag(77, 4)));
         first.executeAll("BEGIN");
         assertThat(engine.findSessionResult(77)).isEqualTo(new SessionResult(77, 3, 0, 0));

@@ -106,7 +106,8 @@ public final class TestEngine implements DdlService, AutoCloseable {
     }
 
     @Override
-    public void alterTable(long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
+    public Alteration alterTable(
+            long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
         throw SqlException.unsupported("migrations in TestEngine");
     }
 

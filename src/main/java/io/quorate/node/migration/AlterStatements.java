@@ -4,12 +4,16 @@ import io.quorate.migration.Controls;
 import io.quorate.migration.ConversionNoteScan;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
+import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
+import io.quorate.migration.Stage;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitTag;
+import io.quorate.sql.DdlService;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.store.GroupVersion;
@@ -47,15 +51,15 @@ final class AlterStatements {
         this.waiters = waiters;
     }
 
-    /** Implements {@link io.quorate.sql.DdlService#alterTable}. */
-    void runStatement(long epoch, Supplier<TableDefinition> tableResolver, String statement, StatementContext context) {
+    /** Implements {@link DdlService#alterTable}. */
+    DdlService.Alteration runStatement(
+            long epoch, Supplier<TableDefinition> tableResolver, String statement, StatementContext context) {
         String statementId = createId(context.getCommitTag());
         Optional.ofNullable(unappliedEntries.get(statementId)).ifPresent(context::awaitCommit);
         Optional<Migration> earlier = migrations.get().findByStatementId(statementId);
         Execution execution = new Execution(statementId, epoch, context);
         if (earlier.isPresent()) {
-            execution.awaitMigration(earlier.get().getId(), () -> ExecutionControl.COMPLETED);
-            return;
+            return execution.awaitMigration(earlier.get().getId(), () -> ExecutionControl.COMPLETED);
         }
         TableDefinition table = tableResolver.get();
         String defaultDatabase = Objects.requireNonNullElse(context.getDatabase(), table.database());
@@ -69,14 +73,13 @@ final class AlterStatements {
                 context.getTimeZone(),
                 null,
                 false);
-        migrations.get().listUnfinished().stream()
+        return migrations.get().listUnfinished().stream()
                 .filter(migration -> migration.spec().hasSameChange(spec))
                 .map(Migration::getId)
                 .findFirst()
-                .ifPresentOrElse(
-                        id -> execution.awaitMigration(id, () -> execution.recordAttachment(id)),
-                        () -> execution.awaitMigration(
-                                statementId, () -> submitter.submitMigration(epoch, spec, Controls.DEFAULT)));
+                .map(id -> execution.awaitMigration(id, () -> execution.recordAttachment(id)))
+                .orElseGet(() -> execution.awaitMigration(
+                        statementId, () -> submitter.submitMigration(epoch, spec, Controls.DEFAULT)));
     }
 
     /** A statement that a router repeats after a failover has the same tag, and so finds its migration. */
@@ -108,7 +111,7 @@ final class AlterStatements {
         }
 
         /** {@code submission} commits the entry, if any, that links the statement to migration {@code id}. */
-        void awaitMigration(String id, Supplier<CompletableFuture<@Nullable Void>> submission) {
+        DdlService.Alteration awaitMigration(String id, Supplier<CompletableFuture<@Nullable Void>> submission) {
             try (MigrationWaiters.Waiter waiter = waiters.addWaiter(id, epoch)) {
                 awaitEntry(submission.get());
                 Migration migration = migrations.get().findById(id).orElseThrow();
@@ -117,7 +120,8 @@ final class AlterStatements {
                 if (!awaitUnlessInterrupted(waiter.getEnd())) {
                     cancelOrDetach(migration, waiter);
                 }
-                context.awaitCommit(waiter.getEnd());
+                context.awaitCommit(CompletableFuture.allOf(waiter.getEnd()));
+                Stage.Completed completed = waiter.getEnd().join();
                 // The change is committed, so an interruption only omits the notes.
                 if (awaitUnlessInterrupted(waiter.getNotes())
                         && !waiter.getNotes().isCompletedExceptionally()) {
@@ -125,6 +129,9 @@ final class AlterStatements {
                     notes.first().forEach(context::addNote);
                     context.countOmittedConditions(notes.count() - notes.first().size());
                 }
+                MigrationPlan plan = completed.build().plan();
+                return new DdlService.Alteration(
+                        new TableChange(plan.source(), plan.target()), completed.copiedRowCount());
             }
         }
 

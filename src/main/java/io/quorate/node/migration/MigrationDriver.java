@@ -180,8 +180,9 @@ final class MigrationDriver {
      * and free of conflicts at the check still is at the entry, on every node.
      */
     private CompletableFuture<?> cutOver(Migration migration, Stage.Running running, List<String> leftOutNodes) {
-        byte[] payload =
-                new MigrationEntry.CutOver(migration.getId(), running.buildId(), Instant.now(), leftOutNodes).encode();
+        byte[] payload = new MigrationEntry.CutOver(
+                        migration.getId(), running.buildId(), Instant.now(), leftOutNodes, countCopiedRows(running))
+                .encode();
         EntryCommitter committer = services.committer();
         return committer.runCutOver(running.plan(), drained -> {
             long startNanos = System.nanoTime();
@@ -202,6 +203,16 @@ final class MigrationDriver {
                             (System.nanoTime() - startNanos) / 1000,
                             leftOutNodes));
         });
+    }
+
+    /** The estimate of a ready build is the number of rows that it has scanned. */
+    private long countCopiedRows(Stage.Running running) {
+        return !services.migrations().getGroupVersion().isAtLeast(GroupVersion.V2)
+                ? 0
+                : services.builds().listReports().stream()
+                        .filter(report -> report.buildId() == running.buildId())
+                        .mapToLong(report -> report.progress().estimatedRowCount())
+                        .sum();
     }
 
     private CompletableFuture<@Nullable Void> rollBack(Migration migration, ErrorCode code, String reason) {

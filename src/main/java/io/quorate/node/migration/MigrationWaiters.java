@@ -42,8 +42,8 @@ final class MigrationWaiters {
         streamWaiters(migration).forEach(waiter -> {
             if (migration.stage() instanceof Stage.RolledBack rolledBack) {
                 waiter.end.completeExceptionally(new SqlException(rolledBack.code(), rolledBack.reason()));
-            } else if (migration.isFinished()) {
-                waiter.end.complete(null);
+            } else if (migration.stage() instanceof Stage.Completed completed) {
+                waiter.end.complete(completed);
             }
         });
     }
@@ -65,7 +65,7 @@ final class MigrationWaiters {
     final class Waiter implements AutoCloseable {
         private final String id;
         private final long epoch;
-        private final CompletableFuture<@Nullable Void> end = new CompletableFuture<>();
+        private final CompletableFuture<Stage.Completed> end = new CompletableFuture<>();
         private @Nullable ConversionNoteScan scan;
         private CompletableFuture<ConversionNoteScan.Notes> notes =
                 CompletableFuture.completedFuture(ConversionNoteScan.Notes.NONE);
@@ -76,7 +76,7 @@ final class MigrationWaiters {
         }
 
         /** Returns the future that {@link #reportChange} or {@link #failEndedEpochs} completes. */
-        CompletableFuture<@Nullable Void> getEnd() {
+        CompletableFuture<Stage.Completed> getEnd() {
             return end;
         }
 

@@ -45,8 +45,9 @@ final class ReplicatedDdlService implements DdlService {
     }
 
     @Override
-    public void alterTable(long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
-        alterStatements.runStatement(epoch, table, statement, context);
+    public Alteration alterTable(
+            long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
+        return alterStatements.runStatement(epoch, table, statement, context);
     }
 
     @Override

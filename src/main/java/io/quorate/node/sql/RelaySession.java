@@ -18,7 +18,6 @@ import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitTag;
 import io.quorate.sql.ResultSink;
 import io.quorate.sql.Session;
-import io.quorate.sql.UpdateResult;
 import io.quorate.store.Store;
 import io.quorate.store.payload.SessionResult;
 import java.time.Duration;
@@ -288,12 +287,7 @@ final class RelaySession implements ResponseTarget {
             // Only the implicit commit that precedes the statement took effect.
             return false;
         }
-        if (result.lastInsertId() != null) {
-            session.setLastInsertId(result.lastInsertId());
-        }
-        UpdateResult update = new UpdateResult(result.affectedRows(), result.insertId(), "");
-        session.recordOutcome(update, null);
-        sink.completeUpdate(update);
+        sink.completeUpdate(session.recoverResult(result));
         return true;
     }
 
@@ -324,7 +318,7 @@ final class RelaySession implements ResponseTarget {
     }
 
     private void failStatement(ResultSink sink, SqlException error) {
-        session.recordOutcome(null, error);
+        session.recordFailure(error);
         sink.failStatement(error);
     }
 

@@ -101,7 +101,8 @@ final class ScratchLog implements CommitService, DdlService, ApplyExecutor {
     }
 
     @Override
-    public void alterTable(long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
+    public Alteration alterTable(
+            long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
         throw SqlException.unsupported("migrations of a scratch table");
     }
 

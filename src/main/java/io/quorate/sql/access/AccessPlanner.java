@@ -67,15 +67,14 @@ public final class AccessPlanner {
     /** Returns null if {@code path}, the plan of {@code request}, looks up values and therefore excludes keys. */
     public static @Nullable KeyRestriction planRestriction(
             AccessPath path, ExpressionBinder binder, AccessRequest request) {
+        Node predicate = Objects.requireNonNullElse(request.where(), Node.Literal.of(1L));
         if (path.getTemplates().stream()
-                .noneMatch(template -> template.equalities().isEmpty())) {
+                        .noneMatch(template -> template.equalities().isEmpty())
+                && !predicate.containsNode(
+                        node -> KeyRestriction.isRowComparisonWithoutRanges(node, path.getTable()))) {
             return null;
         }
-        return new KeyRestriction(
-                path.getTable(),
-                listAllowedIndexes(path.getTable(), request),
-                Objects.requireNonNullElse(request.where(), Node.Literal.of(1L)),
-                binder);
+        return new KeyRestriction(path.getTable(), listAllowedIndexes(path.getTable(), request), predicate, binder);
     }
 
     private AccessPath choosePath() {

@@ -11,9 +11,11 @@ import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.transaction.TableLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Decides whether a predicate excludes a part of some index, as {@code sql_safe_updates} requires. It follows MySQL's
@@ -25,7 +27,10 @@ public final class KeyRestriction {
     private static final Map<String, String> NEGATED_OPERATORS =
             Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
 
-    /** A NOT IN list excludes keys as soon as one of its values does. */
+    /** The conjunction of the inequalities of NOT IN, or the condition of NOT BETWEEN. */
+    private static final String EXCLUSIONS = "EXCLUSIONS";
+
+    /** Only the first values of a NOT IN list are examined. */
     private static final int MAX_NEGATED_VALUE_COUNT = 16;
 
     /** Returns sorted, disjoint ranges of an index that hold every row that satisfies a condition. */
@@ -46,11 +51,18 @@ public final class KeyRestriction {
     public boolean excludesKeys(EvaluationContext context) {
         return ranges.compute(TableLayout.PRIMARY, context).isEmpty()
                 || indexNumbers.stream()
-                        .anyMatch(number -> !getPossibleKeys(number).isCoveredBy(ranges.compute(number, context)));
+                        .anyMatch(
+                                number -> !getPossibleKeys(number, true).isCoveredBy(ranges.compute(number, context)));
     }
 
     private Ranges bindCondition(Node condition, ExpressionBinder binder) {
         Node node = expandNegation(condition);
+        if (isRowComparisonWithoutRanges(node, table)) {
+            return (_, _) -> ALL_KEYS;
+        }
+        if (node instanceof Node.Call list && list.name().equals(EXCLUSIONS)) {
+            return bindExclusions(list.arguments(), binder);
+        }
         if (!(node instanceof Node.Call call
                 && (call.name().equals("AND") || call.name().equals("OR")))) {
             return bindComparison(node, binder);
@@ -65,6 +77,44 @@ public final class KeyRestriction {
                 : (number, context) -> KeyRange.mergeRanges(operands.stream()
                         .flatMap(operand -> operand.compute(number, context).stream())
                         .collect(Collectors.toCollection(ArrayList::new)));
+    }
+
+    /** MySQL derives ranges only from an equality of rows, and from a list of rows whose first column is indexed. */
+    static boolean isRowComparisonWithoutRanges(Node node, TableLayout table) {
+        if (!(node instanceof Node.Call comparison && comparison.isRowComparison())) {
+            return false;
+        }
+        if (comparison.arguments().getFirst() instanceof Node.Call list
+                && list.name().equals("OR")
+                && list.arguments().getFirst() instanceof Node.Call firstRow
+                && firstRow.isRowComparison()) {
+            return !(firstRow.splitOperands("AND").getFirst().getChildren().getFirst()
+                            instanceof Node.ColumnName column)
+                    || IntStream.range(0, table.getIndexCount())
+                            .flatMap(number -> Arrays.stream(table.getColumnPositions(number)))
+                            .noneMatch(
+                                    position -> table.getColumn(position).name().equalsIgnoreCase(column.name()));
+        }
+        return !comparison.splitOperands("AND").stream()
+                .allMatch(operand ->
+                        operand instanceof Node.Call call && call.name().equals("="));
+    }
+
+    /** MySQL derives no ranges if one of {@code inequalities} excludes no value that the column can have. */
+    private Ranges bindExclusions(List<Node> inequalities, ExpressionBinder binder) {
+        List<Ranges> operands = inequalities.stream()
+                .map(operand -> bindCondition(operand, binder))
+                .toList();
+        return (number, context) -> {
+            List<List<KeyRange>> rangeLists = operands.stream()
+                    .map(operand -> operand.compute(number, context))
+                    .toList();
+            return rangeLists.stream()
+                            .anyMatch(list -> list.isEmpty()
+                                    || getPossibleKeys(number, false).isCoveredBy(list))
+                    ? ALL_KEYS
+                    : rangeLists.stream().reduce(ALL_KEYS, KeyRange::intersectRanges);
+        };
     }
 
     private Ranges bindComparison(Node node, ExpressionBinder binder) {
@@ -127,11 +177,11 @@ public final class KeyRestriction {
             case "NOT" -> expandNegation(operands.getFirst());
             case "AND", "OR" ->
                 new Node.Call(
-                        call.name().equals("AND") ? "OR" : "AND",
+                        call.name().equals("AND") && !call.isRowComparison() ? "OR" : "AND",
                         operands.stream().map(this::negateCondition).toList());
             case "IN" ->
                 new Node.Call(
-                        "AND",
+                        EXCLUSIONS,
                         operands.stream()
                                 .skip(1)
                                 .limit(MAX_NEGATED_VALUE_COUNT)
@@ -139,9 +189,11 @@ public final class KeyRestriction {
                                 .toList());
             case "BETWEEN" ->
                 Node.Call.of(
-                        "OR",
-                        Node.Call.of("<", operands.get(0), operands.get(1)),
-                        Node.Call.of(">", operands.get(0), operands.get(2)));
+                        EXCLUSIONS,
+                        Node.Call.of(
+                                "OR",
+                                Node.Call.of("<", operands.get(0), operands.get(1)),
+                                Node.Call.of(">", operands.get(0), operands.get(2))));
             default -> Node.Call.of("NOT", node);
         };
     }
@@ -155,11 +207,11 @@ public final class KeyRestriction {
     }
 
     /** Returns the keys whose first part is a value that its column can have. */
-    private KeyRange getPossibleKeys(int indexNumber) {
+    private KeyRange getPossibleKeys(int indexNumber, boolean includesNull) {
         KeyRange all = ALL_KEYS.getFirst();
         KeyPart part = table.getKeyCodec(indexNumber).getPart(0);
-        boolean nullable =
-                table.getColumn(table.getColumnPositions(indexNumber)[0]).nullable();
+        boolean nullable = includesNull
+                && table.getColumn(table.getColumnPositions(indexNumber)[0]).nullable();
         KeyRange keys = RangeTemplate.createHalfOpenRange(all.start(), part, null, true, nullable);
         ColumnType type = part.getType();
         if (!type.kind().isInteger()) {

@@ -74,7 +74,13 @@ public final class DdlExecutor {
                 Optional.ofNullable(catalog.findTable(
                                 alter.table().database(), alter.table().name()))
                         .ifPresent(context::awaitDdlAccess);
-                service.alterTable(epoch, () -> planner.getTable(alter.table()), sql, context);
+                DdlService.Alteration alteration =
+                        service.alterTable(epoch, () -> planner.getTable(alter.table()), sql, context);
+                long rowCount = CopyAlgorithm.isRequired(alter.clauses(), alteration.change())
+                        ? alteration.copiedRowCount()
+                        : 0;
+                return new UpdateResult(
+                        rowCount, 0, UpdateResult.formatRecordSummary(rowCount, 0, context.getWarningCount()));
             }
             return UpdateResult.EMPTY;
         }

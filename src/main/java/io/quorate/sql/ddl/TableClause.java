@@ -82,7 +82,8 @@ public sealed interface TableClause {
 
     record SetAutoIncrement(long nextValue) implements TableClause {}
 
-    record ForceRewrite() implements TableClause {}
+    /** {@code FORCE}, or {@code ALGORITHM=COPY}. */
+    record ForceRewrite(boolean isCopy) implements TableClause {}
 
     record RequireInstant() implements TableClause {}
 }

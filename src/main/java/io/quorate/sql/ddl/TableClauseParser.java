@@ -126,7 +126,7 @@ final class TableClauseParser {
         } else if (cursor.acceptKeywords("CONVERT", "TO")) {
             readConversion();
         } else if (cursor.acceptKeywords("FORCE")) {
-            clauses.add(new TableClause.ForceRewrite());
+            clauses.add(new TableClause.ForceRewrite(false));
         } else if (!acceptAlgorithmOrLock()
                 && !cursor.acceptKeywords("DISABLE", "KEYS")
                 && !cursor.acceptKeywords("ENABLE", "KEYS")) {
@@ -273,7 +273,7 @@ final class TableClauseParser {
         }
         String algorithm = readIdentifierOrDefault();
         switch (algorithm.toUpperCase(Locale.ROOT)) {
-            case "COPY" -> clauses.add(new TableClause.ForceRewrite());
+            case "COPY" -> clauses.add(new TableClause.ForceRewrite(true));
             case "INSTANT" -> clauses.add(new TableClause.RequireInstant());
             case "INPLACE", "DEFAULT" -> {}
             default ->

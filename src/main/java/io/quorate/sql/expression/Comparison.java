@@ -115,6 +115,7 @@ public record Comparison(Domain domain, Collation collation, String operation) {
                 && !operation.equals("CASE")
                 && (!LIST_OPERATIONS.contains(operation)
                         || operands.getFirst().getKind().isTemporal());
+
         if (numbers.isEmpty() || convertsNumbers) {
             return findTemporalDomain(temporals, operation);
         }

@@ -95,7 +95,11 @@ public final class Conversions {
     }
 
     public static Expression toDouble(Expression operand) {
-        Expression number = toNumber(operand);
+        return widenToDouble(toNumber(operand), operand.getKind());
+    }
+
+    /** Converts {@code number}, the result of {@link #toNumber} for an operand of {@code operandKind}. */
+    public static Expression widenToDouble(Expression number, TypeKind operandKind) {
         if (number.evaluator() instanceof Evaluator.Product) {
             return number.mapValue(
                     ColumnType.DOUBLE,
@@ -103,7 +107,7 @@ public final class Conversions {
                             .setScale(Evaluator.Product.MAX_SCALE, RoundingMode.DOWN)
                             .doubleValue());
         }
-        if (operand.getKind().isTemporal() && number.getKind() == TypeKind.DECIMAL) {
+        if (operandKind.isTemporal() && number.getKind() == TypeKind.DECIMAL) {
             return number.mapValue(ColumnType.DOUBLE, (value, _) -> convertTemporalNumber((BigDecimal) value));
         }
         return number.getKind() == TypeKind.DOUBLE
@@ -398,10 +402,16 @@ public final class Conversions {
 
     /** MySQL uses the text of such a literal as a buffer for other values, and returns it damaged for later rows. */
     public static void refuseTemporalLiteral(Expression operand, String operation) {
-        if (operand.getKind().isTemporal() && operand.evaluator() instanceof Evaluator.Literal) {
+        if (isTemporalLiteral(operand)
+                || (operand.evaluator() instanceof Evaluator.Converted converted
+                        && converted.selectsTemporalLiteral())) {
             throw SqlException.unsupported(
-                    "a " + operand.getKind() + " literal as a string in " + operation + "; write a string literal");
+                    "a date or time literal as a string in " + operation + "; write a string literal");
         }
+    }
+
+    public static boolean isTemporalLiteral(Expression operand) {
+        return operand.getKind().isTemporal() && operand.evaluator() instanceof Evaluator.Literal;
     }
 
     static void refuseJson(Expression operand, String feature) {

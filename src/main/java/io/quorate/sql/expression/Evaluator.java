@@ -40,8 +40,14 @@ public interface Evaluator {
 
     /**
      * Returns values that were converted from other types, whose original values MySQL would use in a numeric context.
+     *
+     * @param selectsTemporalLiteral whether a value can be the text of such a literal; see {@link Conversions#refuseTemporalLiteral}
      */
-    record Converted(@Override Evaluator delegate) implements Delegating {}
+    record Converted(@Override Evaluator delegate, boolean selectsTemporalLiteral) implements Delegating {
+        public Converted(Evaluator delegate) {
+            this(delegate, false);
+        }
+    }
 
     /** Selects among decimals; {@code output} shows the selected one with its own scale instead of the common one. */
     record VariableScale(@Override Evaluator delegate, Evaluator output) implements Delegating {}

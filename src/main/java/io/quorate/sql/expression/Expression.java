@@ -68,7 +68,7 @@ public record Expression(
         return evaluator instanceof Evaluator.ColumnValue;
     }
 
-    boolean isNullLiteral() {
+    public boolean isNullLiteral() {
         return coercibility == Coercibility.IGNORABLE;
     }
 

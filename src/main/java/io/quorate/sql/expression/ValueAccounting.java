@@ -172,7 +172,8 @@ public final class ValueAccounting {
 
     private static Evaluator wrapKeepingKind(Evaluator evaluator, UnaryOperator<Evaluator> wrapper) {
         return switch (evaluator) {
-            case Evaluator.Converted(Evaluator delegate) -> new Evaluator.Converted(wrapper.apply(delegate));
+            case Evaluator.Converted(Evaluator delegate, boolean selectsTemporalLiteral) ->
+                new Evaluator.Converted(wrapper.apply(delegate), selectsTemporalLiteral);
             case Evaluator.Product(Evaluator delegate) -> new Evaluator.Product(wrapper.apply(delegate));
             case Evaluator.VariableScale(Evaluator delegate, Evaluator output) ->
                 new Evaluator.VariableScale(wrapper.apply(delegate), wrapper.apply(output));

@@ -17,6 +17,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.IntFunction;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -148,12 +149,12 @@ public final class Arithmetic {
         FunctionCall numbers = call.mapArguments(approximate ? Conversions::toNumber : Arithmetic::convertOperand);
         ColumnType type = findResultType(
                 name, numbers.getArgument(0).type(), numbers.getArgument(1).type());
-        FunctionCall operands = type.kind() == TypeKind.DOUBLE
-                ? call.mapArguments(operand -> Conversions.toDouble(
-                        approximate || operand.getKind().isTemporal() ? operand : convertOperand(operand)))
-                : numbers;
-        Expression left = operands.getArgument(0);
-        Expression right = operands.getArgument(1);
+        IntFunction<Expression> operands = index -> type.kind() == TypeKind.DOUBLE
+                ? Conversions.widenToDouble(
+                        numbers.getArgument(index), call.getArgument(index).getKind())
+                : numbers.getArgument(index);
+        Expression left = operands.apply(0);
+        Expression right = operands.apply(1);
         Operation general = type.kind() == TypeKind.DOUBLE
                 ? (first, second, _) -> ResultLimits.checkFinite(
                         onDoubles.applyAsDouble(first.doubleValue(), second.doubleValue()), name)

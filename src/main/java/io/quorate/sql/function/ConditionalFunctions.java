@@ -146,7 +146,11 @@ final class ConditionalFunctions {
         boolean keepsNumericValues = alternatives.stream()
                 .allMatch(alternative -> keepsNumericValue.test(alternative.getKind())
                         && !(alternative.evaluator() instanceof Evaluator.Converted));
-        return keepsNumericValues && type.kind() != TypeKind.JSON ? evaluator : new Evaluator.Converted(evaluator);
+        return keepsNumericValues && type.kind() != TypeKind.JSON
+                ? evaluator
+                : new Evaluator.Converted(
+                        evaluator,
+                        type.kind().isString() && alternatives.stream().anyMatch(Conversions::isTemporalLiteral));
     }
 
     private static Expression bindElement(FunctionCall call) {
@@ -159,7 +163,7 @@ final class ConditionalFunctions {
                         .max()
                         .orElseThrow(),
                 call.mergeCollations(alternatives));
-        call.refuseComputedTextAsBytes();
+        call.refuseTemporalLiterals().refuseComputedTextAsBytes();
         List<Expression> strings = convertAll(alternatives, type);
 
         Evaluator selection = (row, context) ->
@@ -251,7 +255,11 @@ final class ConditionalFunctions {
     }
 
     private static List<Expression> convertAll(List<Expression> alternatives, ColumnType type) {
-        if (type.kind().isString()) {
+        // MySQL formats the other alternatives in the buffer that it shares with a temporal literal.
+        Predicate<Expression> hasOwnBuffer = alternative -> Conversions.isTemporalLiteral(alternative)
+                || (alternative.getKind().isString()
+                        && (alternative.isColumn() || alternative.evaluator() instanceof Evaluator.Literal));
+        if (type.kind().isString() && !alternatives.stream().allMatch(hasOwnBuffer)) {
             alternatives.forEach(
                     alternative -> Conversions.refuseTemporalLiteral(alternative, "a conditional function"));
         }

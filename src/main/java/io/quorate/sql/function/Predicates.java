@@ -121,6 +121,8 @@ final class Predicates {
     private static Expression bindBetween(FunctionCall call) {
         call.refuseComputedTextAsBytes();
         Expression[] keys = createKeys(call);
+        boolean convertsNumbers = call.getArgument(0).getKind().isTemporal()
+                && call.arguments().stream().anyMatch(bound -> bound.getKind().isNumeric() && !bound.isNullLiteral());
         return call.createResult(ColumnType.BIGINT, (row, context) -> {
             Object value = keys[0].evaluate(row, context);
             if (value == null) {
@@ -128,6 +130,10 @@ final class Predicates {
             }
             Object lower = keys[1].evaluate(row, context);
             Object upper = keys[2].evaluate(row, context);
+            if (convertsNumbers && (lower == null) != (upper == null)) {
+                // MySQL converts only the other bound, and then compares its packed form as a number.
+                throw SqlException.unsupported("a date or time BETWEEN a number and NULL");
+            }
             if (SortKeys.compareKeys(value, lower) < 0 || (upper != null && SortKeys.compareKeys(value, upper) > 0)) {
                 return Conversions.FALSE;
             }
@@ -181,6 +187,11 @@ final class Predicates {
         Expression operand = call.getArgument(0);
         boolean comparesStrings = Types.isStringLike(operand.type())
                 && list.stream().anyMatch(candidate -> Types.isStringLike(candidate.type()));
+        if (comparesStrings
+                && list.stream().anyMatch(candidate -> candidate.getKind().isTemporal())) {
+            // MySQL can compare the strings as dates, and then finds all invalid ones equal.
+            throw SqlException.unsupported("IN that compares a string with both strings and dates or times");
+        }
         Collation listCollation = comparesStrings ? mergeListCollations(call) : Collation.BINARY;
         return candidate -> comparesStrings && Types.isStringLike(candidate.type())
                 ? new Comparison(Comparison.Domain.STRING, listCollation, call.getName())

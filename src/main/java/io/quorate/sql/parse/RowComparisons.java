@@ -32,11 +32,12 @@ record RowComparisons(TokenCursor cursor) {
     Node createMembership(Node operand, List<Node> candidates) {
         if (isRow(operand)) {
             List<Node> elements = listElements(operand);
-            return new Node.Call(
-                    "OR",
-                    candidates.stream()
-                            .map(candidate -> compareElements("=", elements, listElements(candidate)))
-                            .toList());
+            List<Node> equalities = candidates.stream()
+                    .map(candidate -> compareElements("=", elements, listElements(candidate)))
+                    .toList();
+            return equalities.size() == 1
+                    ? equalities.getFirst()
+                    : Node.Call.ofRowComparison(new Node.Call("OR", equalities));
         }
         return candidates.size() == 1
                 ? createComparison("=", operand, candidates.getFirst())
@@ -73,7 +74,7 @@ record RowComparisons(TokenCursor cursor) {
         for (int i = leftElements.size() - 2; i >= 0; i--) {
             result = prependElement(operator, leftElements.get(i), rightElements.get(i), result);
         }
-        return result;
+        return leftElements.size() == 1 ? result : Node.Call.ofRowComparison(result);
     }
 
     private static Node prependElement(String operator, Node left, Node right, Node remainder) {

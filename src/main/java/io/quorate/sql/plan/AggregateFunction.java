@@ -184,8 +184,8 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
         Expression key = SortKeys.createKey(Expression.ofColumn(operand.type(), true, 0));
         Expression candidates = operand.withEvaluator((row, context) -> {
             Object value = operand.evaluate(row, context);
-            // MySQL shows such a result as a plain number.
-            if (operand.getKind() == TypeKind.BIT || Objects.equals(value, 0L)) {
+            // MySQL shows this result as 0 or as 0000, depending on its plan.
+            if (operand.getKind() == TypeKind.YEAR && Objects.equals(value, 0L)) {
                 Conversions.refuseBitOrYear(operand, "an argument of MIN or MAX");
             }
             return value == null ? null : new Candidate(key.evaluate(new Object[] {value}, context), value);

@@ -31,6 +31,7 @@ import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.transaction.WriteGate;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.SessionResult;
 import java.time.Instant;
@@ -126,7 +127,10 @@ final class Execution implements ExecutionContext, StatementContext {
                         commitTag.sequence(),
                         result.affectedRows(),
                         result.insertId(),
-                        lastInsertId == session.getLastInsertId() ? null : lastInsertId);
+                        lastInsertId == session.getLastInsertId() ? null : lastInsertId,
+                        session.services.store.getGroupVersion().isAtLeast(GroupVersion.V2)
+                                ? new ResponseDetails(result.info(), diagnostics).encode()
+                                : null);
     }
 
     /** Commits the open transaction before this statement, under the sequence number that precedes its own. */

@@ -17,6 +17,7 @@ import io.quorate.sql.UpdateResult;
 import io.quorate.sql.parse.LexicalMode;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.store.GroupVersion;
+import io.quorate.store.payload.SessionResult;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Locale;
@@ -331,9 +332,21 @@ final class SqlSession implements Session {
     }
 
     @Override
-    public void recordOutcome(@Nullable UpdateResult update, @Nullable SqlException error) {
+    public UpdateResult recoverResult(SessionResult result) {
+        if (result.lastInsertId() != null) {
+            setLastInsertId(result.lastInsertId());
+        }
+        ResponseDetails details = ResponseDetails.decode(result.details());
+        UpdateResult update = new UpdateResult(result.affectedRows(), result.insertId(), details.summary());
         transactions.reset();
-        recordResult(new Diagnostics(), update, error);
+        recordResult(details.diagnostics(), update, null);
+        return update;
+    }
+
+    @Override
+    public void recordFailure(SqlException error) {
+        transactions.reset();
+        recordResult(new Diagnostics(), null, error);
     }
 
     /** Sets what ROW_COUNT() and SHOW WARNINGS report of the last statement. */

@@ -46,6 +46,9 @@ record ExpressionPrinter(UnaryOperator<String> columnNames) {
         if (!(node instanceof Node.Call(String name, List<Node> operands))) {
             return negateIf(negated, printNode(node));
         }
+        if (((Node.Call) node).isRowComparison()) {
+            return printCondition(operands.getFirst(), negated);
+        }
         String not = negated ? "not " : "";
         return switch (name) {
             case "NOT" -> printCondition(operands.getFirst(), !negated);

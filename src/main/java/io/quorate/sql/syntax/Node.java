@@ -95,6 +95,15 @@ public sealed interface Node {
     =, <>, <, <=, >, >=, <=>, BETWEEN, IN, AND, OR, XOR, NOT, ISNULL, IS TRUE, IS FALSE, LIKE, REGEXP_LIKE,
     STRCMP, JSON_VALID, JSON_CONTAINS, JSON_CONTAINS_PATH""".split(",\\s+"));
 
+        /** Marks the expansion of a comparison of rows as an {@code AND} with one operand, which no statement can have. */
+        public static Call ofRowComparison(Node expansion) {
+            return of("AND", expansion);
+        }
+
+        public boolean isRowComparison() {
+            return name.equals("AND") && arguments.size() == 1;
+        }
+
         public static Call of(String name, Node... arguments) {
             return new Call(name, List.of(arguments));
         }

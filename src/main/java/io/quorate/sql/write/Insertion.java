@@ -242,7 +242,6 @@ final class Insertion {
                 insertId,
                 isSingleRow()
                         ? ""
-                        : "Records: " + rowCount + "  Duplicates: " + duplicateCount + "  Warnings: "
-                                + context.getWarningCount());
+                        : UpdateResult.formatRecordSummary(rowCount, duplicateCount, context.getWarningCount()));
     }
 }

@@ -47,7 +47,6 @@ public final class UpdatePlan implements WritePlan {
         return new UpdateResult(
                 context.getSessionAccess().getOptions().foundRows() ? rows.size() : changedCount,
                 context.getAssignedInsertId(),
-                "Rows matched: " + rows.size() + "  Changed: " + changedCount + "  Warnings: "
-                        + context.getWarningCount());
+                UpdateResult.formatUpdateSummary(rows.size(), changedCount, context.getWarningCount()));
     }
 }

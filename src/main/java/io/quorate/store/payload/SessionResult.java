@@ -2,6 +2,7 @@ package io.quorate.store.payload;
 
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.schema.value.Binary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,19 +10,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param insertId the id in the statement's response, which may be one that the statement gave explicitly
  * @param lastInsertId the new value of {@code LAST_INSERT_ID()}, or null if the statement left it unchanged
+ * @param details the summary text and the warnings, in the SQL engine's encoding; only from group version 2 on
  */
 public record SessionResult(
         long sessionId,
         long sequence,
         long affectedRows,
         long insertId,
-        @Nullable Long lastInsertId) {
+        @Nullable Long lastInsertId,
+        @Nullable Binary details) {
     private static final int ABSENT = 0;
     private static final int WITHOUT_LAST_INSERT_ID = 1;
     private static final int WITH_LAST_INSERT_ID = 2;
+    private static final int DETAILS_FLAG = 4;
 
     public SessionResult(long sessionId, long sequence, long affectedRows, long insertId) {
-        this(sessionId, sequence, affectedRows, insertId, null);
+        this(sessionId, sequence, affectedRows, insertId, null, null);
     }
 
     public static void writeOptional(@Nullable SessionResult result, ByteWriter writer) {
@@ -29,13 +33,17 @@ public record SessionResult(
             writer.writeByte(ABSENT);
             return;
         }
-        writer.writeByte(result.lastInsertId == null ? WITHOUT_LAST_INSERT_ID : WITH_LAST_INSERT_ID);
+        writer.writeByte((result.lastInsertId == null ? WITHOUT_LAST_INSERT_ID : WITH_LAST_INSERT_ID)
+                | (result.details == null ? 0 : DETAILS_FLAG));
         writer.writeLong(result.sessionId);
         writer.writeVarLong(result.sequence);
         writer.writeVarLong(result.affectedRows);
         writer.writeVarLong(result.insertId);
         if (result.lastInsertId != null) {
             writer.writeVarLong(result.lastInsertId);
+        }
+        if (result.details != null) {
+            writer.writeSizedBytes(result.details.bytes());
         }
     }
 
@@ -48,6 +56,7 @@ public record SessionResult(
                         reader.readVarLong(),
                         reader.readVarLong(),
                         reader.readVarLong(),
-                        tag == WITH_LAST_INSERT_ID ? reader.readVarLong() : null);
+                        (tag & WITH_LAST_INSERT_ID) != 0 ? reader.readVarLong() : null,
+                        (tag & DETAILS_FLAG) != 0 ? new Binary(reader.readSizedBytes()) : null);
     }
 }

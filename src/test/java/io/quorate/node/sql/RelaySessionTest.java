@@ -35,6 +35,7 @@ import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.server.ListenerLimits;
 import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.account.Authenticator;
+import io.quorate.node.admin.TrafficMonitor;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.sql.TestEngine;
@@ -54,6 +55,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Acts as a router against a node whose commits and epochs the test controls. */
 class RelaySessionTest {
@@ -77,7 +79,14 @@ class RelaySessionTest {
                 engine.getStore(),
                 new Credentials(directory, UUID.randomUUID(), new AdminTokens(directory, List.of("token")), PASSWORD));
         SqlListener.Backend backend = new SqlListener.Backend(
-                engine.getEngine(), log, null, engine.getStore(), accounts, new Pacer(), null, null);
+                engine.getEngine(),
+                log,
+                null,
+                engine.getStore(),
+                accounts,
+                new Pacer(),
+                new TrafficMonitor(registry),
+                null);
         authenticator = new Authenticator(accounts::findAccount, System::nanoTime);
         ListenerLimits limits = ListenerLimits.fromHeapSize();
         ListenerContext context = new ListenerContext(
@@ -187,6 +196,29 @@ class RelaySessionTest {
 
         assertThat(connection.readPacket().getType()).isEqualTo(Responses.ERROR);
         assertThat(connection.readPacket()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET n = 1",
+                "UPDATE IGNORE t SET n = '5x'",
+                "INSERT IGNORE INTO t VALUES (2, 'x')",
+                "INSERT IGNORE INTO t VALUES (1, 1), (2, 2)"
+            })
+    void recoversWarningsAndSummaryOfCommittedStatement(String statement) throws InterruptedException {
+        engine.raiseGroupVersion();
+        StreamClient first = attachSession(1, 1);
+        byte[] expectedResponse =
+                executeQuery(first, statement, Request.FIRST_ATTEMPT).packets();
+        byte[] expectedWarnings =
+                executeQuery(first, "SHOW WARNINGS", Request.FIRST_ATTEMPT).packets();
+
+        StreamClient second = attachSession(2, 1);
+
+        assertThat(executeQuery(second, statement, 0).packets()).isEqualTo(expectedResponse);
+        assertThat(executeQuery(second, "SHOW WARNINGS", Request.FIRST_ATTEMPT).packets())
+                .isEqualTo(expectedWarnings);
     }
 
     @Test

@@ -1,0 +1,38 @@
+package io.quorate.sql.session;
+
+import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.value.Binary;
+import io.quorate.sql.UpdateResult;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a committed write's response that a session result holds besides its numbers. */
+record ResponseDetails(String summary, Diagnostics diagnostics) {
+    /** The commonest summary. Its encoding is empty, which keeps the log entries of point updates small. */
+    private static final String POINT_UPDATE_SUMMARY = UpdateResult.formatUpdateSummary(1, 1, 0);
+
+    private static final Binary POINT_UPDATE = new Binary(new byte[0]);
+
+    /** Returns null if there is neither a summary nor a warning. */
+    @Nullable
+    Binary encode() {
+        if (summary.isEmpty() && diagnostics.getCount() == 0) {
+            return null;
+        }
+        if (summary.equals(POINT_UPDATE_SUMMARY)) {
+            return POINT_UPDATE;
+        }
+        ByteWriter writer = new ByteWriter();
+        writer.writeString(summary);
+        diagnostics.createExcerpt().write(writer);
+        return new Binary(writer.toByteArray());
+    }
+
+    static ResponseDetails decode(@Nullable Binary encoded) {
+        if (encoded == null || encoded.equals(POINT_UPDATE)) {
+            return new ResponseDetails(encoded == null ? "" : POINT_UPDATE_SUMMARY, new Diagnostics());
+        }
+        ByteReader reader = new ByteReader(encoded.bytes());
+        return new ResponseDetails(reader.readString(), Diagnostics.read(reader));
+    }
+}
