@@ -210,7 +210,9 @@ public final class Node implements AutoCloseable {
         startAdminServer(routes, checks, migrations, disk, imports);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             WarmUpTask warmUp = resources.register(new WarmUpTask(
-                    options.getDataDirectory().getWarmUpDirectory(), migrations.hasUnfinishedMigration()));
+                    options.getDataDirectory().getWarmUpDirectory(),
+                    migrations.hasUnfinishedMigration(),
+                    traffic::isBusy));
             driver.setWarmUpCheck(warmUp::isRunning);
             Replica replica = driver.getReplica();
             replica.addStateListener(

@@ -7,6 +7,8 @@ import io.quorate.cluster.admin.NodeStatus;
  * The rates and latencies of this node's reads and writes. Recording is wait-free and may be called from any thread.
  */
 public final class TrafficMonitor {
+    private static final int BUSY_REQUESTS_PER_SECOND = 5_000;
+
     private final LatencyRecorder writes;
     private final LatencyRecorder reads;
 
@@ -23,6 +25,10 @@ public final class TrafficMonitor {
 
     public void recordRead(long latencyNanos) {
         reads.recordLatency(latencyNanos);
+    }
+
+    public boolean isBusy() {
+        return reads.getSample().ratePerSecond() + writes.getSample().ratePerSecond() > BUSY_REQUESTS_PER_SECOND;
     }
 
     NodeStatus.Traffic sampleTraffic() {

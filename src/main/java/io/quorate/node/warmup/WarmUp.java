@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,10 @@ public final class WarmUp {
     /** Enough writes during a build to need catch-up rounds. */
     private static final int ROUNDS_PER_MIGRATION = 1_500;
 
+    // At full speed, the warm-up and its compilations would take over two cores from a busy node.
+    private static final int ROUNDS_PER_PAUSE = 4;
+    private static final Duration BUSY_PAUSE = Duration.ofMillis(8);
+
     private static final Duration BUILD_POLL_INTERVAL = Duration.ofMillis(10);
 
     private static final String CREATE_TABLE = """
@@ -60,25 +65,28 @@ public final class WarmUp {
 
     private final SqlEngine engine;
     private final BlockingQueue<Runnable> tasks;
+    private final BooleanSupplier isBusy;
     private final ResultSink sink = new CountingSink();
     private long lastRound;
     private int runningCount;
     private long lastConnectionId;
 
-    private WarmUp(SqlEngine engine, BlockingQueue<Runnable> tasks) {
+    private WarmUp(SqlEngine engine, BlockingQueue<Runnable> tasks, BooleanSupplier isBusy) {
+        this.isBusy = isBusy;
         this.engine = engine;
         this.tasks = tasks;
     }
 
     /** Keeps the scratch store in {@code directory}, which it deletes before and afterwards. */
-    public static void runWarmUp(Path directory, boolean includesMigrations) throws InterruptedException {
+    public static void runWarmUp(Path directory, boolean includesMigrations, BooleanSupplier isBusy)
+            throws InterruptedException {
         BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
         Directories.deleteRecursively(directory);
         try (Store store = Store.open(directory.resolve("tables"), StoreOptions.SMALL)) {
             ScratchLog log = new ScratchLog(store, tasks::add);
             try (SqlEngine engine = new SqlEngine(store, log, log);
                     ScratchMigration migration = new ScratchMigration(store, log, directory.resolve("migrations"))) {
-                WarmUp warmUp = new WarmUp(engine, tasks);
+                WarmUp warmUp = new WarmUp(engine, tasks, isBusy);
                 List<Client> clients = warmUp.createTableAndClients();
                 warmUp.runRounds(clients, ROUND_COUNT);
                 warmUp.runShortSessions();
@@ -164,6 +172,9 @@ public final class WarmUp {
     private void runRounds(List<Client> clients, int roundCount) throws InterruptedException {
         for (int remaining = roundCount; remaining > 0; remaining--) {
             long round = ++lastRound;
+            if (round % ROUNDS_PER_PAUSE == 0 && isBusy.getAsBoolean()) {
+                Thread.sleep(BUSY_PAUSE);
+            }
             runningCount = clients.size();
             clients.forEach(client -> client.session()
                     .execute(client.statement(), client.parameters().apply(round), sink));

@@ -5,6 +5,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.store.StoreException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,9 +18,12 @@ public final class WarmUpTask implements AutoCloseable {
 
     private final Thread thread;
 
-    /** Starts the thread, which keeps its files in {@code directory}. */
-    public WarmUpTask(Path directory, boolean isMigrationRunning) {
-        thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(directory, isMigrationRunning));
+    /** Starts the thread, which keeps its files in {@code directory} and works slowly while {@code isBusy} holds. */
+    public WarmUpTask(Path directory, boolean isMigrationRunning, BooleanSupplier isBusy) {
+        thread = Thread.ofPlatform()
+                .name("warm-up")
+                .daemon()
+                .start(() -> runWarmUp(directory, isMigrationRunning, isBusy));
     }
 
     public boolean isRunning() {
@@ -36,10 +40,11 @@ public final class WarmUpTask implements AutoCloseable {
         }
     }
 
-    private static void runWarmUp(Path directory, boolean isMigrationRunning) {
+    private static void runWarmUp(Path directory, boolean isMigrationRunning, BooleanSupplier isBusy) {
         try {
             Thread.sleep(isMigrationRunning ? DELAY_DURING_MIGRATION : Duration.ZERO);
-            WarmUp.runWarmUp(directory, !isMigrationRunning);
+            ScratchGroup.runPromotions();
+            WarmUp.runWarmUp(directory, !isMigrationRunning, isBusy);
             Authenticator.runWarmUp();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

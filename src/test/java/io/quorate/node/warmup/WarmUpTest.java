@@ -8,9 +8,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
     @Test
+    void runsTenSwitchoversAndTenFailovers() {
+        assertThat(ScratchGroup.runPromotions()).isGreaterThan(20);
+    }
+
+    @Test
     void runsEveryStatementAndMigrationWithoutErrorAndDeletesItsStore(@TempDir Path directory)
             throws InterruptedException {
-        WarmUp.runWarmUp(directory.resolve("warm-up"), true);
+        WarmUp.runWarmUp(directory.resolve("warm-up"), true, () -> false);
         assertThat(directory).isEmptyDirectory();
     }
 }
