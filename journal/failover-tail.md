@@ -15,6 +15,12 @@ apart. The replica that was restarted is only 4 to 5.5 s old when the primary di
 | 5 | 96 handshakes at a time instead of 32; no type speculation; sessions in the warm-up | 4.7 | 926 | 131 |
 | 6 | Handshakes on threads of their own, 64 for writers and 4 for readers; scheduling classes in the client; five carriers; no pruned exception handlers | 3.0 | 489 | 19 |
 | 7 | More committed heap in the client | 2.5 | 186 | 48, with Shenandoah on one reader |
+| 8 | 700 writers instead of about 1,200; dropped | 3.2 | 268 | 23 |
+| 9 | Paced replay; 7 million rows; ten times the compile thresholds in the writer, dropped | 2.4 | 110 | 23 |
+| 10 | 40 handshake threads at nice 10; dropped | 2.9 | 335 | 22 |
+| 11 | 4 million rows; 800 writers, with `--standby-connections 800`; promotions in the warm-up | **1.1** | 43 | 33 |
+
+No run was valid: write p99 was 19 to 36 ms before the migration on these machines.
 
 ## Causes
 
@@ -26,5 +32,15 @@ apart. The replica that was restarted is only 4 to 5.5 s old when the primary di
 - **The client's heap.** In runs 5 and 6 all writes stopped for half a second during a collection in the client. Its heap use peaked
   just below the committed 2 GiB even without handshakes, and the stop did not recur with more.
 - **Readers moved without need.** Each change of the serving nodes reassigned every reader whose first choice was down.
+
+- **Replay bursts.** The limit on a replay lapsed in every poll without a new commit, which released up to 8 MiB. In the worst quarter second
+  after a replica's return, 52, 14 and 53% of the writes were late. With `ReplayPacer`, 17 to 31% of that whole second's writes still are, against 8 to 73%.
+- **The warm-up of a restarted node** took 0.65 cores, and its compilations about 1.5 more, while that node was one of three. It now sleeps under load.
+
+## What remains
+
+The writers' machine is saturated for the first second: 4 to 5 s of handshakes and 2 to 4 s of compiling them, while the new primary has 2.5 idle
+cores. Run 11 shows the group without that limit. Its option stays off by default, because it removes the reconnections that the job has always had.
+One named group or Bouncy Castle's curves changed a handshake's cost by less than 10% in the first 5,000.
 
 Shenandoah was no better than ZGC: that reader was 7 s behind at the end of the warm-up.

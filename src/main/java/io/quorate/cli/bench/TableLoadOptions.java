@@ -56,6 +56,13 @@ final class TableLoadOptions {
     private int readConnectionCount;
 
     @Option(
+            names = "--standby-connections",
+            paramLabel = "N",
+            description =
+                    "Idle connections that the writers keep to each replica, as with a pool for each node. Default: 0.")
+    private int standbyConnectionCount;
+
+    @Option(
             names = "--write-mix",
             paramLabel = "MIX",
             description = "${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
@@ -103,6 +110,7 @@ final class TableLoadOptions {
                 requireAtLeast("--reads-per-second", readsPerSecond, 0),
                 requireAtLeast("--write-connections", writeConnectionCount, 0),
                 requireAtLeast("--read-connections", readConnectionCount, 0),
+                requireAtLeast("--standby-connections", standbyConnectionCount, 0),
                 writeMix,
                 requireAtLeast("--writes-per-transaction", writesPerTransaction, 1),
                 textProtocol);

@@ -53,7 +53,7 @@ public final class SqlEndpoint {
     }
 
     /** Like {@link #openConnection}, for a connection whose requests others can send meanwhile. */
-    Connection openSpareConnection() throws SQLException {
+    public Connection openSpareConnection() throws SQLException {
         return spareConnector.openConnection();
     }
 

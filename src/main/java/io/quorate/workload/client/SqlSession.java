@@ -23,8 +23,13 @@ public final class SqlSession implements AutoCloseable {
         T execute() throws SQLException;
     }
 
+    @FunctionalInterface
+    public interface ConnectionSource {
+        Connection getConnection(SqlEndpoint endpoint) throws SQLException;
+    }
+
     private final Duration responseTimeout;
-    private final boolean isSpare;
+    private final ConnectionSource connectionSource;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private @Nullable Connection connection;
     private @Nullable SqlEndpoint endpoint;
@@ -34,17 +39,12 @@ public final class SqlSession implements AutoCloseable {
 
     /** @param responseTimeout the longest wait for a reply; zero for no limit */
     public SqlSession(Duration responseTimeout) {
-        this(responseTimeout, false);
+        this(responseTimeout, SqlEndpoint::openConnection);
     }
 
-    private SqlSession(Duration responseTimeout, boolean isSpare) {
+    public SqlSession(Duration responseTimeout, ConnectionSource connectionSource) {
         this.responseTimeout = responseTimeout;
-        this.isSpare = isSpare;
-    }
-
-    /** Returns a session without a timeout that reconnects slowly, because other sessions take its load meanwhile. */
-    public static SqlSession createSpareSession() {
-        return new SqlSession(Duration.ZERO, true);
+        this.connectionSource = connectionSource;
     }
 
     /** Returns the error code and message, without the driver's connection id. */
@@ -136,19 +136,23 @@ public final class SqlSession implements AutoCloseable {
     @Override
     public void close() {
         statements.clear();
-        try {
-            if (connection != null) {
-                connection.close();
-            }
-        } catch (SQLException ignored) {
-            // The socket is closed even if the server did not receive COM_QUIT.
+        if (connection != null) {
+            closeConnection(connection);
         }
         connection = null;
     }
 
+    static void closeConnection(Connection connection) {
+        try {
+            connection.close();
+        } catch (SQLException ignored) {
+            // The socket is closed even if the server did not receive COM_QUIT.
+        }
+    }
+
     private void connect(SqlEndpoint target) throws NotSentException {
         try {
-            connection = isSpare ? target.openSpareConnection() : target.openConnection();
+            connection = connectionSource.getConnection(target);
             connection.setNetworkTimeout(Runnable::run, (int) responseTimeout.toMillis());
             connectionCount++;
         } catch (SQLException e) {

@@ -7,6 +7,7 @@ import io.quorate.workload.client.GroupEndpoints;
 import io.quorate.workload.client.PrimaryLocator;
 import io.quorate.workload.client.SqlEndpoint;
 import io.quorate.workload.client.SqlSession;
+import io.quorate.workload.client.StandbyPool;
 import io.quorate.workload.table.TableLayout;
 import io.quorate.workload.table.TableModel;
 import java.net.SocketTimeoutException;
@@ -35,6 +36,7 @@ public final class GroupMonitor implements AutoCloseable {
     private final Queue<SqlSession> primarySessions = new ConcurrentLinkedQueue<>();
     private final Queue<SqlSession> readSessions = new ConcurrentLinkedQueue<>();
     private final Map<NodeObservation, Long> minProbeNanos = new ConcurrentHashMap<>();
+    private final StandbyPool standbyPool = new StandbyPool();
     private final PrimaryLocator locator;
     private final Tasks tasks = new Tasks();
 
@@ -57,6 +59,16 @@ public final class GroupMonitor implements AutoCloseable {
     /** One monitor of a run writes the heartbeat. */
     void startHeartbeats(Duration interval) {
         tasks.start("heartbeat", () -> writeHeartbeats(interval));
+    }
+
+    /** Keeps {@code count} idle connections to each replica until {@code trafficTasks} end. */
+    void keepStandbyConnections(int count, Tasks trafficTasks) {
+        for (NodeObservation node : nodes) {
+            trafficTasks.start(
+                    "standby-" + node.getEndpoint(),
+                    () -> standbyPool.maintainConnections(
+                            node.getEndpoint(), count, node::isServing, () -> !isPrimary(node), trafficTasks));
+        }
     }
 
     /** Returns the shortest time that a probe has taken on the most distant node that has answered one. */
@@ -134,14 +146,14 @@ public final class GroupMonitor implements AutoCloseable {
 
     /** Returns a session whose request is abandoned when the node that it addresses is replaced as primary. */
     SqlSession createPrimarySession() {
-        SqlSession session = new SqlSession(Duration.ZERO);
+        SqlSession session = new SqlSession(Duration.ZERO, standbyPool::takeConnection);
         primarySessions.add(session);
         return session;
     }
 
     /** Returns a session whose request is abandoned when the node that it addresses stops answering its probe. */
     SqlSession createReadSession() {
-        SqlSession session = SqlSession.createSpareSession();
+        SqlSession session = new SqlSession(Duration.ZERO, SqlEndpoint::openSpareConnection);
         readSessions.add(session);
         return session;
     }

@@ -8,6 +8,8 @@ import java.time.Duration;
  * @param writesPerSecond counts statements, also when they are grouped into transactions
  * @param writeConnectionCount the most writes in flight, or 0 to derive it from {@code writesPerSecond}
  * @param readConnectionCount the most reads in flight, or 0 to derive it from {@code readsPerSecond}
+ * @param standbyConnectionCount the writers' idle connections to each replica. They save the handshakes after a failover. The default
+ *     is 0, the harder case; use more if one machine's handshakes limit the run (journal/failover-tail.md)
  * @param writesPerTransaction 1 for autocommit
  */
 public record LoadSettings(
@@ -15,13 +17,14 @@ public record LoadSettings(
         int readsPerSecond,
         int writeConnectionCount,
         int readConnectionCount,
+        int standbyConnectionCount,
         WriteMix writeMix,
         int writesPerTransaction,
         boolean textProtocol) {
     public static final int PEAK_WRITES_PER_SECOND = 30_000;
     public static final int PEAK_READS_PER_SECOND = 50_000;
     public static final LoadSettings PEAK =
-            new LoadSettings(PEAK_WRITES_PER_SECOND, PEAK_READS_PER_SECOND, 0, 0, WriteMix.STANDARD, 1, false);
+            new LoadSettings(PEAK_WRITES_PER_SECOND, PEAK_READS_PER_SECOND, 0, 0, 0, WriteMix.STANDARD, 1, false);
 
     /** Enough to offer the peak rate at a mean latency of 20 ms. With fewer, requests queue in the client first. */
     private static final int PEAK_WRITE_CONNECTION_COUNT = 600;
@@ -41,6 +44,7 @@ public record LoadSettings(
                 newReadsPerSecond,
                 writeConnectionCount,
                 readConnectionCount,
+                standbyConnectionCount,
                 writeMix,
                 writesPerTransaction,
                 textProtocol);
@@ -53,6 +57,7 @@ public record LoadSettings(
                 Math.ceilDiv(readsPerSecond, divisor),
                 Math.ceilDiv(countWriters(), divisor),
                 Math.ceilDiv(countReaders(), divisor),
+                Math.ceilDiv(standbyConnectionCount, divisor),
                 writeMix,
                 writesPerTransaction,
                 textProtocol);
@@ -68,6 +73,7 @@ public record LoadSettings(
                 readsPerSecond,
                 countWriters() + (writeConnectionCount > 0 ? 0 : (int) (writesPerSecond * seconds)),
                 countReaders() + (readConnectionCount > 0 ? 0 : (int) (readsPerSecond * seconds)),
+                standbyConnectionCount,
                 writeMix,
                 writesPerTransaction,
                 textProtocol);

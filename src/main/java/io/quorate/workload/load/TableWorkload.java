@@ -89,6 +89,9 @@ public final class TableWorkload implements AutoCloseable {
         RequestSchedule writes =
                 new RequestSchedule((double) settings.writesPerSecond() / settings.writesPerTransaction());
         RequestSchedule reads = new RequestSchedule(settings.readsPerSecond(), Timing.getNanos(), clientCount);
+        if (settings.standbyConnectionCount() > 0) {
+            monitor.keepStandbyConnections(settings.standbyConnectionCount(), tasks);
+        }
         TableWriter writer = new TableWriter(model, monitor, router, chooser, findings);
         for (int index = 0; index < settings.countWriters(); index++) {
             RandomGenerator writerRandom = random.split();
