@@ -86,8 +86,9 @@ final class CheckRunner {
             throw OperationException.ofRefusal("cannot repair group %s from node=%s, which is not a reachable member"
                     .formatted(context.group(), node));
         }
-        updateState(state -> state.withReference(
-                new CheckState.Reference(node, context.store().getAppliedIndex())));
+        // A finding that names an absent member would otherwise withhold the repair of every node that it names.
+        updateState(state -> state.withFindings(state.openFindings().removeFindings(OpenFindings::isProtecting))
+                .withReference(new CheckState.Reference(node, context.store().getAppliedIndex())));
     }
 
     /** Returns to the majority's verdicts once a pass has compared the nodes with the reference, and all are repaired. */

@@ -174,6 +174,7 @@ class GroupCheckIT {
 
         repairGroupFrom(nodes.getLast());
         table.assertCompleteOnEveryMember();
+        checkGroup().assertExitCode(0);
     }
 
     @Test
@@ -191,9 +192,14 @@ class GroupCheckIT {
         table.waitForReadRefusal(minority, "quarantined");
         CLUSTER.runCommand("group", "repair", GROUP, "--from=unknown", "--yes").assertExitCode(2);
 
+        CLUSTER.getProcess(nodes.get(3)).kill();
+        repairGroupFrom(nodes.getFirst());
+        CLUSTER.startProcess(nodes.get(3));
+        waitUntil("the returned node is compared", () -> checkGroup().exitCode() == 1);
         repairGroupFrom(nodes.getFirst());
 
         table.waitForRowsOnEveryMember(List.of());
+        checkGroup().assertExitCode(0);
         assertThat(outgoing).isDirectoryNotContaining("glob:**absent-peer");
         assertThat(minority.dataDirectory().resolve("quarantine")).isDirectoryContaining("glob:**/tables-*");
     }
@@ -210,7 +216,5 @@ class GroupCheckIT {
                         .findPrimaryStatus()
                         .filter(status -> !status.toString().matches(".*(repairing the nodes|majority).*"))
                         .isPresent());
-        CLUSTER.waitUntilHealthy(GROUP);
-        checkGroup().assertExitCode(0);
     }
 }

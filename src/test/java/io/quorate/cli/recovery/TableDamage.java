@@ -1,6 +1,7 @@
 package io.quorate.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.node.DataDirectory;
@@ -84,7 +85,12 @@ record TableDamage(ClusterFixture cluster) {
         } finally {
             cluster.waitForPrimary(RecoveryFixture.GROUP);
             cluster.runCommand("migration", "cancel", id).assertExitCode(0);
-            cluster.executeSql(RecoveryFixture.GROUP, "DROP TABLE shop.slow");
+            // The resumed check can depose the primary.
+            ClusterFixture.waitUntil(
+                    "the table is dropped",
+                    () -> catchThrowable(
+                                    () -> cluster.executeSql(RecoveryFixture.GROUP, "DROP TABLE IF EXISTS shop.slow"))
+                            == null);
         }
     }
 
