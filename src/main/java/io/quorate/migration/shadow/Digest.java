@@ -1,9 +1,8 @@
 package io.quorate.migration.shadow;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.store.sst.Xxh3;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,7 +11,6 @@ import java.util.stream.Stream;
  * hashes, so order does not matter.
  */
 final class Digest {
-    private static final Hasher64 HASHER = Hashing.komihash5_0();
 
     private long entryCount;
     private long checksum;
@@ -22,7 +20,7 @@ final class Digest {
     }
 
     static long hashBytes(byte[] array, int offset, int length) {
-        return HASHER.hashBytesToLong(array, offset, length);
+        return Xxh3.hashBytes(array, offset, length);
     }
 
     static List<Digest> createDigests(int count) {

@@ -9,6 +9,8 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.ValueFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Builds the same keys as {@link KeyCodec} from encoded rows, without allocating. Not thread-safe.
@@ -19,9 +21,13 @@ public final class IndexKeyEncoder {
     /** Returned in place of a prefix length if an index column is NULL, so the key cannot violate uniqueness. */
     public static final int HAS_NULL = -1;
 
+    private record KeyField(KeyPart part, int columnId, boolean isCopied, boolean isIndexColumn) {}
+
     private final TableDefinition table;
     private final KeyPart[][] parts;
-    private final int[][] columnIds;
+    /** By index number, its columns and then those of the primary key. */
+    private final KeyField[][] storedFields;
+
     private final ParsedRow row;
 
     public IndexKeyEncoder(TableDefinition table) {
@@ -30,10 +36,9 @@ public final class IndexKeyEncoder {
         parts = indexes.stream()
                 .map(index -> KeyPart.streamParts(table, index).toArray(KeyPart[]::new))
                 .toArray(KeyPart[][]::new);
-        columnIds = indexes.stream()
-                .map(index ->
-                        index.columnIds().stream().mapToInt(Integer::intValue).toArray())
-                .toArray(int[][]::new);
+        storedFields = IntStream.range(0, parts.length)
+                .mapToObj(this::listStoredFields)
+                .toArray(KeyField[][]::new);
         List<Column> indexedColumns = indexes.stream()
                 .flatMap(index -> table.getIndexColumns(index).stream())
                 .toList();
@@ -47,30 +52,38 @@ public final class IndexKeyEncoder {
 
     /** Appends the current row's stored key, and returns the length of its index columns or {@link #HAS_NULL}. */
     public int appendKey(int indexNumber, ByteWriter output) {
-        int prefixLength = appendColumns(indexNumber, output);
-        if (indexNumber != 0) {
-            appendColumns(0, output);
-        }
-        return prefixLength;
-    }
-
-    private int appendColumns(int indexNumber, ByteWriter output) {
-        KeyPart[] indexParts = parts[indexNumber];
-        int[] ids = columnIds[indexNumber];
         byte[] bytes = row.getBytes();
         int keyStart = output.length();
+        int prefixEnd = keyStart;
         boolean hasNull = false;
-        for (int i = 0; i < ids.length; i++) {
-            int start = row.getOffset(ids[i]);
-            hasNull |= bytes[start] == Fields.NULL;
-            int end = row.getOffset(ids[i] + 1);
-            if (indexParts[i].copiesFields()) {
+        for (KeyField field : storedFields[indexNumber]) {
+            int start = row.getOffset(field.columnId);
+            int end = row.getOffset(field.columnId + 1);
+            if (field.isCopied) {
                 output.writeShortBytes(bytes, start, end - start);
             } else {
-                indexParts[i].appendField(bytes, start, end, output);
+                field.part.appendField(bytes, start, end, output);
+            }
+            if (field.isIndexColumn) {
+                hasNull |= bytes[start] == Fields.NULL;
+                prefixEnd = output.length();
             }
         }
-        return hasNull ? HAS_NULL : output.length() - keyStart;
+        return hasNull ? HAS_NULL : prefixEnd - keyStart;
+    }
+
+    private KeyField[] listStoredFields(int indexNumber) {
+        return Stream.concat(
+                        streamFields(indexNumber, true), indexNumber == 0 ? Stream.empty() : streamFields(0, false))
+                .toArray(KeyField[]::new);
+    }
+
+    private Stream<KeyField> streamFields(int indexNumber, boolean isIndexColumn) {
+        List<Integer> columnIds = table.indexes().get(indexNumber).columnIds();
+        KeyPart[] indexParts = parts[indexNumber];
+        return IntStream.range(0, indexParts.length)
+                .mapToObj(i ->
+                        new KeyField(indexParts[i], columnIds.get(i), indexParts[i].copiesFields(), isIndexColumn));
     }
 
     /** Returns the length of the index columns of a stored key, or {@link #HAS_NULL}. */

@@ -1,7 +1,5 @@
 package io.quorate.store.sst;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import net.jpountz.lz4.LZ4Factory;
@@ -35,7 +33,6 @@ final class SstFormat {
 
     static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
-    private static final Hasher64 XXH3 = Hashing.xxh3_64();
     private static final int COMPRESSION_TYPE_MULTIPLIER = 0x6B9083D9;
 
     /** The position and length of a block, without its trailer. */
@@ -55,7 +52,7 @@ final class SstFormat {
     private SstFormat() {}
 
     static int computeChecksum(byte[] array, int offset, int length, int compressionType) {
-        return (int) XXH3.hashBytesToLong(array, offset, length) ^ (compressionType * COMPRESSION_TYPE_MULTIPLIER);
+        return (int) Xxh3.hashBytes(array, offset, length) ^ (compressionType * COMPRESSION_TYPE_MULTIPLIER);
     }
 
     static int readFixedInt(byte[] array, int offset) {
