@@ -8,6 +8,7 @@ import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.importer.source.SourceConnection;
 import io.quorate.importer.source.SourceInspector;
 import io.quorate.importer.source.SourceTable;
+import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,7 @@ final class ImportRun {
 
     private final RunScope scope = new RunScope();
     private final LagMonitor lag = new LagMonitor();
+    private final Store store;
     private final long epoch;
     private final TargetWriter writer;
     private final RunContext context;
@@ -38,6 +40,7 @@ final class ImportRun {
     private volatile @Nullable ScanStart scanStart;
 
     ImportRun(ImportHost host, long epoch, StoredImport stored, SourceOptions source, LongSupplier maxRowsPerSecond) {
+        this.store = host.store();
         this.epoch = epoch;
         writer = new TargetWriter(host, epoch, stored, scope);
         context = new RunContext(
@@ -62,8 +65,7 @@ final class ImportRun {
         isConnected = true;
         scope.startLoop("commit", COMMIT_INTERVAL, () -> writer.runAtomically(writer::submitEntry));
         keylessTables.copyTables();
-        context.followBinlog(
-                "binlog", writer.getProgress().position().gtids(), new ChangeApplier(context, lag)::applyTransaction);
+        scope.startLoop("apply", ChangeApplier.INTERVAL, new ChangeApplier(context, store, lag)::applyTransactions);
         SourceConnection lagConnection = openConnection();
         scope.startLoop("lag", LagMonitor.INTERVAL, () -> lag.measureLag(lagConnection, writer.getPosition()));
 
@@ -79,7 +81,7 @@ final class ImportRun {
             indexBuilder.addIndexes();
             writer.updateProgress(ImportProgress::startVerification);
         }
-        ChangeChecker.startChecking(context);
+        scope.startLoop("check", ChangeChecker.INTERVAL, new ChangeChecker(context)::checkTransactions);
         if (writer.getProgress().state() == State.VERIFYING) {
             scanTables(
                     connection,
@@ -166,7 +168,7 @@ final class ImportRun {
     }
 
     @Nullable
-    RuntimeException getFailure() {
+    Throwable getFailure() {
         return scope.getFailure();
     }
 

@@ -41,7 +41,7 @@ final class ImportRunner {
         return Optional.ofNullable(runs.get(id)).filter(ImportRun::isActive);
     }
 
-    /** Returns why the last run has ended, until a later one has been active for a while. */
+    /** Returns why the last run has ended, until a later one is active. */
     Optional<String> findRetryReason(String id) {
         return Optional.ofNullable(retries.get(id)).map(Retry::reason);
     }
@@ -49,7 +49,7 @@ final class ImportRunner {
     void superviseRuns() {
         long epoch = host.commits().getWritableEpoch();
         runs.forEach((id, run) -> {
-            RuntimeException failure = run.getFailure();
+            Throwable failure = run.getFailure();
             if (failure != null || run.getEpoch() != epoch) {
                 stopRun(id);
                 if (failure != null && run.getEpoch() == epoch) {
@@ -93,7 +93,7 @@ final class ImportRunner {
     }
 
     /** The message of an {@link ImportException} can contain values of rows, and so is not logged. */
-    private void handleFailure(long epoch, StoredImport stored, RuntimeException failure) {
+    private void handleFailure(long epoch, StoredImport stored, Throwable failure) {
         if (!stored.isRunnable()) {
             return;
         }

@@ -78,6 +78,7 @@ public final class ImportService implements AutoCloseable {
         } catch (ImportException | SourceUnavailableException e) {
             throw OperationException.ofRefusal(String.valueOf(e.getMessage()));
         }
+        supervision.requestRun();
         return showImport(request.id());
     }
 
@@ -163,6 +164,7 @@ public final class ImportService implements AutoCloseable {
             StoredImport stored = stopImport(id);
             runner.commitProgress(
                     epoch, stored, stored.getProgress().withError(null).startVerification(), null);
+            supervision.requestRun();
         }
         return showImport(id);
     }

@@ -12,11 +12,9 @@ import io.quorate.schema.value.Binary;
 import io.quorate.store.Cursor;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,19 +59,20 @@ final class RowComparer implements AutoCloseable {
         }
     }
 
-    /** Returns the number of rows that the source has for {@code keyValues}. */
-    static long compareKeys(
-            RunContext context, SourceConnection connection, SourceTable table, List<@Nullable Object[]> keyValues) {
-        Set<Binary> keys = keyValues.stream().map(table::encodeKey).collect(Collectors.toSet());
+    /** Returns the number of rows that the source has for the keys of {@code batch}. */
+    static long compareBatch(RunContext context, SourceConnection connection, ChangedRows.Batch batch) {
+        SourceTable table = batch.table();
+        Set<Binary> keys = batch.rows().keySet();
         try (RowComparer comparer = new RowComparer(context, connection, table, keys::contains)) {
             Set<Binary> absentKeys = new HashSet<>(keys);
-            long rowCount = connection.readRows(table, new KeyConditions(table).formatKeyList(keyValues), values -> {
-                Binary key = table.encodeKey(values);
-                if (absentKeys.remove(key)) {
-                    comparer.compareRow(key, table.encodeRow(values), comparer.view.readRow(key));
-                    comparer.view.checkUniqueKeys(values);
-                }
-            });
+            long rowCount = connection.readRows(
+                    table, new KeyConditions(table).formatKeyList(batch.rows().values()), values -> {
+                        Binary key = table.encodeKey(values);
+                        if (absentKeys.remove(key)) {
+                            comparer.compareRow(key, table.encodeRow(values), comparer.view.readRow(key));
+                            comparer.view.checkUniqueKeys(values);
+                        }
+                    });
             absentKeys.forEach(key -> comparer.compareRow(key, null, comparer.view.readRow(key)));
             return rowCount;
         }

@@ -2,14 +2,10 @@ package io.quorate.importer;
 
 import com.github.shyiko.mysql.binlog.GtidSet;
 import io.quorate.cluster.admin.importer.SourceOptions;
-import io.quorate.importer.source.BinlogDecoder;
-import io.quorate.importer.source.BinlogStream;
 import io.quorate.importer.source.SourceConnection;
 import io.quorate.importer.source.SourceSchema;
 import io.quorate.importer.source.SourceTable;
-import io.quorate.importer.source.SourceTransaction;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** What the components of one run of an import share. */
 record RunContext(
@@ -32,13 +28,5 @@ record RunContext(
 
     void waitForPosition(GtidSet gtids) {
         scope.waitUntil(() -> writer.getPosition().containsAll(gtids));
-    }
-
-    /** Starts a thread that passes every transaction that is not in {@code gtids} to {@code consumer}. */
-    void followBinlog(String threadName, String gtids, Consumer<SourceTransaction> consumer) {
-        BinlogStream stream = new BinlogStream(source);
-        scope.addCleanup(stream::close);
-        scope.startThread(
-                threadName, () -> stream.readEvents(gtids, new BinlogDecoder(schema.database(), tables, consumer)));
     }
 }

@@ -1,8 +1,12 @@
 package io.quorate.importer;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,16 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class RunScope {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
-    private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
     void startThread(String name, Runnable task) {
         Thread.ofPlatform().daemon().name("import-" + name).start(() -> {
             try {
                 task.run();
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | LinkageError | StackOverflowError e) {
                 endRun(e);
-            } catch (LinkageError | StackOverflowError e) {
-                endRun(new IllegalStateException("thread " + name + " failed", e));
             }
         });
     }
@@ -38,17 +40,25 @@ final class RunScope {
         });
     }
 
+    ExecutorService createThreadPool(String name, int threadCount) {
+        ExecutorService pool = Executors.newFixedThreadPool(
+                threadCount,
+                Thread.ofPlatform().daemon().name("import-" + name + "-", 1).factory());
+        addCleanup(pool::shutdown);
+        return pool;
+    }
+
     /** Runs {@code action} when the run ends, or now if it has. */
     void addCleanup(Runnable action) {
         var _ = failure.thenRun(action);
     }
 
-    void endRun(RuntimeException cause) {
-        failure.complete(cause);
+    void endRun(Throwable cause) {
+        failure.complete(cause instanceof CompletionException ? Objects.requireNonNull(cause.getCause()) : cause);
     }
 
     @Nullable
-    RuntimeException getFailure() {
+    Throwable getFailure() {
         return failure.isDone() ? failure.join() : null;
     }
 

@@ -8,7 +8,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
@@ -23,20 +22,19 @@ final class SourceWorkers {
     private final RunScope scope;
     private final SourceOptions source;
     private final Queue<SourceConnection> idleConnections = new ConcurrentLinkedQueue<>();
-    private final ExecutorService executor = Executors.newFixedThreadPool(
-            WORKER_COUNT, Thread.ofPlatform().daemon().name("import-worker-", 1).factory());
+    private final ExecutorService executor;
 
     SourceWorkers(RunScope scope, SourceOptions source) {
         this.scope = scope;
         this.source = source;
-        scope.addCleanup(executor::shutdown);
+        executor = scope.createThreadPool("worker", WORKER_COUNT);
     }
 
     /** Queues {@code task}, which may leave a snapshot open and returns a row count. */
     Future<Long> submitTask(ToLongFunction<SourceConnection> task) {
         CompletableFuture<Long> result = CompletableFuture.supplyAsync(() -> runTask(task), executor);
         var _ = result.exceptionally(error -> {
-            scope.endRun(error.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(error));
+            scope.endRun(error);
             return 0L;
         });
         return result;

@@ -28,7 +28,7 @@ final class TargetView implements AutoCloseable {
     }
 
     byte @Nullable [] readRow(Binary key) {
-        return view.getStored(getKeyspaceId(), key.bytes());
+        return view.get(getKeyspaceId(), key.bytes());
     }
 
     Cursor openCursor(Chunk chunk) {

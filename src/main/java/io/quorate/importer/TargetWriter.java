@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class TargetWriter {
     static final int ENTRY_BYTES = 256 << 10;
     /** Bounds the time that other writes of the group wait behind copied rows. Changes may use twice as much. */
-    private static final int MAX_UNAPPLIED_BYTES = 2 << 20;
+    private static final int MAX_UNAPPLIED_BYTES = 4 << 20;
 
     /** Bounds the number of entries that {@link #readRow} searches. */
     private static final int MIN_CHARGED_BYTES = 128 << 10;

@@ -84,11 +84,18 @@ class ImportFailureIT {
                 "CREATE TABLE app.places (id INT PRIMARY KEY, location POINT)",
                 "CREATE TABLE app.old (id INT PRIMARY KEY) ENGINE=MyISAM",
                 "CREATE TABLE app.moods (mood ENUM('😀') PRIMARY KEY)",
+                "CREATE TABLE app.checked (a TEXT CHECK (a <> '😀'))",
+                "CREATE TABLE app.computed (a TEXT CHARSET latin1, b TEXT AS (CONCAT(a, 'é')))",
+                "CREATE TABLE app.defaults (a TEXT DEFAULT ('😀'))",
+                "CREATE TABLE app.questions (a TEXT DEFAULT ('?'), b TEXT AS (CONCAT(a, '?')), CHECK (a <> 'é?'), CHECK (a <> CONVERT(x'f09f9880' USING utf8mb4)))",
                 "CREATE VIEW app.recent AS SELECT 1",
                 "CREATE TRIGGER app.audit BEFORE INSERT ON app.items FOR EACH ROW SET @n = 1",
                 "SET GLOBAL binlog_row_image = MINIMAL");
         CommandResult refusal = app.startImport(SOURCE);
-        executeOn(SOURCE, "SET GLOBAL binlog_row_image = FULL", "DROP TABLE app.child, app.places, app.old, app.moods");
+        executeOn(
+                SOURCE,
+                "SET GLOBAL binlog_row_image = FULL",
+                "DROP TABLE app.child, app.places, app.old, app.moods, app.checked, app.computed, app.defaults");
 
         assertThat(readOutput(refusal.assertExitCode(3)))
                 .contains(
@@ -96,6 +103,9 @@ class ImportFailureIT {
                         "table places",
                         "table old",
                         "table moods",
+                        "table checked",
+                        "table computed",
+                        "table defaults",
                         "view recent",
                         "trigger audit",
                         "binlog_row_image='MINIMAL'");

@@ -51,7 +51,14 @@ final class SourceDatabase {
         }
     }
 
-    static final int ORDER_COUNT = 30_000;
+    static final String CREATE_ORDERS = """
+                CREATE TABLE shop.orders (id BIGINT NOT NULL AUTO_INCREMENT PRIMARY KEY, customer_id INT NOT NULL,
+                  status TINYINT NOT NULL, amount DECIMAL(10,2) NOT NULL, revision INT NOT NULL,
+                  created_at DATETIME(3) NOT NULL, reference VARCHAR(24) NOT NULL, instructions VARCHAR(255))""";
+    static final String ADD_ORDER_INDEXES =
+            "ALTER TABLE shop.orders ADD KEY by_customer (customer_id, created_at), ADD UNIQUE KEY by_reference (reference)";
+
+    private static final int ORDER_COUNT = 30_000;
     private static final int ROWS_PER_TABLE = 400;
     private static final String RANDOM_BITS = "CAST(CONV(LEFT(SHA2(RAND(), 256), 16), 16, 10) AS UNSIGNED)";
     private static final String RANDOM_TEXT = "LEFT(SHA2(RAND(), 256), RAND() * 8)";
@@ -69,11 +76,8 @@ final class SourceDatabase {
                 "SET cte_max_recursion_depth = " + ORDER_COUNT,
                 "INSERT INTO other.numbers WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < %d) SELECT n FROM s"
                         .formatted(ORDER_COUNT),
-                """
-                CREATE TABLE shop.orders (id BIGINT NOT NULL AUTO_INCREMENT PRIMARY KEY, customer_id INT NOT NULL,
-                  status TINYINT NOT NULL, amount DECIMAL(10,2) NOT NULL, revision INT NOT NULL,
-                  created_at DATETIME(3) NOT NULL, reference VARCHAR(24) NOT NULL, instructions VARCHAR(255),
-                  KEY by_customer (customer_id, created_at), UNIQUE KEY by_reference (reference))""",
+                CREATE_ORDERS,
+                ADD_ORDER_INDEXES,
                 formatOrderInsert(ORDER_COUNT));
         for (TestTable table : TABLES) {
             executeSql(source, table.formatCreate(), table.formatInsert(ROWS_PER_TABLE));
@@ -137,6 +141,11 @@ final class SourceDatabase {
             tables.add(new TestTable(
                     "key_" + index, 2, List.of(keyTypes.get(index), NUMBER, NUMBER), ", PRIMARY KEY (c0, c1)"));
         }
+        List<TestColumn> operands = List.of(NUMBER, new TestColumn("JSON", "JSON_OBJECT('name', " + RANDOM_TEXT + ")"));
+        String expressions =
+                ", name VARCHAR(9) AS (c1->>'$.name'), twice INT AS (c0 * 2) STORED, hex TEXT AS (HEX(c0)), KEY (name), CHECK (c0 < 2000)";
+        tables.add(new TestTable("generated_columns", 1, operands, expressions + ", PRIMARY KEY (c0)"));
+        tables.add(new TestTable("keyless_generated", 0, operands, expressions));
         tables.add(new TestTable("keyless_types", 0, allTypes, ""));
         tables.add(new TestTable(
                 "keyless_duplicates",

@@ -6,8 +6,6 @@ import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.MysqlServer;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLNonTransientConnectionException;
-import java.sql.SQLRecoverableException;
 import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,7 +48,12 @@ final class SourceWriters implements AutoCloseable {
                     commitCount.incrementAndGet();
                     Thread.sleep(PAUSE);
                 }
-            } catch (SQLRecoverableException | SQLNonTransientConnectionException | SQLTransactionRollbackException e) {
+            } catch (SQLException e) {
+                // A failure of the connection has no error code.
+                if (e.getErrorCode() != 0 && !(e instanceof SQLTransactionRollbackException)) {
+                    throw e;
+                }
+
                 Thread.sleep(PAUSE);
             }
         }

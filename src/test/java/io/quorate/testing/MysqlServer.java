@@ -36,7 +36,11 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
 
     /** Makes this the source of an import. {@code $QUORATE_SOURCE_MYSQL_HOME} selects another version for that. */
     public MysqlServer withBinaryLog(int serverId) {
-        binaryLogOptions = List.of("--server-id=" + serverId, "--gtid-mode=ON", "--enforce-gtid-consistency=ON");
+        binaryLogOptions = List.of(
+                "--server-id=" + serverId,
+                "--gtid-mode=ON",
+                "--enforce-gtid-consistency=ON",
+                "--innodb-flush-log-at-trx-commit=1");
         Optional.ofNullable(System.getenv("QUORATE_SOURCE_MYSQL_HOME"))
                 .ifPresent(home -> program = Path.of(home, "bin", "mysqld"));
         return this;

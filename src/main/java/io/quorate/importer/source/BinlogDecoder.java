@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns binary log events into transactions. An event that could change a table in another way stops the import. */
 public final class BinlogDecoder {
-    private static final int MAX_PART_BYTES = 256 << 10;
-    private static final int MAX_PART_CHANGES = 4096;
+    private static final int MAX_PART_BYTES = 1 << 20;
+    private static final int COLUMN_OVERHEAD_BYTES = 64;
     private static final int TABLE_ID_BYTES = 6;
     private static final int MAX_EXCERPT_LENGTH = 200;
     private static final Pattern STATEMENT_WITHOUT_EFFECT = Pattern.compile(
@@ -130,7 +130,12 @@ public final class BinlogDecoder {
 
     private void emitPart(boolean isLastPart) {
         consumer.accept(new SourceTransaction(
-                requireNonNull(gtid), commitTimeMicros, precedingChangeCount, List.copyOf(changes), isLastPart));
+                requireNonNull(gtid),
+                commitTimeMicros,
+                precedingChangeCount,
+                List.copyOf(changes),
+                isLastPart,
+                partBytes));
         precedingChangeCount += changes.size();
         changes.clear();
         partBytes = 0;
@@ -209,8 +214,8 @@ public final class BinlogDecoder {
                     table,
                     EventType.isWrite(type) ? null : readRow(input, table),
                     EventType.isDelete(type) ? null : readRow(input, table)));
-            partBytes += input.position() - start;
-            if (partBytes >= MAX_PART_BYTES || changes.size() >= MAX_PART_CHANGES) {
+            partBytes += input.position() - start + (columnCount + 1L) * COLUMN_OVERHEAD_BYTES;
+            if (partBytes >= MAX_PART_BYTES) {
                 emitPart(false);
             }
         }

@@ -17,6 +17,7 @@ import io.quorate.schema.value.ValueFormat;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -92,7 +93,7 @@ public final class KeyConditions {
                         formatOrder(false));
     }
 
-    public String formatKeyList(List<@Nullable Object[]> keys) {
+    public String formatKeyList(Collection<@Nullable Object[]> keys) {
         Part first = parts.getFirst();
         return parts.size() == 1
                 ? keys.stream()

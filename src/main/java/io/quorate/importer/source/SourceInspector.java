@@ -6,6 +6,8 @@ import static io.quorate.schema.SqlQuoting.quoteString;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
+import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.TableDefinition;
 import io.quorate.sql.ddl.DdlParser;
 import io.quorate.sql.metadata.DefinitionFormatter;
 import java.time.ZoneOffset;
@@ -247,7 +249,36 @@ public final class SourceInspector {
                         + " has '?', which MySQL also prints for any 4-byte character");
             }
         }
+        if (statement.contains("?") && hasAlteredExpression(table.getDefinition())) {
+            errors.add(
+                    "MySQL prints '?' for a character in a CHECK, a generated column or a default; write it as CONVERT(x'...' USING utf8mb4)");
+        }
         return errors;
+    }
+
+    /** Unlike SHOW CREATE TABLE, {@code information_schema} replaces no character of an expression by '?'. */
+    private boolean hasAlteredExpression(TableDefinition table) {
+        StringBuilder printed = new StringBuilder();
+        table.checks().forEach(check -> printed.append(check.condition().text()));
+        for (Column column : table.columns()) {
+            column.findExpression().ifPresent(expression -> printed.append(expression.text()));
+            if (column.defaultValue() instanceof ColumnDefault.ConstantExpression expression) {
+                printed.append(expression.text());
+            }
+        }
+        String stored = connection
+                .queryRows("""
+                SELECT IF(EXTRA LIKE 'DEFAULT_GENERATED%%', COLUMN_DEFAULT, GENERATION_EXPRESSION)
+                FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = %1$s AND TABLE_NAME = %2$s
+                UNION ALL SELECT CHECK_CLAUSE FROM information_schema.CHECK_CONSTRAINTS
+                NATURAL JOIN information_schema.TABLE_CONSTRAINTS WHERE TABLE_SCHEMA = %1$s AND TABLE_NAME = %2$s
+                """.formatted(quoteString(database), quoteString(table.name())))
+                .toString();
+        return countQuestionMarks(printed) > countQuestionMarks(stored);
+    }
+
+    private static long countQuestionMarks(CharSequence text) {
+        return text.chars().filter(character -> character == '?').count();
     }
 
     private List<String> listOtherObjects() {

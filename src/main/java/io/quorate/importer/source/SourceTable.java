@@ -98,15 +98,6 @@ public final class SourceTable {
         return new Binary(keyCodec.encodeKey(values));
     }
 
-    /** Returns a row in which only the columns of the primary key have values. */
-    public @Nullable Object[] retainKeyValues(@Nullable Object[] values) {
-        @Nullable Object[] keyValues = createValues();
-        for (int position : keyPositions) {
-            keyValues[position] = values[position];
-        }
-        return keyValues;
-    }
-
     /** Names the table and, if {@code values} has it, the primary key. */
     public String describeRow(@Nullable Object[] values) {
         if (isKeyless() || Arrays.stream(keyPositions).anyMatch(position -> values[position] == null)) {

@@ -9,9 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commitTimeMicros by the source's clock
  * @param precedingChangeCount the number of changes in the earlier parts
+ * @param memoryBytes an estimate of the heap that the changes use
  */
 public record SourceTransaction(
-        MySqlGtid gtid, long commitTimeMicros, long precedingChangeCount, List<Change> changes, boolean isLastPart) {
+        MySqlGtid gtid,
+        long commitTimeMicros,
+        long precedingChangeCount,
+        List<Change> changes,
+        boolean isLastPart,
+        long memoryBytes) {
     /** An insertion has no {@code before}, and a deletion no {@code after}. */
     public record Change(
             SourceTable table,
