@@ -90,3 +90,15 @@ SELECT MIN(flags) + 0, MAX(flags) + 0 FROM mixed_lists
 --> (65|66) [INT, INT]
 SELECT IFNULL(name, DATE '2020-01-02') FROM mixed_lists
 --> (a; 2020-01-02) [TEXT]
+CREATE TABLE texts (id INT PRIMARY KEY, x TEXT, v VARCHAR(5) CHARSET latin1, b BLOB, n DOUBLE)
+--> ok 0
+INSERT INTO texts VALUES (1, '1x', '3é', '2x', 0)
+--> ok 1
+UPDATE texts SET n = x + b + (x | 0) + CAST(x AS DECIMAL), b = v WHERE x = 1
+--> ok 1
+SELECT n, HEX(b) FROM texts
+--> (5|33E9) [DOUBLE, TEXT]
+UPDATE texts SET n = v + 1
+--> error 1292
+UPDATE texts SET n = CAST(x AS SIGNED)
+--> error 1292

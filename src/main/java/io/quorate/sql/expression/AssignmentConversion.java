@@ -1,5 +1,6 @@
 package io.quorate.sql.expression;
 
+import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
 
@@ -15,6 +16,8 @@ public final class AssignmentConversion {
             return JsonConversions.toAssignedValue(source, target.kind());
         }
         return (target.kind().isString() && source.getKind().isTemporal())
+                        || (target.kind().isBinary()
+                                && source.type().collation().getCharacterSet() == CharacterSet.LATIN1)
                         || (source.getKind() == TypeKind.SET && target.kind() == TypeKind.ENUM)
                         || (source.getKind().isBitOrYear() && !target.kind().isNumeric())
                 ? Conversions.toStringOf(source, target.collation())

@@ -90,8 +90,11 @@ public final class Casts {
     private static Expression bindIntegerCast(Expression operand, ColumnType type) {
         boolean saturates = operand.getKind() == TypeKind.DECIMAL;
         // A cast to UNSIGNED rounds every decimal, also one that other conversions truncate.
-        Expression source =
-                saturates && type.unsigned() ? operand.mapValue(operand.type(), (value, _) -> value) : operand;
+        // Unlike them, any cast also warns of the other characters in a TEXT or BLOB column.
+        Expression source = (saturates && type.unsigned())
+                        || (operand.isColumn() && operand.getKind().isLargeObject())
+                ? operand.mapValue(operand.type(), (value, _) -> value)
+                : operand;
         return Conversions.toInteger(source).mapValue(type, (value, _) -> {
             long bits = ((Number) value).longValue();
             return type.unsigned()

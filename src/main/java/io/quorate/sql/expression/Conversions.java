@@ -83,7 +83,7 @@ public final class Conversions {
                                 ? (double) member.index()
                                 : Math.clamp(
                                         NumericText.toDouble(
-                                                parseNumber(value, "DOUBLE", context), decodeString(value)),
+                                                parseNumber(operand, value, "DOUBLE", context), decodeString(value)),
                                         -Double.MAX_VALUE,
                                         Double.MAX_VALUE))
                 .cacheIfConstant();
@@ -131,7 +131,7 @@ public final class Conversions {
         if (isNumericString(operand)) {
             return operand.mapValue(
                             Types.createDecimalType(ColumnType.MAX_DECIMAL_PRECISION, ColumnType.MAX_DECIMAL_SCALE),
-                            (value, context) -> parseNumber(value, "DECIMAL", context))
+                            (value, context) -> parseNumber(operand, value, "DECIMAL", context))
                     .cacheIfConstant();
         }
         Expression number = toNumber(operand);
@@ -151,7 +151,7 @@ public final class Conversions {
      */
     public static Expression toInteger(Expression operand) {
         if (isNumericString(operand)) {
-            return operand.mapValue(ColumnType.BIGINT, Conversions::parseInteger)
+            return operand.mapValue(ColumnType.BIGINT, (value, context) -> parseInteger(operand, value, context))
                     .cacheIfConstant();
         }
         if (operand.evaluator() instanceof Evaluator.SelectedNumber selected) {
@@ -432,18 +432,27 @@ public final class Conversions {
                 && !(operand.evaluator() instanceof Evaluator.Converted);
     }
 
-    private static BigDecimal parseNumber(Object value, String typeName, EvaluationContext context) {
+    /** MySQL reads the numeric prefix of a TEXT or BLOB column without a warning. */
+    private static boolean reportsTruncation(Expression operand) {
+        return !(operand.isColumn() && operand.getKind().isLargeObject());
+    }
+
+    private static BigDecimal parseNumber(
+            Expression operand, Object value, String typeName, EvaluationContext context) {
         String text = new String(getBytes(value), ISO_8859_1);
         NumericText number = NumericText.parse(text);
-        if (number.status() != NumericText.Status.COMPLETE && !text.isBlank()) {
+        boolean lacksDecimal = typeName.equals("DECIMAL") && number.status() == NumericText.Status.INVALID;
+        if (number.status() != NumericText.Status.COMPLETE
+                && !text.isBlank()
+                && (lacksDecimal || reportsTruncation(operand))) {
             context.reportInvalidData(createTruncationError(typeName, value));
         }
         return number.value();
     }
 
-    private static Object parseInteger(Object value, EvaluationContext context) {
+    private static Object parseInteger(Expression operand, Object value, EvaluationContext context) {
         Matcher integer = INTEGER_PREFIX.matcher(new String(getBytes(value), ISO_8859_1));
-        if (!integer.matches()) {
+        if (!integer.matches() && reportsTruncation(operand)) {
             context.reportInvalidData(createTruncationError("INTEGER", value));
         }
         return clampInteger(
