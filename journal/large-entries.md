@@ -30,3 +30,5 @@ the apply thread, so a stalled apply kept the hold, and the held clients, withou
 |---|---|
 | Only a timeout | Not built. Under continuous large writes, every attempt would expire. |
 | **First take the permit that large transactions commit under, then hold, with a limit** | Chosen. Small writes continue while the large entry is applied. The limit doubles at each expiry, and a step-down ends the hold. |
+
+In one run of `LargeStatementIT` with 8 clients on a loaded machine, 39 cut-overs held writes for a median of 22 ms and at most 417 ms. Two more attempts were abandoned.

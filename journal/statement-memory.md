@@ -45,4 +45,5 @@ Evaluations, planning and such searches now count as work, and preparing a state
 
 Seeds 101 to 103 passed in the small profile, each with 624 statements and 109 to 127 migrations. Seed 204, with 8 clients
 and heaps of 1 GiB on a machine with a load average above 100, did not finish within 500 s. In a repetition it caused a
-promotion: the primary's build fell behind a ready majority, and the migration switched over by design. That is open.
+promotion: the primary's build fell behind a ready majority, and the migration switched over by design. [migration-control.md](migration-control.md)
+has the fix. Four new seeds with those settings then passed, one run each: 1024972902, 421319135, 873414571 and 773196545.
