@@ -2,7 +2,7 @@
 
 ## Problem
 
-The primary's Bloom filters share 1/16 of a 1 GiB heap, so an index of more than about 125 million keys has none. Each new key then
+The primary's Bloom filters shared 1/16 of a 1 GiB heap, so an index of more than about 125 million keys had none. Each new key then
 costs a seek. The guess was that this is cheap enough to leave.
 
 ## Measurement
@@ -21,10 +21,14 @@ disk once the index exceeds the page cache. Ascending keys were not measured.
 
 ## Options
 
-**The limit is still there.** None of these is built.
+Only the first is built.
 
 | Option | Cost, by calculation |
 |---|---|
-| The same filter outside the heap | 1.6 GB of the memory budget for 3 billion keys at 17% false positives, and a scan of 40 GB after each failover and cut-over |
+| **The same filter outside the heap** | 1.6 GB of the memory budget for 3 billion keys at 17% false positives, and a scan of 40 GB after each failover |
 | RocksDB's prefix filters | The Java API has only fixed-length prefixes, and a seek still builds an iterator |
 | A second entry for each unique key, without the primary key, so that the check is a point read | A new store format and more writes. RocksDB's own filters then apply, persist across failovers and live in the block cache. |
+
+It needs no new format. A budget of 16 GiB gives the filters 2.3 GiB, enough for 4.6 billion keys; a budget below 4 GiB keeps the old
+limit. The memory is freed at a step-down, and a freed filter reports every key as possibly present. No index of that size was run. At the
+scan's pace, a new primary of 3 billion keys would seek for more than an hour before its filter is complete, which only the last option avoids.

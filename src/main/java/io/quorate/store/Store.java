@@ -72,6 +72,11 @@ public final class Store implements AutoCloseable {
         return new ReadView(retainVersion());
     }
 
+    /** See {@link StoreOptions#keyFilterBytes}. */
+    public long getKeyFilterBytes() {
+        return options.keyFilterBytes();
+    }
+
     public Catalog getCatalog() {
         return version.catalog;
     }

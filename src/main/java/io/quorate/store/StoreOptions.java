@@ -10,6 +10,7 @@ package io.quorate.store;
  * @param memtableBytes the size at which one keyspace's memtable starts a flush
  * @param fileBytes the size of the table files that compactions write
  * @param baseLevelBytes the largest target size of the level below level 0
+ * @param keyFilterBytes the memory outside the heap for the primary's filters of unique keys, or 0
  */
 public record StoreOptions(
         long rowCacheBytes,
@@ -18,7 +19,8 @@ public record StoreOptions(
         int backgroundThreadCount,
         long memtableBytes,
         long fileBytes,
-        long baseLevelBytes) {
+        long baseLevelBytes,
+        long keyFilterBytes) {
     private static final long MAX_WRITE_BUFFER_BYTES = 256L << 20;
 
     /** The kernel frees a killed process's memory before it closes its sockets, so more would delay a failover. */
@@ -30,10 +32,18 @@ public record StoreOptions(
     /** Twice the share of indexes and filters in the files of the main job's table. */
     private static final int MAX_INDEX_PERCENT = 1;
 
-    public static final StoreOptions SMALL = new StoreOptions(2L << 20, 16L << 20, 16L << 20, 2);
+    /** Twice what the filters may use of the heap. */
+    private static final long MIN_KEY_FILTER_BYTES = 128L << 20;
+
+    public static final StoreOptions SMALL = new StoreOptions(2L << 20, 16L << 20, 16L << 20, 2, 0);
 
     /** The sizes of files and levels follow the memtables, or level 0 would fill up during one compaction. */
-    public StoreOptions(long rowCacheBytes, long blockCacheBytes, long writeBufferBytes, int backgroundThreadCount) {
+    public StoreOptions(
+            long rowCacheBytes,
+            long blockCacheBytes,
+            long writeBufferBytes,
+            int backgroundThreadCount,
+            long keyFilterBytes) {
         this(
                 rowCacheBytes,
                 blockCacheBytes,
@@ -41,7 +51,8 @@ public record StoreOptions(
                 backgroundThreadCount,
                 writeBufferBytes / 4,
                 writeBufferBytes / 4,
-                writeBufferBytes);
+                writeBufferBytes,
+                keyFilterBytes);
     }
 
     /** Divides {@code memoryBytes} among the memtables and the two caches. */
@@ -50,7 +61,10 @@ public record StoreOptions(
         long cacheBytes = memoryBytes - writeBufferBytes;
         long rowCacheBytes = Math.min(
                 Math.max(cacheBytes / 4, (cacheBytes - PREFERRED_BLOCK_CACHE_BYTES) * 2 / 3), MAX_ROW_CACHE_BYTES);
-        return new StoreOptions(rowCacheBytes, cacheBytes - rowCacheBytes, writeBufferBytes, 4);
+        long spareBytes = (cacheBytes - rowCacheBytes - PREFERRED_BLOCK_CACHE_BYTES) / 4;
+        long keyFilterBytes = spareBytes < MIN_KEY_FILTER_BYTES ? 0 : spareBytes;
+        return new StoreOptions(
+                rowCacheBytes, cacheBytes - rowCacheBytes - keyFilterBytes, writeBufferBytes, 4, keyFilterBytes);
     }
 
     /**
@@ -67,7 +81,8 @@ public record StoreOptions(
                 backgroundThreadCount,
                 memtableBytes,
                 fileBytes,
-                baseLevelBytes);
+                baseLevelBytes,
+                keyFilterBytes);
     }
 
     /** For scale models: divides the memtables, files and levels. RocksDB raises a memtable to at least 64 KiB. */
@@ -79,6 +94,7 @@ public record StoreOptions(
                 backgroundThreadCount,
                 memtableBytes / divisor,
                 fileBytes / divisor,
-                baseLevelBytes / divisor);
+                baseLevelBytes / divisor,
+                keyFilterBytes);
     }
 }

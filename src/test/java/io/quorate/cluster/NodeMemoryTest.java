@@ -25,7 +25,11 @@ class NodeMemoryTest {
 
         assertThat(memory.budgetBytes() >> 20).isEqualTo(expectedBudgetMib);
         assertThat(memory.getHeapBytes() >> 20).isEqualTo(expectedHeapMib);
-        assertThat(memory.getHeapBytes() + store.rowCacheBytes() + store.blockCacheBytes() + store.writeBufferBytes())
+        assertThat(memory.getHeapBytes()
+                        + store.rowCacheBytes()
+                        + store.blockCacheBytes()
+                        + store.writeBufferBytes()
+                        + store.keyFilterBytes())
                 .isBetween(memory.budgetBytes() * 6 / 10, memory.budgetBytes() * 8 / 10);
     }
 

@@ -15,7 +15,8 @@ import org.rocksdb.RocksDBException;
 
 /** Stores whose memtables, files and levels are a thousandth of those of a large node. */
 class TreeShapeTest {
-    private static final StoreOptions OPTIONS = new StoreOptions(2 << 20, 16 << 20, 256 << 20, 2).divideTreeSizes(1000);
+    private static final StoreOptions OPTIONS =
+            new StoreOptions(2 << 20, 16 << 20, 256 << 20, 2, 0).divideTreeSizes(1000);
     private static final int VALUE_BYTES = 200;
     private static final int ROWS_PER_BATCH = 250;
 

@@ -68,6 +68,7 @@ public final class TransactionManager {
 
     /** Ends the lock waits of the previous epoch. Its other transactions fail at their next statement. */
     public void handleStepDown() {
+        state.filters().close();
         waits.wakeAllWaiters();
     }
 

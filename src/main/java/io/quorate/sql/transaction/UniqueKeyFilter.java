@@ -5,9 +5,11 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
 import io.quorate.store.StoreException;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -107,6 +109,23 @@ final class UniqueKeyFilter {
         return newest == null ? 0 : newest.getCapacity();
     }
 
+    void discardContents() {
+        replaceContents(false);
+    }
+
+    /** A filter that was discarded during its scan has missed keys, and is not published. */
+    private void replaceContents(boolean isScanComplete) {
+        synchronized (owner) {
+            Contents previous = contents;
+            Contents next = isScanComplete ? new Contents(previous.incomplete(), null) : Contents.EMPTY;
+            contents = next;
+            Stream.of(previous.complete(), previous.incomplete())
+                    .filter(Objects::nonNull)
+                    .filter(keys -> !keys.equals(next.complete()))
+                    .forEach(BloomFilter::close);
+        }
+    }
+
     private void requestBuild() {
         if (seekCount.incrementAndGet() % SEEKS_PER_BUILD_ATTEMPT == 0 && building.compareAndSet(false, true)) {
             BackgroundScheduler.createKeyScanner(this::buildIfWorthwhile).start();
@@ -120,10 +139,10 @@ final class UniqueKeyFilter {
             if (keys != null) {
                 seekCount.set(0);
                 owner.locks.forEachKey(keyspaceId, key -> keys.addKey(key, key.length));
-                contents = addStoredKeys(keys) ? new Contents(keys, null) : Contents.EMPTY;
+                replaceContents(addStoredKeys(keys));
             }
         } catch (StoreException e) {
-            contents = Contents.EMPTY;
+            discardContents();
             LOG.warn("cannot build the filter of a unique index: keyspace_id={}: {}", keyspaceId, e.getMessage());
         } finally {
             building.set(false);
@@ -143,11 +162,17 @@ final class UniqueKeyFilter {
      */
     private @Nullable BloomFilter publishEmptyFilter(long keyCount) {
         synchronized (owner) {
-            long capacity = Math.min(2 * keyCount + MIN_CAPACITY, owner.computeFreeCapacity() + getCapacity());
+            long freeCapacity = owner.computeFreeCapacity();
+            long capacity = Math.min(2 * keyCount + MIN_CAPACITY, freeCapacity + getCapacity());
             if (capacity < keyCount + keyCount / 4 + MIN_CAPACITY && !isOverloadedFilterUseful(keyCount, capacity)) {
                 return null;
             }
-            BloomFilter keys = new BloomFilter(capacity);
+            boolean isOffHeap = owner.store.getKeyFilterBytes() > 0;
+            if (isOffHeap && capacity > freeCapacity) {
+                // Unlike the heap, that memory has no reserve for two filters of one index.
+                discardContents();
+            }
+            BloomFilter keys = new BloomFilter(capacity, isOffHeap);
             contents = new Contents(contents.complete(), keys);
             return keys;
         }
@@ -162,14 +187,14 @@ final class UniqueKeyFilter {
                         || present.getKeyCount() >= MIN_LOAD_REDUCTION * loadFactor * present.getCapacity());
     }
 
-    /** Returns false if the layout was superseded during the scan. */
+    /** Returns false if the layout was superseded or the epoch ended during the scan. */
     private boolean addStoredKeys(BloomFilter keys) {
         lastScannedKeyCount = 0;
         for (byte[] start = {}; start != null; ) {
             long startNanos = System.nanoTime();
             IndexLayout index = layout;
             try (ReadView view = owner.store.openReadView()) {
-                if (!index.table().isCurrent(view.getCatalog())) {
+                if (owner.isClosed() || !index.table().isCurrent(view.getCatalog())) {
                     return false;
                 }
 
