@@ -27,7 +27,8 @@ A fixed minimum of 2 s would add a third to a 6 s migration whenever one node is
 waits only for a node whose estimated remaining time, less its apply lag and 100 ms, is positive
 and fits in what is left of the period. The lag counts because a lagging node keeps building until
 it reaches the cut-over entry. A node without an estimate gets no grace, which is why small
-migrations often list healthy nodes as not yet ready; those block for a few milliseconds.
+migrations often list healthy nodes as not yet ready; those block for a few milliseconds. That was later changed: the 100 ms are no
+longer subtracted, and a node without an estimate gets that long. Under a row limit, [nodes catch up](returning-nodes.md) long before the end.
 
 A switchover closes client connections, and the primary is normally the last to be ready because
 it has the most other work. It is therefore replaced only if its build failed, or it both stayed and

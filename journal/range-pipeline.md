@@ -105,8 +105,4 @@ needed all of the old code, so such a build starts again.
 
 ## A left-out node that keeps applying
 
-Not built. After the cut-over the source no longer changes, so a write in the new layout can take the path of a converted one:
-`ChangeRecorder` for every key, with a backlog for copied indexes too, and always counted in the expected digests. The rest lies
-outside the build. The store must keep the old keyspaces and route the table's writes to the hook alone. The node needs a second,
-lower applied index for reads, promotions, backups and checks, and must block at later DDL on the table. And a failed verification can
-no longer be answered by a rebuild, only by a snapshot.
+See [left-out-node.md](left-out-node.md).

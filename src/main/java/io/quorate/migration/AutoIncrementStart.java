@@ -53,7 +53,7 @@ final class AutoIncrementStart {
         boolean reverse = !index.parts().getFirst().descending();
         Keyspace keyspace = store.openKeyspaces(List.of(new KeyspaceName.Index(index.keyspaceId())))
                 .getFirst();
-        try (ReadView view = store.openReadView();
+        try (ReadView view = store.openLatestView();
                 Cursor cursor = view.openCursor(keyspace, null, null, reverse)) {
             Object value = cursor.next()
                     ? new KeyCodec(table, index).decodeColumns(cursor.getKey(), selected)[position]

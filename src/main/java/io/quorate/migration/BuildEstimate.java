@@ -37,7 +37,7 @@ public record BuildEstimate(
 
     /** Estimates from the size of the source table and from the conversion of its first rows. */
     public static BuildEstimate estimateBuild(Store store, MigrationPlan plan, ZoneId zone) {
-        try (ReadView view = store.openReadView()) {
+        try (ReadView view = store.openLatestView()) {
             if (!view.canRead(plan.source())) {
                 return new BuildEstimate(0, 0, 0, Duration.ZERO);
             }

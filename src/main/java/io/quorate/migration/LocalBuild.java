@@ -4,7 +4,6 @@ import io.quorate.migration.pacing.RowLimits;
 import io.quorate.migration.shadow.ShadowBuilder;
 import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.migration.shadow.ShadowProgress;
-import io.quorate.store.Store;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Optional;
@@ -18,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class LocalBuild {
     private static final ShadowProgress SUSPENDED_PROGRESS = new ShadowProgress(
             ShadowProgress.Phase.BACKFILL, 0, 0, 0, "low disk space; the build restarts when it fits", 0, null);
+
+    /** A shorter wait at a cut-over costs less than staging writes, during which the node cannot become primary. */
+    private static final Duration MAX_APPLY_BLOCK = Duration.ofSeconds(1);
 
     private final Stage.Running stage;
     private final ZoneId zone;
@@ -33,6 +35,8 @@ final class LocalBuild {
 
     private volatile @Nullable ShadowBuilder builder;
     private volatile long cutOverIndex;
+    private long cutOverNanos;
+    private boolean awaitsSnapshot;
 
     LocalBuild(Migration migration, Stage.Running stage, Function<ShadowPlan, ShadowBuilder> builderFactory) {
         this.stage = stage;
@@ -84,7 +88,7 @@ final class LocalBuild {
         return detached;
     }
 
-    /** A committed cut-over blocks apply, so it cancels the rate limit and pacing. */
+    /** After a committed cut-over the node serves only old data, so that cancels the rate limit and pacing. */
     void setControls(Controls newControls) {
         if (newControls.paused() != controls.paused()
                 || newControls.maxRowsPerSecond() != controls.maxRowsPerSecond()) {
@@ -112,23 +116,37 @@ final class LocalBuild {
     void recordCommittedCutOver(long index) {
         if (cutOverIndex == 0) {
             cutOverIndex = index;
+            cutOverNanos = System.nanoTime();
+            estimator = new RemainingTimeEstimator();
             setControls(controls);
         }
     }
 
-    /** Returns the index of the committed cut-over at which apply waits for this build, or 0. Thread-safe. */
+    /** Keeps apply at the cut-over, because a snapshot cannot lower the applied index. */
+    void recordSnapshotRequest() {
+        awaitsSnapshot = true;
+    }
+
+    /** Returns whether apply should pass the committed cut-over instead of waiting for this build any longer. */
+    boolean shouldStageWrites() {
+        BuildReport report = createReport();
+        return !awaitsSnapshot
+                && !report.isFailed()
+                && (findBuilder().filter(current -> !current.isDiskSpaceLow()).isEmpty()
+                        || System.nanoTime() - cutOverNanos >= MAX_APPLY_BLOCK.toNanos());
+    }
+
+    /** Returns the index of the committed cut-over that waits for this build, or 0. Thread-safe. */
     long getCutOverIndex() {
         return cutOverIndex;
     }
 
-    /** Thread-safe. */
-    BuildEstimate estimateBuild(Store store) {
-        return BuildEstimate.estimateBuild(store, stage.plan(), zone);
+    MigrationPlan getPlan() {
+        return stage.plan();
     }
 
-    /** Thread-safe. */
-    long estimateRemainingBytes(Store store) {
-        return estimateBuild(store).getRemainingBytes(createReport().progress().fraction());
+    ZoneId getZone() {
+        return zone;
     }
 
     /** Thread-safe. */

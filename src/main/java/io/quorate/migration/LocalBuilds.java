@@ -1,5 +1,7 @@
 package io.quorate.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.RowLimits;
 import io.quorate.migration.shadow.Conflict;
@@ -8,6 +10,7 @@ import io.quorate.platform.Directories;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.Batch;
 import io.quorate.store.KeyspaceName;
+import io.quorate.store.StagedWrites;
 import io.quorate.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +30,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +60,7 @@ public final class LocalBuilds implements AutoCloseable {
     private final Map<Long, LocalBuild> builds = new ConcurrentHashMap<>();
     // These delete their data in the background.
     private final List<ShadowBuilder> endedBuilders = new ArrayList<>();
+    private volatile @Nullable LeftOutTable leftOutTable;
     private boolean isAdopting;
 
     /** {@code changeListener} runs, on any thread, when the phase or the conflicts of a build change. */
@@ -69,7 +75,15 @@ public final class LocalBuilds implements AutoCloseable {
     }
 
     public List<BuildReport> listReports() {
-        return builds.values().stream().map(LocalBuild::createReport).toList();
+        // In this order, a build whose merge is just starting is never listed twice.
+        return Stream.concat(
+                        streamMerge().map(BlockedCutOver::report),
+                        builds.values().stream().map(LocalBuild::createReport))
+                .toList();
+    }
+
+    private Stream<BlockedCutOver> streamMerge() {
+        return Stream.ofNullable(leftOutTable).flatMap(table -> table.findMerge().stream());
     }
 
     /** Estimates a build with the growth at the table's current write rate. {@code maxRowsPerSecond} is 0 for no limit. */
@@ -80,6 +94,15 @@ public final class LocalBuilds implements AutoCloseable {
                         .toMillis(),
                 maxRowsPerSecond == 0 ? 0 : 1000 * estimate.rowCount() / maxRowsPerSecond);
         return estimate.addGrowth(writeRates.getRate(plan.source(), System.nanoTime()), Duration.ofMillis(millis));
+    }
+
+    private BuildEstimate estimateBuild(LocalBuild build) {
+        return estimateBuild(build.getPlan(), build.getZone(), 0);
+    }
+
+    private long estimateRemainingBytes(LocalBuild build) {
+        return estimateBuild(build)
+                .getRemainingBytes(build.createReport().progress().fraction());
     }
 
     /** Lets each build that is behind its counterpart in {@code leaders} exceed its row limit. Call it regularly. */
@@ -103,15 +126,36 @@ public final class LocalBuilds implements AutoCloseable {
         writeRates.takeSampleIfDue(System.nanoTime());
         speed.recordAppliedIndex(store.getAppliedIndex(), System.nanoTime());
         for (LocalBuild build : builds.values()) {
-            build.pollBuildTime().ifPresent(time -> speed.recordBuild(build.estimateBuild(store), time));
+            build.pollBuildTime().ifPresent(time -> speed.recordBuild(estimateBuild(build), time));
         }
     }
 
+    /** Returns the first cut-over that this node has reached but cannot serve yet. */
     public Optional<BlockedCutOver> findBlockedCutOver() {
-        return builds.values().stream()
-                .filter(build -> build.getCutOverIndex() != 0)
-                .map(build -> new BlockedCutOver(build.getCutOverIndex(), build.createReport()))
-                .findAny();
+        return Stream.concat(
+                        streamMerge(),
+                        builds.values().stream()
+                                .filter(build -> build.getCutOverIndex() != 0)
+                                .map(build -> new BlockedCutOver(build.getCutOverIndex(), build.createReport())))
+                .min(Comparator.comparingLong(BlockedCutOver::logIndex));
+    }
+
+    /** Stops apply until the blocked cut-over is served, and completes with the index that a snapshot must reach. */
+    public CompletableFuture<Long> stopApplyForSnapshot() {
+        return applyExecutor.submit(batch -> {
+            builds.values().stream()
+                    .filter(build -> build.getCutOverIndex() != 0)
+                    .forEach(LocalBuild::recordSnapshotRequest);
+            StagedWrites staged = store.getApplier().getStagedWrites();
+            if (staged != null && !staged.stopsApply()) {
+                staged.stopApply();
+                // Otherwise a restart would apply beyond the snapshot whose transfer it could resume.
+                batch.runAfterWrite(() -> {
+                    var _ = CompletableFuture.supplyAsync(store::flush);
+                });
+            }
+            return store.getAppliedIndex();
+        });
     }
 
     /** Completes with whether the shadow table is verified and has no conflict at the current applied index. */
@@ -205,7 +249,7 @@ public final class LocalBuilds implements AutoCloseable {
                     suspendedBuilds,
                     availableBytes
                             - activeBuilds.stream()
-                                    .mapToLong(build -> build.estimateRemainingBytes(store))
+                                    .mapToLong(this::estimateRemainingBytes)
                                     .sum());
         }
     }
@@ -228,7 +272,7 @@ public final class LocalBuilds implements AutoCloseable {
     private void restartBuildsWithin(List<LocalBuild> suspendedBuilds, long availableBytes) {
         long unclaimedBytes = availableBytes;
         for (LocalBuild build : suspendedBuilds) {
-            long requiredBytes = build.estimateRemainingBytes(store);
+            long requiredBytes = estimateRemainingBytes(build);
             if (requiredBytes < unclaimedBytes) {
                 unclaimedBytes -= requiredBytes;
                 var _ = applyExecutor.submit(_ -> restartBuild(build));
@@ -335,14 +379,37 @@ public final class LocalBuilds implements AutoCloseable {
         return false;
     }
 
+    /** After {@link #prepareCutOver} has returned false: returns whether apply should continue without the build. */
+    boolean shouldStageWrites(Stage.Running stage) {
+        return findBuild(stage).orElseThrow().shouldStageWrites();
+    }
+
+    /** Finishes the build, unless it has ended, and then merges the table's staged writes. */
+    void completeLeftOutTable(Stage.Running stage) {
+        long cutOverIndex = requireNonNull(store.getApplier().getStagedWrites()).getCutOverIndex();
+        LOG.info("migration build {}: staging the writes after cut_over_index={}", stage.buildId(), cutOverIndex);
+        LeftOutTable table = new LeftOutTable(store, applyExecutor, stage, batch -> {
+            boolean isReady = prepareCutOver(stage, cutOverIndex);
+            if (isReady) {
+                finishBuild(stage, batch);
+            }
+            return isReady;
+        });
+        leftOutTable = table;
+        table.start();
+    }
+
     void finishBuild(Stage.Running stage, Batch batch) {
-        findBuild(stage).ifPresent(build -> endBuilder(build, builder -> builder.finishCutOver(batch)));
-        builds.remove(stage.buildId());
+        removeBuild(stage, builder -> builder.finishCutOver(batch));
     }
 
     void discardBuild(Stage.Running stage, Batch batch) {
-        findBuild(stage).ifPresent(build -> endBuilder(build, builder -> builder.discard(batch)));
-        builds.remove(stage.buildId());
+        removeBuild(stage, builder -> builder.discard(batch));
+    }
+
+    /** Removes the build first, so that no report shows it as suspended. */
+    private void removeBuild(Stage.Running stage, Consumer<ShadowBuilder> endAction) {
+        Optional.ofNullable(builds.remove(stage.buildId())).ifPresent(build -> endBuilder(build, endAction));
     }
 
     private void endBuilder(LocalBuild build, Consumer<ShadowBuilder> endAction) {
@@ -375,6 +442,8 @@ public final class LocalBuilds implements AutoCloseable {
     public void close() {
         builds.values().forEach(build -> build.findBuilder().ifPresent(ShadowBuilder::close));
         builds.clear();
+        Optional.ofNullable(leftOutTable).ifPresent(LeftOutTable::close);
+        leftOutTable = null;
         endedBuilders.forEach(ShadowBuilder::close);
         endedBuilders.clear();
     }

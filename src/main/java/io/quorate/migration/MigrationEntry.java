@@ -4,6 +4,7 @@ import io.quorate.schema.ByteReader;
 import io.quorate.schema.ErrorCode;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A decision about a migration, as the log carries it. Times come from the primary, so that apply is deterministic. */
@@ -71,6 +72,15 @@ public sealed interface MigrationEntry {
     /** Returns whether the entry can replace the table's definition, so that writes must be held. */
     default boolean includesCutOver() {
         return false;
+    }
+
+    default Optional<MigrationPlan> findPlan() {
+        return switch (this) {
+            case Submit submit -> Optional.ofNullable(submit.plan());
+            case Prepare prepare -> Optional.of(prepare.plan());
+            case Start start -> Optional.of(start.plan());
+            default -> Optional.empty();
+        };
     }
 
     default byte[] encode() {

@@ -41,13 +41,9 @@ final class MigrationEntryCodec {
 
     static byte[] encodeEntry(MigrationEntry entry) {
         ByteWriter writer = PayloadKind.MIGRATION.startPayload();
-        boolean extended = switch (entry) {
-            case Submit submit -> submit.plan() != null && MigrationCodec.needsExtendedForm(submit.plan());
-            case Prepare prepare -> MigrationCodec.needsExtendedForm(prepare.plan());
-            case Start start -> MigrationCodec.needsExtendedForm(start.plan());
-            case CutOver cutOver -> cutOver.copiedRowCount() != 0;
-            default -> false;
-        };
+        boolean extended =
+                entry.findPlan().filter(MigrationCodec::needsExtendedForm).isPresent()
+                        || (entry instanceof CutOver cutOver && cutOver.copiedRowCount() != 0);
         if (extended) {
             writer.writeByte(EXTENDED);
         }

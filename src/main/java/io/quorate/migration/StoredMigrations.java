@@ -1,5 +1,7 @@
 package io.quorate.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.schema.ByteReader;
 import io.quorate.store.Applier;
 import io.quorate.store.ApplyResult;
@@ -10,7 +12,9 @@ import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.payload.PayloadKind;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link MigrationStateMachine} on a store's apply thread, with its state in metadata records. */
@@ -24,6 +28,9 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     private final Consumer<Migration> listener;
     private MigrationStateMachine stateMachine = new MigrationStateMachine(this, List.of());
     private volatile Migrations visibleMigrations = stateMachine.getMigrations();
+
+    /** Whether the current entry is a cut-over that proceeds without this node's build. */
+    private boolean stagesWrites;
 
     private StoredMigrations(Store store, LocalBuilds builds, Consumer<Migration> listener) {
         this.store = store;
@@ -71,7 +78,12 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
                 store.listMetadata(KEY_PREFIX).values().stream()
                         .map(MigrationCodec::decodeMigration)
                         .toList());
-        builds.resumeBuilds(stateMachine.getMigrations().listUnfinished());
+        Optional<Migration> leftOut = LeftOutTable.loadMigration(store);
+        Optional<Migration> unbuilt =
+                leftOut.filter(_ -> !requireNonNull(applier.getStagedWrites()).isMerging());
+        builds.resumeBuilds(Stream.concat(unbuilt.stream(), stateMachine.getMigrations().listUnfinished().stream())
+                .toList());
+        leftOut.ifPresent(migration -> builds.completeLeftOutTable((Stage.Running) migration.stage()));
         visibleMigrations = stateMachine.getMigrations();
     }
 
@@ -83,6 +95,8 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     @Override
     public ApplyResult applyEntry(long index, ByteReader body, Batch batch) {
         MigrationEntry entry = MigrationEntry.decode(body);
+        entry.findPlan().ifPresent(plan -> applier.blockIfStaged(plan.source().id()));
+        stagesWrites = false;
         if (entry.includesCutOver()) {
             // A cut-over reads the written state, which must include every earlier entry and no part of this one.
             applier.writeBatch();
@@ -139,18 +153,36 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     @Override
     public boolean prepareCutOver(Stage.Running stage, long index) {
-        return stage.plan().getMethod() == MigrationPlan.Method.METADATA || builds.prepareCutOver(stage, index);
+        if (stage.plan().getMethod() == MigrationPlan.Method.METADATA || builds.prepareCutOver(stage, index)) {
+            return true;
+        }
+        // Release 0.1.0 would serve the incomplete table.
+        stagesWrites = getGroupVersion().isAtLeast(GroupVersion.V2)
+                && applier.getStagedWrites() == null
+                && builds.shouldStageWrites(stage);
+        return stagesWrites;
     }
 
     @Override
     public long cutOver(Stage.Running stage) {
         MigrationPlan plan = stage.plan();
-        long autoIncrement = AutoIncrementStart.computeValue(store, plan);
-        applier.replaceTable(plan.target(), autoIncrement);
+        long autoIncrement = stagesWrites ? plan.autoIncrement() : AutoIncrementStart.computeValue(store, plan);
+        if (stagesWrites) {
+            applier.replaceTableAndStageWrites(plan.target(), autoIncrement);
+            LeftOutTable.saveMigration(
+                    stateMachine
+                            .getMigrations()
+                            .findQueueHead(plan.source().id())
+                            .orElseThrow(),
+                    applier.getBatch());
+            builds.completeLeftOutTable(stage);
+        } else {
+            applier.replaceTable(plan.target(), autoIncrement);
+            builds.finishBuild(stage, applier.getBatch());
+        }
         if (plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT)) {
             applier.resetAutoIncrement(plan.target().id(), autoIncrement);
         }
-        builds.finishBuild(stage, applier.getBatch());
         return applier.getCatalog().getSchemaVersion();
     }
 

@@ -9,6 +9,6 @@ public enum Readiness {
     RECENTLY_FAILED,
     /** Apply is blocked or delayed, for example by an unfinished shadow table. Nominated only if no node is ready. */
     DELAYED,
-    /** The disk is full or stalled. Never nominated, and a primary steps down. */
+    /** The disk is full or stalled, or a table is damaged or incomplete. Never nominated, and a primary steps down. */
     UNABLE
 }

@@ -30,6 +30,15 @@ public final class Applier {
     /** Bounds the memory of a batch, and the time between two increments of {@link #getPartCount}. */
     private static final int MAX_PART_BYTES = 4 << 20;
 
+    /** Ends {@link #apply} with {@link ApplyResult#BLOCKED}, from any depth of an entry that has changed nothing yet. */
+    private static final class BlockedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        BlockedException() {
+            super(null, null, false, false);
+        }
+    }
+
     private final Store store;
     private final AtomicLong partCount = new AtomicLong();
     private final Batch batch = new Batch();
@@ -100,6 +109,10 @@ public final class Applier {
     /** Adds the entry at {@code index} to the batch. */
     public ApplyResult apply(long index, byte[] payload) {
         checkIndex(index);
+        StagedWrites staged = getStagedWrites();
+        if (staged != null && staged.stopsApply()) {
+            return ApplyResult.BLOCKED;
+        }
         ByteReader body = new ByteReader(payload);
         PayloadKind kind = PayloadKind.readHeader(body);
         ApplyResult result;
@@ -115,6 +128,8 @@ public final class Applier {
             };
         } catch (SqlException e) {
             result = new ApplyResult.Rejected(e);
+        } catch (BlockedException _) {
+            result = ApplyResult.BLOCKED;
         }
         if (!(result instanceof ApplyResult.Blocked)) {
             appliedIndex = index;
@@ -148,7 +163,7 @@ public final class Applier {
         if (entry.state().length > 0) {
             batch.putMetadata(CheckEntry.STATE_KEY, entry.state());
         }
-        if (entry.viewId() != CheckEntry.NO_VIEW) {
+        if (entry.viewId() != CheckEntry.NO_VIEW && getStagedWrites() == null) {
             appliedIndex = index;
             writeBatch();
             checkListener.accept(entry.viewId());
@@ -181,6 +196,7 @@ public final class Applier {
         CatalogEditor editor = getTables().editCatalog();
         for (CatalogChange change : entry.changes()) {
             List<Long> tableIds = change.listAffectedTableIds(getCatalog());
+            tableIds.forEach(this::blockIfStaged);
             tableIds.forEach(tableGuard::accept);
             if (!entry.heldTableIds().containsAll(tableIds)) {
                 throw new SqlException(
@@ -225,6 +241,38 @@ public final class Applier {
         CatalogEditor editor = getTables().editCatalog();
         editor.replaceTable(target, autoIncrement);
         getTables().commitCatalog(editor, batch);
+    }
+
+    /** Like {@link #replaceTable}, before the keyspaces of {@code target} are complete. No other writes may be staged. */
+    public void replaceTableAndStageWrites(TableDefinition target, long minAutoIncrement) {
+        CatalogEditor editor = getTables().editCatalog();
+        editor.replaceTable(target, minAutoIncrement);
+        getTables().startStaging(getCurrentIndex(), target);
+        getTables().commitCatalog(editor, batch);
+    }
+
+    /** Includes the changes in the unwritten batch. */
+    public @Nullable StagedWrites getStagedWrites() {
+        return getTables().getStagedWrites();
+    }
+
+    /** Replaces the old layout with the verified build, and raises the table's counter to {@code autoIncrement}. */
+    public void startMergeOfStagedWrites(long autoIncrement) {
+        getTables().getCounters().raiseCounter(requireNonNull(getStagedWrites()).getTableId(), autoIncrement);
+        getTables().startMerge(batch);
+    }
+
+    /** Serves the applied index again from this batch on. The staged writes must be merged and verified. */
+    public void finishMergeOfStagedWrites() {
+        getTables().finishMerge(batch);
+    }
+
+    /** For entry handlers, before any change: blocks the entry if the table's writes are staged. */
+    public void blockIfStaged(long tableId) {
+        StagedWrites staged = getStagedWrites();
+        if (staged != null && staged.getTableId() == tableId) {
+            throw new BlockedException();
+        }
     }
 
     /** For entry handlers: sets a table's counter to {@code nextValue}, or to 1 if that is 0, even if it is higher. */
@@ -276,10 +324,11 @@ public final class Applier {
     /**
      * Atomically and durably replaces all state with {@code snapshot}, whose directory is moved. Open read views keep
      * the previous state. Returns false, and changes nothing, unless the snapshot raises the applied index, or
-     * replaces damaged files at the same index.
+     * replaces damaged files or an incomplete table at the same index.
      */
     public boolean installSnapshot(PreparedSnapshot snapshot) {
-        if (snapshot.getAppliedIndex() < (store.isDamaged() ? appliedIndex : appliedIndex + 1)) {
+        if (snapshot.getAppliedIndex()
+                < (store.isDamaged() || getStagedWrites() != null ? appliedIndex : appliedIndex + 1)) {
             return false;
         }
         replaceState(snapshot);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.schema.ByteReader;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -57,11 +58,12 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
     }
 
     /**
-     * Returns the keyspaces that are neither in the catalog nor empty and ready for an id that is yet to be assigned.
+     * Returns the keyspaces that neither belong to a stored table nor are empty and ready for an id that is yet to be assigned.
      */
     List<Keyspace> listUnreferencedKeyspaces() {
-        Set<KeyspaceName> referenced =
-                Set.copyOf(KeyspaceSet.listNames(tables.getCatalog().listTables()));
+        Set<KeyspaceName> referenced = new HashSet<>(KeyspaceSet.listNames(tables.listStoredTables()));
+        Optional.ofNullable(tables.getStagedWrites())
+                .ifPresent(staged -> referenced.add(staged.getKeyspace().getName()));
         return database.getKeyspaces().listKeyspaces().stream()
                 .filter(keyspace -> !referenced.contains(keyspace.getName()) && !isSpare(keyspace))
                 .toList();

@@ -72,6 +72,8 @@ final class KeyspaceMove implements WriteTracker {
                 && table != null
                 && KeyspaceSet.listNames(List.of(table)).contains(name)
                 && !store.getApplier().isMigrating(tableId)
+                // The served view of every table is outdated then.
+                && !store.hasStagedWrites()
                 && source.getWriteTracker().equals(target == null ? WriteTracker.NONE : this);
     }
 

@@ -39,6 +39,14 @@ final class KeyspaceSet extends ReferenceCounted {
         return keyspace;
     }
 
+    long getFileBytes() {
+        return keyspacesById.values().stream()
+                .map(Keyspace::getColumnFamily)
+                .distinct()
+                .mapToLong(Keyspace::getFileBytes)
+                .sum();
+    }
+
     @Override
     void dispose() {
         keyspacesById.values().forEach(Keyspace::release);

@@ -31,12 +31,22 @@ public final class Store implements AutoCloseable {
     private volatile Generation generation;
     private volatile StoreVersion version;
 
+    // Invariant: servedVersion is version, except while writes are staged; it then stays before their cut-over. Each of
+    // the two fields holds a reference.
+    private volatile StoreVersion servedVersion;
+    private volatile @Nullable StagedWrites stagedWrites;
+
     private Store(StoreDirectory directory, StoreOptions options, Cache cache) {
         this.directory = directory;
         this.options = options;
         this.cache = cache;
         generation = Generation.open(directory.getCurrentPath(), options, cache);
         version = generation.tables().createVersion(generation.database().readNumber(Database.APPLIED_INDEX_KEY));
+        StagedWrites staged = generation.tables().getStagedWrites();
+        stagedWrites = staged;
+        servedVersion = staged == null
+                ? generation.tables().createVersion(version.appliedIndex)
+                : generation.tables().createEmptyVersion(staged.getCutOver());
         applier = new Applier(this, version.appliedIndex);
         // An empty store does not know the group version yet, on which the options of a keyspace depend.
         if (version.appliedIndex > 0) {
@@ -67,8 +77,13 @@ public final class Store implements AutoCloseable {
         return applier;
     }
 
-    /** Returns a view of the last written batch, which the caller must close. */
+    /** Returns a view at {@link #getServedIndex}, which the caller must close. */
     public ReadView openReadView() {
+        return new ReadView(retainVersion(true));
+    }
+
+    /** For builds: returns a view of the last written batch, in which a table with staged writes is incomplete. */
+    public ReadView openLatestView() {
         return new ReadView(retainVersion());
     }
 
@@ -77,8 +92,30 @@ public final class Store implements AutoCloseable {
         return options.keyFilterBytes();
     }
 
+    /** Returns the catalog at {@link #getServedIndex}. */
     public Catalog getCatalog() {
+        return servedVersion.catalog;
+    }
+
+    /** Returns the catalog at the applied index. */
+    public Catalog getLatestCatalog() {
         return version.catalog;
+    }
+
+    /** Returns the applied index or, while there are {@link StagedWrites}, the index before their cut-over. */
+    public long getServedIndex() {
+        return servedVersion.appliedIndex;
+    }
+
+    /** Read it after {@link #getAppliedIndex} to learn whether the store can serve that index. */
+    public boolean hasStagedWrites() {
+        return stagedWrites != null;
+    }
+
+    /** Returns whether the table's writes are staged, so that its old layout no longer changes. */
+    public boolean hasStagedWrites(long tableId) {
+        StagedWrites staged = stagedWrites;
+        return staged != null && staged.getTableId() == tableId;
     }
 
     public long getAppliedIndex() {
@@ -160,14 +197,13 @@ public final class Store implements AutoCloseable {
         return version.database.getDiskReadDetector().isDiskBound();
     }
 
-    /** Returns the size of the files of all tables. */
+    /** Returns the size of the files of all tables and ready shadow tables. */
     public long estimateTableBytes() {
-        try (ReadView view = openReadView()) {
-            return KeyspaceSet.listNames(view.getCatalog().listTables()).stream()
-                    .map(name -> view.getKeyspace(name.keyspaceId()).getColumnFamily())
-                    .distinct()
-                    .mapToLong(Keyspace::getFileBytes)
-                    .sum();
+        StoreVersion current = retainVersion();
+        try {
+            return current.keyspaces.getFileBytes();
+        } finally {
+            current.release();
         }
     }
 
@@ -218,6 +254,12 @@ public final class Store implements AutoCloseable {
         long appliedIndex = new StoreCheckpoint(source).readAppliedIndex();
         Generation snapshot = Generation.open(source, options, cache);
         try {
+            if (snapshot.tables().getStagedWrites() != null) {
+                throw new StoreException(
+                        "cannot use the checkpoint in " + source,
+                        StoreException.createCorruption(
+                                "a table is incomplete, because its node was left out of a cut-over"));
+            }
             cleanup.accept(snapshot);
             snapshot.database().verifyChecksums();
         } finally {
@@ -243,6 +285,14 @@ public final class Store implements AutoCloseable {
     }
 
     void publishVersion(StoreVersion next) {
+        StagedWrites staged = generation.tables().getStagedWrites();
+        if (staged == null) {
+            StoreVersion previousServed = servedVersion;
+            next.retain();
+            servedVersion = next;
+            previousServed.release();
+        }
+        stagedWrites = staged;
         StoreVersion previous = version;
         version = next;
         previous.release();
@@ -270,8 +320,12 @@ public final class Store implements AutoCloseable {
     }
 
     private StoreVersion retainVersion() {
+        return retainVersion(false);
+    }
+
+    private StoreVersion retainVersion(boolean isServed) {
         while (!closed.get()) {
-            StoreVersion current = version;
+            StoreVersion current = isServed ? servedVersion : version;
             if (current.tryRetain()) {
                 return current;
             }
@@ -314,6 +368,7 @@ public final class Store implements AutoCloseable {
         if (closed.compareAndSet(false, true)) {
             tableFileStall.close();
             maintenance.close();
+            servedVersion.release();
             version.release();
             generation.close();
             cache.close();

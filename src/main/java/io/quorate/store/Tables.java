@@ -29,9 +29,10 @@ final class Tables {
     private final Map<Long, TableWriter> writers = new HashMap<>();
     private final Map<Long, CaptureHook> hooks = new TreeMap<>();
     private Catalog catalog;
+    private @Nullable StagedWrites stagedWrites;
     // The highest table or keyspace id assigned so far.
     private volatile long lastId;
-    // Invariant: readableKeyspaces holds the keyspaces of the catalog and of completeTargets.
+    // Invariant: readableKeyspaces holds the keyspaces of listStoredTables() and of completeTargets.
     private KeyspaceSet readableKeyspaces;
     private List<TableDefinition> completeTargets = List.of();
     // Whether the catalog may have a table that does not use the row cache yet.
@@ -42,11 +43,46 @@ final class Tables {
         counters = new AutoIncrementCounters(database);
         catalog = CatalogRecords.readCatalog(database);
         lastId = database.readNumber(LAST_ID_KEY);
-        readableKeyspaces = new KeyspaceSet(database, catalog.listTables());
+        stagedWrites = StagedWrites.loadState(database, catalog);
+        readableKeyspaces = new KeyspaceSet(database, listStoredTables());
     }
 
     Catalog getCatalog() {
         return catalog;
+    }
+
+    @Nullable
+    StagedWrites getStagedWrites() {
+        return stagedWrites;
+    }
+
+    /** Returns the tables of the catalog, with the old layout of one that is still being built. */
+    List<TableDefinition> listStoredTables() {
+        if (stagedWrites == null || stagedWrites.isMerging()) {
+            return catalog.listTables();
+        }
+        TableDefinition source = stagedWrites.getCutOver().source();
+        return catalog.listTables().stream()
+                .map(table -> table.id() == source.id() ? source : table)
+                .toList();
+    }
+
+    /** Stages the writes to {@code target}, which the cut-over at {@code logIndex} must commit next. */
+    void startStaging(long logIndex, TableDefinition target) {
+        TableDefinition source = requireNonNull(catalog.findTable(target.id()));
+        stagedWrites = new StagedWrites(
+                database, new StagedWrites.CutOver(logIndex, catalog.getSchemaVersion(), source), target);
+    }
+
+    void startMerge(Batch batch) {
+        List<TableDefinition> previousTables = listStoredTables();
+        requireNonNull(stagedWrites).openTargetKeyspaces();
+        replaceKeyspaces(previousTables, batch);
+    }
+
+    void finishMerge(Batch batch) {
+        requireNonNull(stagedWrites).deleteState(batch);
+        stagedWrites = null;
     }
 
     AutoIncrementCounters getCounters() {
@@ -74,6 +110,9 @@ final class Tables {
         for (CaptureHook hook : hooks.values()) {
             hook.finishBatch(batch);
         }
+        if (stagedWrites != null) {
+            stagedWrites.writeState(batch);
+        }
     }
 
     /** Applies all row changes of a write entry, or throws {@code SqlException} and applies none. Calls {@code afterChange} after each. */
@@ -83,8 +122,12 @@ final class Tables {
         headers.forEach(header -> counters.raiseCounter(header.tableId(), header.nextAutoIncrement()));
         while (body.hasRemaining()) {
             long tableId = headers.get(body.readVarInt()).tableId();
-            writers.computeIfAbsent(tableId, this::createWriter)
-                    .writeChange(RowChange.read(body), hooks.get(tableId), batch);
+            RowChange change = RowChange.read(body);
+            if (stagedWrites != null && stagedWrites.getTableId() == tableId) {
+                stagedWrites.writeChange(change, batch);
+            } else {
+                writers.computeIfAbsent(tableId, this::createWriter).writeChange(change, hooks.get(tableId), batch);
+            }
             afterChange.run();
         }
     }
@@ -120,7 +163,9 @@ final class Tables {
 
     /** Creates the new keyspaces of {@code nextCatalog} in the shared column family, if they cannot have their own. */
     void shareExcessKeyspaces(Catalog nextCatalog, Batch batch) {
-        List<KeyspaceName.Index> names = KeyspaceSet.listNames(nextCatalog.listTables());
+        List<KeyspaceName.Index> names = KeyspaceSet.listNames(nextCatalog.listTables().stream()
+                .filter(table -> catalog.findTable(table.id()) == null)
+                .toList());
         if (!database.getKeyspaces().hasCapacityFor(names)) {
             database.getKeyspaces().createSharedKeyspaces(names, batch);
         }
@@ -128,7 +173,7 @@ final class Tables {
 
     /** Adopts the catalog of {@code editor}, and drops the keyspaces and counters that it no longer has. */
     void commitCatalog(CatalogEditor editor, Batch batch) {
-        List<TableDefinition> previousTables = catalog.listTables();
+        List<TableDefinition> previousTables = listStoredTables();
         catalog = editor.buildCatalog();
         CatalogRecords.writeChanges(catalog, batch);
         setLastId(editor.getLastId(), batch);
@@ -139,8 +184,12 @@ final class Tables {
                 counters.removeCounter(table.id(), batch);
             }
         }
+        replaceKeyspaces(previousTables, batch);
+    }
+
+    private void replaceKeyspaces(List<TableDefinition> previousTables, Batch batch) {
         Set<KeyspaceName> unusedNames = new HashSet<>(KeyspaceSet.listNames(previousTables));
-        KeyspaceSet.listNames(catalog.listTables()).forEach(unusedNames::remove);
+        KeyspaceSet.listNames(listStoredTables()).forEach(unusedNames::remove);
         database.getKeyspaces().openKeyspaces(List.copyOf(unusedNames)).forEach(batch::dropKeyspace);
         reopenKeyspaces();
     }
@@ -166,11 +215,20 @@ final class Tables {
         }
         if (hasUncachedTables) {
             hasUncachedTables = false;
-            for (TableDefinition table : catalog.listTables()) {
+            for (TableDefinition table : listStoredTables()) {
                 readableKeyspaces.getKeyspace(table.primaryKey().keyspaceId()).enableRowCache();
             }
         }
         return new StoreVersion(database, readableKeyspaces, catalog, appliedIndex);
+    }
+
+    /** Returns a version without tables from before {@code cutOver}, because a restart has lost the real one. */
+    StoreVersion createEmptyVersion(StagedWrites.CutOver cutOver) {
+        KeyspaceSet keyspaces = new KeyspaceSet(database, List.of());
+        StoreVersion version = new StoreVersion(
+                database, keyspaces, new Catalog(cutOver.schemaVersion(), Map.of(), Map.of()), cutOver.logIndex() - 1);
+        keyspaces.release();
+        return version;
     }
 
     private void refreshReadableKeyspaces(List<TableDefinition> targets) {
@@ -178,7 +236,7 @@ final class Tables {
         completeTargets = targets;
         readableKeyspaces = new KeyspaceSet(
                 database,
-                Stream.concat(catalog.listTables().stream(), targets.stream()).toList());
+                Stream.concat(listStoredTables().stream(), targets.stream()).toList());
         previous.release();
     }
 

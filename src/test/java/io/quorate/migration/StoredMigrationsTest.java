@@ -2,6 +2,7 @@ package io.quorate.migration;
 
 import static io.quorate.store.StoreFixture.assertRejected;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.migration.MigrationEntry.CutOver;
 import io.quorate.migration.MigrationEntry.Retry;
@@ -15,9 +16,15 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.Batch;
+import io.quorate.store.Cursor;
+import io.quorate.store.GroupVersion;
+import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
 import io.quorate.store.StoreFixture;
 import io.quorate.store.catalog.CatalogChange;
+import io.quorate.store.payload.CheckEntry;
 import io.quorate.testing.ClusterFixture;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -33,6 +40,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the state machine and real builds on one store. The test thread is the apply thread. */
 class StoredMigrationsTest implements ApplyExecutor {
@@ -223,6 +232,78 @@ class StoredMigrationsTest implements ApplyExecutor {
 
         waitUntilSpaceIsReclaimed();
         assertThat(builds.listReports().getFirst().isReady()).isFalse();
+    }
+
+    @Test
+    void servesOnlyTheStateBeforeTheCutOverWhileItStagesWrites() {
+        List<String> oldRows = fixture.readRows();
+        long cutOverIndex = stageTwoWrites();
+        Store store = fixture.getStore();
+        store.getApplier().setCheckListener(viewId -> {
+            throw new AssertionError("opened view " + viewId + " for a consistency check");
+        });
+
+        assertThat(fixture.applyPayload(new CheckEntry(1, new byte[0]).encode()))
+                .isEqualTo(ApplyResult.APPLIED);
+        assertThat(fixture.changeCatalog(
+                        new CatalogChange.CreateTable(StoreFixture.ITEMS.withName("shop", "other"), 0)))
+                .isEqualTo(ApplyResult.APPLIED);
+        assertThat(fixture.changeCatalog(new CatalogChange.DropDatabase("shop")))
+                .isEqualTo(ApplyResult.BLOCKED);
+        assertThat(applyEntry(new Submit(createSpec("m2"), Controls.DEFAULT, TIME, createPlan(false))))
+                .isEqualTo(ApplyResult.BLOCKED);
+        assertThat(store.getServedIndex()).isEqualTo(cutOverIndex - 1);
+        assertThat(store.getCatalog().listTables()).hasSize(1);
+        assertThat(fixture.readRows()).isEqualTo(oldRows);
+        Path checkpoint =
+                store.createCheckpoint(directory.resolve("checkpoint")).directory();
+        assertThatThrownBy(() -> store.prepareSnapshot(checkpoint)).hasMessageContaining("a table is incomplete");
+
+        flushAndRestart();
+        assertThat(fixture.getStore().getAppliedIndex()).isEqualTo(cutOverIndex + 4);
+        assertThat(fixture.getStore().getServedIndex()).isEqualTo(cutOverIndex - 1);
+        runTasksUntil("the writes are merged", () -> !fixture.getStore().hasStagedWrites());
+        assertThat(fixture.readRows()).hasSize(50).contains("[99, 0, later]").doesNotContain("[1, 1, label1]");
+        waitUntilSpaceIsReclaimed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void failsInsteadOfServingATableWhoseStagedRecordIsLost(int recordNumber) {
+        long cutOverIndex = stageTwoWrites();
+        Store store = fixture.getStore();
+        Keyspace staged = store.openKeyspaces(List.of(new KeyspaceName.Local(cutOverIndex, "staged-writes")))
+                .getFirst();
+        try (ReadView view = store.openLatestView();
+                Cursor cursor = view.openCursor(staged, null, null, false)) {
+            for (int number = 0; number <= recordNumber; number++) {
+                assertThat(cursor.next()).isTrue();
+            }
+            store.getApplier().getBatch().delete(staged, cursor.getKey());
+        }
+
+        runTasksUntil("the merge has failed", () -> {
+            builds.adaptToDiskSpace(Long.MAX_VALUE);
+            return builds.findBlockedCutOver().orElseThrow().report().isFailed();
+        });
+
+        assertThat(store.getServedIndex()).isEqualTo(cutOverIndex - 1);
+    }
+
+    /** Applies a cut-over, an insert and a deletion while the build is suspended, and returns the index of the cut-over. */
+    private long stageTwoWrites() {
+        fixture.applyPayload(GroupVersion.V2.encodeEntry());
+        CutOver cutOver = submitRewrite("m1", THROTTLED);
+        builds.adaptToDiskSpace(-1);
+        runTasksUntil(
+                "the build is suspended",
+                () -> String.valueOf(builds.listReports().getFirst().progress().waitReason())
+                        .contains("low disk space"));
+        assertThat(applyEntry(cutOver)).isEqualTo(ApplyResult.APPLIED);
+        long cutOverIndex = fixture.getStore().getAppliedIndex();
+        fixture.changeRow(null, fixture.encodeRow(99, 0, "later"));
+        fixture.changeRow(fixture.encodeRow(1, 1, "label1"), null);
+        return cutOverIndex;
     }
 
     @Override

@@ -55,7 +55,7 @@ public final class StoreFixture implements AutoCloseable {
     }
 
     public TableDefinition getTable() {
-        return store.getCatalog().getTable("shop", "items");
+        return store.getApplier().getCatalog().getTable("shop", "items");
     }
 
     public ApplyResult applyPayload(byte[] payload) {
@@ -81,7 +81,9 @@ public final class StoreFixture implements AutoCloseable {
     public WriteEntryBuilder startWrite(long nextAutoIncrement) {
         WriteEntryBuilder builder = new WriteEntryBuilder();
         builder.startTable(
-                getTable().id(), store.getCatalog().getLayoutVersion(getTable().id()), nextAutoIncrement);
+                getTable().id(),
+                store.getApplier().getCatalog().getLayoutVersion(getTable().id()),
+                nextAutoIncrement);
         return builder;
     }
 

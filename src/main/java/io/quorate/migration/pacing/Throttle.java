@@ -75,6 +75,10 @@ public final class Throttle {
         return fileAccess;
     }
 
+    public boolean isDiskSpaceLow() {
+        return isDiskSpaceLow;
+    }
+
     /** Returns the row limit, or 0 if there is none. */
     public long getMaxRowsPerSecond() {
         return state.controls().maxRowsPerSecond();

@@ -34,7 +34,7 @@ record BuildContext(
     }
 
     ReadView openReadView() {
-        return environment.store().openReadView();
+        return environment.store().openLatestView();
     }
 
     /** A shadow table that fits in memory is cached at the cut-over. A larger one would only evict the readers' pages. */

@@ -65,7 +65,10 @@ final class BuildPipeline {
     /** Completes the ranges of the recorded tasks, once log replay has recorded every change that their files contain. */
     private void recoverTasks(List<TaskResult> unmergedResults) throws IOException {
         capture.checkNotFailed();
-        while (environment.store().getAppliedIndex() < context.work().getMaxLogIndex()) {
+        while (environment.store().getAppliedIndex() < context.work().getMaxLogIndex()
+                && !environment
+                        .store()
+                        .hasStagedWrites(environment.plan().source().id())) {
             environment.throttle().sleep(REPLAY_POLL_NANOS);
         }
         for (List<TaskResult> group : unmergedResults.stream()

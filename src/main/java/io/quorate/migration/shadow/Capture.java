@@ -152,7 +152,7 @@ final class Capture implements CaptureHook {
     List<TaskResult> restoreTasks(List<TaskResult> results, CompletedWork work, Batch batch) {
         List<TaskResult> unmerged = new ArrayList<>();
         runStep(batch, () -> {
-            try (ReadView view = environment.store().openReadView()) {
+            try (ReadView view = environment.store().openLatestView()) {
                 for (Part part : environment.layout().parts()) {
                     IngestCheck.checkPart(
                             part,
@@ -177,7 +177,7 @@ final class Capture implements CaptureHook {
 
     /** Records the changes to the range of {@code task} from now on, and returns the view that it must read. */
     ReadView startTask(Task task, Batch batch) {
-        ReadView view = environment.store().openReadView();
+        ReadView view = environment.store().openLatestView();
         runStep(batch, () -> {
             writeState(state.startTask(task), batch);
             digests.startTask(task, view.getAppliedIndex());
@@ -275,7 +275,7 @@ final class Capture implements CaptureHook {
         for (SuspectQueue queue : listCheckableQueues()) {
             List<SuspectQueue.Element> elements = new ArrayList<>();
             runCheck(batch, () -> {
-                try (ReadView view = environment.store().openReadView()) {
+                try (ReadView view = environment.store().openLatestView()) {
                     elements.addAll(queue.listOldest(view, MAX_CHECKS_PER_STEP));
                 }
             });

@@ -73,7 +73,7 @@ final class ConflictMonitor implements AutoCloseable {
     private boolean screenSuspects(SuspectQueue queue) {
         List<SuspectQueue.Element> elements;
 
-        try (ReadView view = environment.store().openReadView()) {
+        try (ReadView view = environment.store().openLatestView()) {
             elements = queue.listOldest(view, Capture.MAX_CHECKS_PER_STEP);
         }
         if (!elements.isEmpty()) {

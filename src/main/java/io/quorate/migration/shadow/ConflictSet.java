@@ -41,7 +41,7 @@ final class ConflictSet {
         this.capacity = capacity;
         keyspace = keyspaces.conflicts();
         checker = new SuspectChecker(layout, keyspaces);
-        try (ReadView view = store.openReadView();
+        try (ReadView view = store.openLatestView();
                 Cursor cursor = view.openCursor(keyspace, null, new byte[] {(byte) SuspectQueue.MIN_PREFIX}, false)) {
             while (cursor.next()) {
                 confirmed.add(Suspect.decode(cursor.getKey()));
@@ -79,7 +79,7 @@ final class ConflictSet {
     /** Checks those of {@code elements} that are still queued, and dismisses the others before {@code endPosition}. */
     void checkQueued(
             SuspectQueue queue, List<SuspectQueue.Element> elements, long endPosition, BuildState state, Batch batch) {
-        try (ReadView view = store.openReadView()) {
+        try (ReadView view = store.openLatestView()) {
             for (SuspectQueue.Element element : elements) {
                 Suspect suspect = element.suspect();
                 if (confirmed.size() >= capacity) {
@@ -99,7 +99,7 @@ final class ConflictSet {
     /** Checks up to {@code checkLimit} confirmed suspects again, and returns the first {@code resultLimit} conflicts. */
     List<Conflict> recheckConflicts(int checkLimit, int resultLimit, BuildState state, Batch batch) {
         List<Conflict> conflicts = new ArrayList<>();
-        try (ReadView view = store.openReadView()) {
+        try (ReadView view = store.openLatestView()) {
             for (int remaining = Math.min(checkLimit, confirmed.size());
                     remaining > 0 && conflicts.size() < resultLimit;
                     remaining--) {

@@ -126,6 +126,11 @@ public final class ShadowBuilder implements AutoCloseable {
         environment.throttle().setDiskSpaceLow(isLow);
     }
 
+    /** Thread-safe. */
+    public boolean isDiskSpaceLow() {
+        return environment.throttle().isDiskSpaceLow();
+    }
+
     /**
      * Returns the result of {@code checkpointCreator}, and fills {@code target} with immutable files that continue this
      * build from that checkpoint of the store, with a new verification. Blocks; not for the apply thread.

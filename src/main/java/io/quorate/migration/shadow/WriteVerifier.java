@@ -92,7 +92,7 @@ final class WriteVerifier {
             return;
         }
         Frontier limit = nextDirect.isAheadOf(state.checked()) ? state.checked() : nextDirect;
-        try (ReadView view = store.openReadView();
+        try (ReadView view = store.openLatestView();
                 EntryCursor window = DeltaSection.WINDOW.openCursor(
                         KeyspaceView.of(view, keyspaces.delta()), partNumber, limit.getRangeFrom(state.direct()))) {
             while (window.advance()) {

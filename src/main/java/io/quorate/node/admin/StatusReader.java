@@ -46,7 +46,7 @@ final class StatusReader {
                 primary == null ? null : primary.name(),
                 replication.lastPosition().index(),
                 replication.commitIndex(),
-                replication.appliedIndex(),
+                Math.min(replication.appliedIndex(), node.replica().getAppliedIndex()),
                 node.store().getCatalog().getSchemaVersion(),
                 new NodeStatus.Versions(node.store().getGroupVersion().getNumber(), GroupVersion.LATEST.getNumber()),
                 applyLag.toMillis() / 1000.0,

@@ -9,12 +9,12 @@ import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.migration.BuildReport;
 import io.quorate.migration.Controls;
-import io.quorate.migration.GroupProgress;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
 import io.quorate.migration.Stage;
+import io.quorate.migration.cutover.GroupProgress;
 import io.quorate.migration.cutover.MigrationController;
 import io.quorate.migration.shadow.ShadowProgress;
 import io.quorate.node.migration.MigrationMessage.Report;
@@ -231,12 +231,14 @@ final class MigrationDescriber {
     }
 
     private GroupProgress combineProgress(Stage.Running running, Controls controls) {
-        return running.plan().getMethod() == MigrationPlan.Method.METADATA
-                ? new GroupProgress(1, Duration.ZERO)
-                : GroupProgress.combineReports(
-                        reports.listLastReports(running.buildId()),
-                        reports.listVoters().size(),
-                        controls.maxRowsPerSecond());
+        if (running.plan().getMethod() == MigrationPlan.Method.METADATA) {
+            return new GroupProgress(1, Duration.ZERO);
+        }
+        GroupProgress majority = GroupProgress.combineReports(
+                reports.listLastReports(running.buildId()), reports.listVoters().size(), controls.maxRowsPerSecond());
+        return reports.findLocalBuild(running.buildId())
+                .map(majority::includePrimary)
+                .orElse(majority);
     }
 
     private static double toSeconds(Duration duration) {

@@ -214,10 +214,7 @@ final class MigrationPlanner {
         Map<Long, BuildEstimate> estimates = new HashMap<>();
         for (Migration migration : migrations.get().listUnfinished()) {
             if (migration.stage() instanceof Stage.Running(long buildId, MigrationPlan plan)) {
-                estimates.put(
-                        buildId,
-                        BuildEstimate.estimateBuild(
-                                store, plan, migration.spec().zone()));
+                estimates.put(buildId, estimateBuild(plan, migration.spec(), 0));
             }
         }
         return estimates;

@@ -23,6 +23,7 @@ import io.quorate.store.Store;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -169,17 +170,20 @@ public final class MigrationService implements AutoCloseable {
         phaseLog.logEndedPhases(builds.listReports());
         local.diskSpace().adaptBuilds(builds);
         builds.findBlockedCutOver().ifPresent(this::requestSnapshotIfFaster);
-        return migrations.listUnfinished().isEmpty() && !dryRunner.isScanning()
+        return migrations.listUnfinished().isEmpty() && !local.store().hasStagedWrites() && !dryRunner.isScanning()
                 ? ReportExchange.IDLE_INTERVAL
                 : ReportExchange.ACTIVE_INTERVAL;
     }
 
     private void requestSnapshotIfFaster(LocalBuilds.BlockedCutOver blocked) {
         Replica replica = group.replica();
-        leftOutRecovery
-                .chooseSnapshotIndex(
-                        blocked, replica.getCommitIndex(), local.store().estimateTableBytes(), System.nanoTime())
-                .ifPresent(replica::requestSnapshot);
+        OptionalLong snapshotIndex = leftOutRecovery.chooseSnapshotIndex(
+                blocked, replica.getCommitIndex(), local.store().estimateTableBytes(), System.nanoTime());
+        if (snapshotIndex.isPresent() || replica.isSnapshotPending()) {
+            var _ = builds.stopApplyForSnapshot()
+                    .thenAccept(
+                            appliedIndex -> replica.requestSnapshot(Math.max(appliedIndex, snapshotIndex.orElse(0))));
+        }
     }
 
     /** Runs on the apply thread, at a cut-over while writes are held, and so leaves other work to the next step. */

@@ -2,8 +2,8 @@ package io.quorate.node.migration;
 
 import io.quorate.cluster.Deadline;
 import io.quorate.migration.BuildReport;
-import io.quorate.migration.GroupProgress;
 import io.quorate.migration.LocalBuilds;
+import io.quorate.migration.cutover.GroupProgress;
 import io.quorate.migration.cutover.VoterState;
 import io.quorate.migration.pacing.LatencyReading;
 import io.quorate.migration.pacing.Pacer;
@@ -93,10 +93,12 @@ final class ReportExchange {
         // The round is read before the builds, so that a report never confirms a round with older state.
         Reconfirm reconfirm = lastReconfirm;
         long round = reconfirm.epoch() == role.epoch() ? reconfirm.round() : 0;
-        // A snapshot replaces this node's builds, so no cut-over may count on them.
-        boolean isSnapshotPending = replica.isSnapshotPending();
+        // A snapshot replaces this node's builds, so no cut-over may count on them. Nor may it count on a node
+        // that another cut-over left out, or a majority could consist of nodes that each lack one of the two tables.
+        boolean withholdsReadiness =
+                replica.isSnapshotPending() || builds.findBlockedCutOver().isPresent();
         List<BuildReport> buildReports = builds.listReports().stream()
-                .filter(build -> !(isSnapshotPending && build.isReady()))
+                .filter(build -> !(withholdsReadiness && build.isReady()))
                 .toList();
         Report report = new Report(
                 role.epoch(),

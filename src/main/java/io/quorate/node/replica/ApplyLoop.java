@@ -12,6 +12,7 @@ import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
 import io.quorate.store.catalog.Catalog;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -69,6 +70,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     private long discardedIndex;
 
     private volatile long logBaseIndex;
+    private volatile long cutOverCommitNanos = System.nanoTime();
     private volatile long delayNanos;
     private volatile boolean reportsLag;
     private volatile boolean blocked;
@@ -141,7 +143,12 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
 
     @Override
     public Catalog getCatalog() {
-        return store.getCatalog();
+        return store.getLatestCatalog();
+    }
+
+    @Override
+    public long getServedIndex() {
+        return store.getServedIndex();
     }
 
     @Override
@@ -158,7 +165,12 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
         return batches.peek();
     }
 
-    /** Returns whether the next entry is a cut-over for which this node is not ready. */
+    /** While writes are staged, returns the time since the commit of their cut-over, or since the start of the node. */
+    Duration measureServedLag() {
+        return Duration.ofNanos(System.nanoTime() - cutOverCommitNanos);
+    }
+
+    /** Returns whether the next entry waits for a build of this node. */
     boolean isBlocked() {
         return blocked;
     }
@@ -256,7 +268,11 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
                         && !commits.isWriteDue()
                         && isDue(batch, dueNanos);
                 batch = batches.peek()) {
+            boolean hadStagedWrites = applier.getStagedWrites() != null;
             index = commits.applyBatch(batch, index);
+            if (!hadStagedWrites && applier.getStagedWrites() != null) {
+                cutOverCommitNanos = batch.commitNanos();
+            }
             blocked = index < batch.getLastIndex();
             if (blocked) {
                 break;

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 interface ApplyQueue {
     long getAppliedIndex();
 
+    /** Returns the last index that reads see, which is below the applied one on a node that a cut-over left out. */
+    long getServedIndex();
+
     /** Returns a catalog that is at least as recent as an earlier result of {@link #getAppliedIndex}. */
     Catalog getCatalog();
 

@@ -41,7 +41,7 @@ final class CommitReplies {
     /** Returns the last index that is applied or acknowledged. Thread-safe. */
     long getVisibleIndex() {
         PendingCommit commit = lastAcknowledged;
-        return Math.max(apply.getAppliedIndex(), commit == null ? 0 : commit.getIndex());
+        return Math.max(apply.getServedIndex(), commit == null ? 0 : commit.getIndex());
     }
 
     /** Returns the outcome of the last acknowledged commit, or null if that is applied. Thread-safe. */

@@ -27,6 +27,7 @@ public interface Replica {
 
     long getCommitIndex();
 
+    /** An entry counts as applied here and in {@link #getApplyLag} once reads can see it. */
     long getAppliedIndex();
 
     /** Returns the time since this node learned of the oldest commit that it has not applied; zero if there is none. */

@@ -74,12 +74,14 @@ final class ReplicaHandle implements Replica, FaultInjection {
 
     @Override
     public long getAppliedIndex() {
-        return dependencies.applyLoop().getAppliedIndex();
+        return dependencies.store().getServedIndex();
     }
 
     @Override
     public Duration getApplyLag() {
-        return feeder.measureApplyLag();
+        return dependencies.store().hasStagedWrites()
+                ? dependencies.applyLoop().measureServedLag()
+                : feeder.measureApplyLag();
     }
 
     @Override

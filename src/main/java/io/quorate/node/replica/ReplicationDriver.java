@@ -54,6 +54,7 @@ public final class ReplicationDriver implements AutoCloseable {
             LongConsumer commitLatencyRecorder,
             Consumer<Throwable> failureHandler) {}
 
+    private final Store store;
     private final ApplyLoop applyLoop;
     private final LogRetention retention;
     private final ReplicationExecutor executor;
@@ -80,6 +81,7 @@ public final class ReplicationDriver implements AutoCloseable {
     public ReplicationDriver(NodeConfig node, ReplicationSettings settings, Dependencies dependencies) {
         NodeId id = new NodeId(node.id());
         RecoveredState recovered = dependencies.logFiles().getRecoveredState();
+        store = dependencies.store();
         applyLoop = dependencies.applyLoop();
 
         executor = new ReplicationExecutor(
@@ -195,7 +197,7 @@ public final class ReplicationDriver implements AutoCloseable {
                 tableRepair.isApplyPaused() && !replies.hasUnqueuedCommits() && !commits.hasReadsAwaitingApply();
         feeder.queueEntries(paused ? Long.MAX_VALUE : snapshotIndex);
         commits.completePoll(appliedIndex);
-        setCaughtUp(readGate.allowsReads(role, appliedIndex, handle.getApplyDelayNanos(), System.nanoTime()));
+        setCaughtUp(readGate.allowsReads(role, store.getServedIndex(), handle.getApplyDelayNanos(), System.nanoTime()));
         awaitingApply = role == Role.STARTING
                 || !state.isServingReads()
                 || feeder.hasUnqueuedEntries()
@@ -225,8 +227,9 @@ public final class ReplicationDriver implements AutoCloseable {
                 : tableRepair.getSuspensionReason();
     }
 
+    /** Call it after reading the applied index, which the protocol must not take for servable while writes are staged. */
     private Readiness findReadiness() {
-        if (log.isDiskFull() || findSuspensionReason() != null) {
+        if (log.isDiskFull() || store.hasStagedWrites() || findSuspensionReason() != null) {
             return Readiness.UNABLE;
         }
         if (participation == Participation.REPLICA_ONLY || applyLoop.isBlocked() || tableRepair.isApplyPaused()) {

@@ -89,7 +89,7 @@ public final class SnapshotInstaller implements AutoCloseable {
     }
 
     /**
-     * Works until the store's applied index is at least {@code minimumIndex}, by whatever means it gets there.
+     * Works until the store's served index is at least {@code minimumIndex}, by whatever means it gets there.
      *
      * @param sources called for each round of attempts, because an empty node learns its peers only after this call
      */
@@ -118,7 +118,7 @@ public final class SnapshotInstaller implements AutoCloseable {
     }
 
     private boolean isFinished() {
-        return executor.isShutdown() || store.getAppliedIndex() >= requirement.minimumIndex();
+        return executor.isShutdown() || store.getServedIndex() >= requirement.minimumIndex();
     }
 
     private void installRequiredSnapshot() {

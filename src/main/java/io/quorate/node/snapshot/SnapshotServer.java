@@ -175,6 +175,9 @@ public final class SnapshotServer implements AutoCloseable {
             return manifest;
         }
         releaseSnapshot(peer);
+        if (store.hasStagedWrites()) {
+            return new Unavailable("the node was left out of a cut-over, and has not finished its build");
+        }
         if (store.getAppliedIndex() < request.minimumIndex()) {
             return new Unavailable(
                     "applied index=%d, required index=%d".formatted(store.getAppliedIndex(), request.minimumIndex()));

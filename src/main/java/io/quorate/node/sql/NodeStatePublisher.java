@@ -47,7 +47,7 @@ final class NodeStatePublisher {
         var _ = watcher.sendPackets(RelayCodec.encodeMessage(new RelayMessage.NodeState(
                 backend.commits().getWritableEpoch(),
                 replica.isServingReads() && !backend.drainMarker().isDrained(),
-                backend.store().getAppliedIndex(),
+                backend.store().getServedIndex(),
                 replica.getApplyLag().toMillis(),
                 members)));
     }

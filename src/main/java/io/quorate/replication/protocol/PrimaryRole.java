@@ -142,7 +142,7 @@ final class PrimaryRole implements RoleHandler {
     private @Nullable String findFailure(long durableIndex) {
         int timeoutMillis = node.settings.stallTimeoutMillis();
         if (node.getReadiness() == Readiness.UNABLE) {
-            return "the disk of " + node.id + " is full or stalled";
+            return "the disk of " + node.id + " is full or stalled, or a table on it is damaged or incomplete";
         }
         // A replica that is needed for the next commit and is catching up counts as progress.
         long targetIndex = log.getCommitIndex() < log.getLastIndex() ? log.getLastIndex() : 0;

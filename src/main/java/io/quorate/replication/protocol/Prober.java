@@ -159,7 +159,7 @@ final class Prober {
             return null;
         }
         return collectSetWithoutPrimary().isSufficient()
-                ? "no reachable node can be primary: each has a full or stalled disk, or awaits a snapshot"
+                ? "no reachable node can be primary: each has a full or stalled disk, or awaits a snapshot or a build"
                 : "node %s has lost the primary, but other nodes still follow a primary or a candidate"
                         .formatted(node.id);
     }

@@ -36,7 +36,7 @@ record Switchover(NodeId target, long deadlineMillis) {
             return "it has not caught up since it started";
         }
         if (report.readiness() == Readiness.DELAYED || report.readiness() == Readiness.UNABLE) {
-            return "its apply is delayed, or its disk is full or stalled";
+            return "its apply or its build is delayed, or its disk is full or stalled";
         }
         long backlog = node.log.getCommitIndex() - report.appliedIndex();
         return backlog > node.settings.maxPromotionBacklog()

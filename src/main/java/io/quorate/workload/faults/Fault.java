@@ -55,5 +55,7 @@ public enum Fault {
     /** As {@link #PAUSE_MIGRATION_AND_KILL_PRIMARY}, but the kill follows the replies, so the controls must survive. */
     KILL_PRIMARY_AFTER_PAUSE,
     /** The migration is cancelled while the primary is killed. */
-    CANCEL_AND_KILL_PRIMARY
+    CANCEL_AND_KILL_PRIMARY,
+    /** A replica has no space for its build until after the cut-over and a failover. It is then restarted, or gets space. */
+    LEAVE_OUT_REPLICA
 }

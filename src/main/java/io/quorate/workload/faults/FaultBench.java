@@ -127,6 +127,7 @@ public final class FaultBench {
                                 offsetMs,
                                 followsCutOverRequest ? "the request to cut over" : "the start"));
         waitForHealthyGroup();
+        FaultRound.prepareFault(fault, group.getAdmin());
         MigrationRound.Remainder migration = prepareScenario(scenario, aroundCutOver);
         FaultRound faultRound = new FaultRound(
                 group, workload, migration.attempt(), group.getAdmin().waitForPrimary(), random.split());

@@ -1,5 +1,6 @@
 package io.quorate.workload.faults;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.migration.MigrationApi;
@@ -26,6 +27,10 @@ import java.util.stream.Stream;
 final class FaultRound {
     private static final Duration MINORITY_DURATION = Duration.ofMillis(1500);
     private static final Duration APPLY_DELAY = Duration.ofMillis(500);
+
+    /** Some scenarios reach no cut-over during the fault. */
+    private static final Duration CUT_OVER_TIMEOUT = Duration.ofSeconds(3);
+
     private static final int MAX_HOLD_MILLIS = 400;
     private static final int MAX_KILL_DELAY_MILLIS = 30;
     private static final int UNCOMMITTED_ROW_COUNT = 16;
@@ -58,6 +63,20 @@ final class FaultRound {
         Collections.shuffle(nodes, random);
         this.primary = primary;
         this.replicas = nodes.stream().filter(node -> !node.equals(primary)).toList();
+    }
+
+    /** Injects the part of {@code fault} that must precede the start of the migration. */
+    static void prepareFault(Fault fault, GroupAdmin admin) {
+        if (fault == Fault.LEAVE_OUT_REPLICA) {
+            admin.limitDisk(selectLeftOutReplica(admin, admin.waitForPrimary()), -1);
+        }
+    }
+
+    private static String selectLeftOutReplica(GroupAdmin admin, String primary) {
+        return admin.listNodeIds().stream()
+                .filter(node -> !node.equals(primary))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns when the fault has ended and every node that it killed has been started. */
@@ -100,6 +119,7 @@ final class FaultRound {
             case PAUSE_MIGRATION_AND_KILL_PRIMARY -> killPrimaryDuring(this::throttleAndPauseMigration);
             case KILL_PRIMARY_AFTER_PAUSE -> killPrimaryAfterPause();
             case CANCEL_AND_KILL_PRIMARY -> killPrimaryDuring(() -> migration.tryControl(MigrationApi.Action.CANCEL));
+            case LEAVE_OUT_REPLICA -> failOverWithLeftOutReplica();
         }
         List.copyOf(killedNodes).forEach(this::startNode);
     }
@@ -134,6 +154,18 @@ final class FaultRound {
         runConcurrently(
                 () -> migration.tryControl(MigrationApi.Action.THROTTLE),
                 () -> migration.tryControl(MigrationApi.Action.PAUSE));
+    }
+
+    private void failOverWithLeftOutReplica() {
+        injectAndHold(() -> Deadline.after(CUT_OVER_TIMEOUT)
+                .waitUntil(() -> migration.getFirstReadNanos() != Timing.NEVER, Duration.ofMillis(10)));
+        injectAndHold(() -> killNodes(List.of(primary)));
+        if (random.nextBoolean()) {
+            killNodes(List.of(selectLeftOutReplica(admin, primary)));
+        }
+        nodes.stream()
+                .filter(node -> !killedNodes.contains(node))
+                .forEach(node -> admin.limitDisk(node, Long.MAX_VALUE));
     }
 
     private void killPrimaryAfterPause() {

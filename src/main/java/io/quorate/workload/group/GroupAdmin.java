@@ -81,6 +81,11 @@ public record GroupAdmin(ClusterClient client, GroupConfig config) {
         callNode(nodeId, NodeApi.LIMIT_RETENTION, new NodeApi.LimitRetentionRequest(bytes));
     }
 
+    /** Limits the space for the node's builds. A negative value deletes unfinished ones; {@code Long.MAX_VALUE} clears the fault. */
+    public void limitDisk(String nodeId, long availableBytes) {
+        callNode(nodeId, NodeApi.LIMIT_DISK, new NodeApi.LimitDiskRequest(availableBytes));
+    }
+
     /** Stops the node's flushes and compactions, or slows them if {@code isIntermittent}. Zero clears the fault. */
     public void stallTableFiles(String nodeId, Duration duration, boolean isIntermittent) {
         callNode(

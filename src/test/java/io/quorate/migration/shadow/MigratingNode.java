@@ -46,6 +46,10 @@ final class MigratingNode implements ApplyExecutor, AutoCloseable {
         return store;
     }
 
+    LocalBuilds getBuilds() {
+        return builds;
+    }
+
     Migration getMigration(String id) {
         return migrations.getMigrations().findById(id).orElseThrow();
     }
@@ -73,8 +77,9 @@ final class MigratingNode implements ApplyExecutor, AutoCloseable {
 
     void runTasksUntil(String description, BooleanSupplier condition) {
         BooleanSupplier step = () -> {
-            for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-                task.run();
+            // A task that queues its next step must let an entry pass first, as on a node.
+            for (int remaining = tasks.size(); remaining > 0; remaining--) {
+                tasks.remove().run();
             }
             return condition.getAsBoolean();
         };

@@ -2,25 +2,32 @@ package io.quorate.migration.shadow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.migration.Controls;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
+import io.quorate.platform.Threads;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.ddl.AlterPlan;
 import io.quorate.sql.ddl.DdlParser;
 import io.quorate.store.ApplyResult;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.CatalogEntry;
+import io.quorate.testing.ClusterFixture;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +53,7 @@ class MigrationSequencePropertyTest {
     private String id;
     private boolean paused;
     private boolean postponed;
+    private boolean stagesWrites;
 
     @AfterEach
     void closeNode() {
@@ -57,6 +65,20 @@ class MigrationSequencePropertyTest {
     void matchesModelAfterEveryMigration(long seed) {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
         createTable();
+        runMigrations();
+    }
+
+    @ParameterizedTest
+    @MethodSource("io.quorate.migration.shadow.ShadowBuilderPropertyTest#generateFewSeeds")
+    void matchesModelWhenItAppliesBeyondCutOversBeforeItsBuildsAreReady(long seed) {
+        random = new Random(~seed * 0x9E3779B97F4A7C15L);
+        createTable();
+        node.commitPayload(GroupVersion.V2.encodeEntry());
+        stagesWrites = true;
+        runMigrations();
+    }
+
+    private void runMigrations() {
         RandomAlterations alterations = new RandomAlterations(random);
         for (int number = 0; number < MIGRATION_COUNT; number++) {
             TableDefinition original = getTable();
@@ -92,7 +114,10 @@ class MigrationSequencePropertyTest {
         try {
             AlterPlan plan = DdlParser.parseAlterTable(alterations.generateStatement(getTable()), TestNode.DATABASE)
                     .planChange(getTable(), TIME, ZoneOffset.UTC);
-            return createPlan(plan.target(), plan.autoIncrement());
+            // The model has no hidden row ids.
+            return RowIdColumn.isIn(plan.target())
+                    ? planRandomChange(alterations)
+                    : createPlan(plan.target(), plan.autoIncrement());
         } catch (SqlException invalidStatement) {
             assertThat(invalidStatement.getCode())
                     .as(invalidStatement.getMessage())
@@ -120,6 +145,8 @@ class MigrationSequencePropertyTest {
         assertThat(getTable().columns()).isEqualTo((completed ? plan.target() : source).columns());
         writer.convertRows(getTable());
         runRandomSteps(false);
+        node.runTasksUntil(
+                "the replayed writes are merged", () -> !node.getStore().hasStagedWrites());
         new ModelTable(getTable()).assertStoreHasRows(node.getStore(), writer.getRows());
         assertThat(node.getStore().getNextAutoIncrement(source.id())).isGreaterThanOrEqualTo(minAutoIncrement);
         return completed;
@@ -165,6 +192,10 @@ class MigrationSequencePropertyTest {
             commitControl(Controls.Action.RESUME);
             commitControl(Controls.Action.COMPLETE);
         }
+        if (stagesWrites) {
+            cutOverUnfinishedBuild(cutOver);
+            return;
+        }
         if (random.nextBoolean()) {
             node.runTasksUntil("the build is ready", () -> node.confirmReady(getStage()));
             for (int remaining = random.nextInt(MAX_STEPS_PER_ATTEMPT); remaining > 0; remaining--) {
@@ -174,6 +205,43 @@ class MigrationSequencePropertyTest {
             writer.deleteRows(writer.findConflictingRows(getStage().plan().target()));
         }
         commitEntry(cutOver);
+    }
+
+    private void cutOverUnfinishedBuild(MigrationEntry.CutOver cutOver) {
+        ModelTable source = new ModelTable(getTable());
+        List<Map<Integer, String>> rowsAtCutOver = writer.getRows();
+        node.getBuilds().setDiskSpaceLow(true);
+        commitEntry(cutOver);
+        writer.convertRows(getTable());
+        for (int remaining = random.nextInt(100); remaining > 0; remaining--) {
+            writer.writeTransaction();
+        }
+        if (node.getStore().hasStagedWrites()) {
+            source.assertStoreHasRows(node.getStore(), rowsAtCutOver);
+        }
+        if (random.nextInt(4) == 0) {
+            node.getBuilds().adaptToDiskSpace(-1);
+        }
+        Deadline deadline = Deadline.after(ClusterFixture.TIMEOUT);
+        int remainingCrashCount = 3;
+        while (node.getStore().hasStagedWrites()) {
+            assertThat(deadline.isExpired()).isFalse();
+            assertThat(node.getBuilds().listReports())
+                    .allMatch(report -> report.progress().failure() == null);
+            node.getBuilds().setDiskSpaceLow(false);
+            node.getBuilds().adaptToDiskSpace(Long.MAX_VALUE);
+            // A merge has few steps, and a build many.
+            int choice = random.nextInt(
+                    node.getStore().getApplier().getStagedWrites().isMerging() ? 8 : 200);
+            if (choice < 2) {
+                node.getStore().flush();
+            }
+            if ((choice == 1 || choice == 2) && remainingCrashCount-- > 0) {
+                node.crashAndRestart();
+            }
+            writer.writeTransaction();
+            Threads.sleepUninterruptibly(Duration.ofMillis(2));
+        }
     }
 
     private void assertNotReadyWithConflicts() {
@@ -201,10 +269,13 @@ class MigrationSequencePropertyTest {
     }
 
     private TableDefinition getTable() {
-        return node.getStore().getCatalog().getTable(TestNode.DATABASE, "t");
+        return node.getStore().getApplier().getCatalog().getTable(TestNode.DATABASE, "t");
     }
 
     private long getLayoutVersion() {
-        return node.getStore().getCatalog().getLayoutVersion(getTable().id());
+        return node.getStore()
+                .getApplier()
+                .getCatalog()
+                .getLayoutVersion(getTable().id());
     }
 }

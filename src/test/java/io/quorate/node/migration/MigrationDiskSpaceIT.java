@@ -5,7 +5,6 @@ import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.NodeConfig;
-import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.testing.ClusterFixture;
 import java.io.File;
@@ -172,14 +171,7 @@ class MigrationDiskSpaceIT {
 
     private static void limitDisks(List<String> nodes, long availableBytes) {
         for (String node : nodes) {
-            CLUSTER.getCluster()
-                    .getClient()
-                    .getAdminClient()
-                    .call(
-                            CLUSTER.getConfig().getNode(node).httpAddress(),
-                            NodeApi.LIMIT_DISK,
-                            new NodeApi.LimitDiskRequest(availableBytes),
-                            ClusterFixture.TIMEOUT);
+            CLUSTER.createAdmin(GROUP).limitDisk(node, availableBytes);
         }
     }
 }

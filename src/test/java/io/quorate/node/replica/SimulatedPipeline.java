@@ -114,6 +114,11 @@ public final class SimulatedPipeline {
 
     private final class BatchQueue implements ApplyQueue {
         @Override
+        public long getServedIndex() {
+            return getAppliedIndex();
+        }
+
+        @Override
         public long getAppliedIndex() {
             return store.getAppliedIndex();
         }

@@ -1,7 +1,9 @@
-package io.quorate.migration;
+package io.quorate.migration.cutover;
 
+import io.quorate.migration.BuildReport;
 import io.quorate.migration.pacing.RowLimits;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -9,11 +11,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far a group is from a ready majority.
+ * How far a group is from its cut-over.
  *
  * @param fraction the elapsed share of the time, from 0 to 1
  */
 public record GroupProgress(double fraction, @Nullable Duration remainingTime) {
+    /** A primary that is further behind a ready majority is replaced instead. */
+    private static final Duration MAX_PRIMARY_DELAY = CutOverDecider.SWITCHOVER_THRESHOLD.multipliedBy(2);
+
     /** Combines {@code reports} of one build. If they are no majority, the least advanced one stands for the others. */
     public static GroupProgress combineReports(List<BuildReport> reports, int voterCount, long maxRowsPerSecond) {
         if (reports.isEmpty()) {
@@ -35,6 +40,21 @@ public record GroupProgress(double fraction, @Nullable Duration remainingTime) {
                         .skip(majorityRank)
                         .findFirst()
                         .orElse(null));
+    }
+
+    /** Adds the wait for the build of the primary, which the cut-over needs too. */
+    public GroupProgress includePrimary(BuildReport primary) {
+        Duration primaryTime = primary.remainingTime();
+        if (remainingTime == null || primaryTime == null || primaryTime.compareTo(remainingTime) <= 0) {
+            return this;
+        }
+        Duration gap = primaryTime.minus(remainingTime);
+        Duration delay = Collections.min(List.of(gap, MAX_PRIMARY_DELAY));
+        double deficit = Math.max(0, fraction - primary.progress().fraction());
+        // A primary that catches up under a row limit has a large deficit, but causes little delay.
+        double delayShare = (1 - fraction) * delay.toNanos() / Math.max(1, remainingTime.toNanos());
+        return new GroupProgress(
+                fraction - Math.min(delayShare, deficit * delay.toNanos() / gap.toNanos()), remainingTime.plus(delay));
     }
 
     /** Returns the most advanced of {@code reports} for each build. */

@@ -1,7 +1,8 @@
-package io.quorate.migration;
+package io.quorate.migration.cutover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.migration.BuildReport;
 import io.quorate.migration.shadow.ShadowProgress;
 import java.time.Duration;
 import java.util.stream.DoubleStream;
@@ -25,13 +26,26 @@ class GroupProgressTest {
         assertThat(combineFractions(0, 0.5)).isEqualTo(new GroupProgress(0.5, Duration.ofSeconds(50)));
     }
 
+    @Test
+    void waitsForASlowPrimaryUntilItWouldBeReplaced() {
+        GroupProgress majority = combineFractions(0, 0.75, 0.75, 0.75);
+
+        assertThat(majority.includePrimary(createReport(0.5)))
+                .isEqualTo(new GroupProgress(0.5, Duration.ofSeconds(50)));
+        assertThat(majority.includePrimary(createReport(0)).remainingTime()).isEqualTo(Duration.ofSeconds(55));
+    }
+
+    private static BuildReport createReport(double fraction) {
+        return new BuildReport(
+                1,
+                new ShadowProgress(ShadowProgress.Phase.MERGE, 0, 0, fraction, null, 0, null),
+                Duration.ofSeconds((long) (100 * (1 - fraction))));
+    }
+
     private static GroupProgress combineFractions(long maxRowsPerSecond, double... fractions) {
         return GroupProgress.combineReports(
                 DoubleStream.of(fractions)
-                        .mapToObj(fraction -> new BuildReport(
-                                1,
-                                new ShadowProgress(ShadowProgress.Phase.BACKFILL, 0, 0, fraction, null, 0, null),
-                                Duration.ofSeconds((long) (100 * (1 - fraction)))))
+                        .mapToObj(GroupProgressTest::createReport)
                         .toList(),
                 5,
                 maxRowsPerSecond);

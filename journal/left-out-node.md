@@ -1,0 +1,46 @@
+# A left-out node that keeps applying
+
+## Problem
+
+A node that was not ready stopped applying at the cut-over. With hours of build left it gathered 28 GB of log an hour, which it could not trim,
+and all of its tables fell behind.
+
+## Options
+
+| | Into the build | Beside the build |
+|---|---|---|
+| A later write goes to | The delta or the shadow table, like a converted one, in unstarted ranges too | A keyspace of its own, as finished index entries; a key is stored once |
+| At the end of the build | Nothing is left | The staged entries are merged, in steps of 4,096, with a frontier below which writes are direct |
+| Changes to the build | Capture, digests, conflicts, key owners, copied and kept indexes, and a reordered key, whose source key a new row image lacks | None: its source has stopped changing |
+| A build that fails, or is deleted for space | Takes the only copy of the writes with it, so only a snapshot helps | Is repeated |
+
+Only the second was built, for the last two rows. It costs a step that grows with the distinct keys written since the cut-over. That step is
+bounded in each pause and continues after a restart, but the node serves current data later than it would with the first.
+
+## Decisions
+
+- **Verification.** Each write adds the hash of its new entry to a checksum and subtracts that of its old one. The merge subtracts what it finds
+  staged and adds what the build stored under that key. The sum ends at 0 only if no record is lost, stale or extra, and the built entries are the
+  ones that the primary changed. That costs one read for each entry, on eight threads. A
+  difference causes a snapshot.
+- **The safe view is the default.** `Store.openReadView` stays at the version before the cut-over, and only builds ask for the latest one. After a
+  restart that version is gone, and an empty one with its index keeps the node below its read barrier.
+- **One second of waiting first.** A new primary that replays a cut-over needs its resumed build for a moment. With staged writes it would have to
+  step down.
+- **No replay for a build with staged writes.** Its manifest can be ahead of the flushed index, and it would wait for a commit index. The only
+  survivor of a group would never get one, because it cannot be promoted. Found by reading.
+- **A snapshot stops apply,** durably, because it cannot replace tables with a higher index.
+
+## Measured
+
+Thread CPU time on one store with the small profile and 1 million rows of 200 bytes, after 200,000 uniform updates of an indexed column, three rounds:
+
+| Step | Time |
+|---|---|
+| Staging a write | 5.4 to 6.3 µs |
+| Merging an entry, on the apply thread | 2.5 to 2.6 µs |
+| Reading and hashing its built entry, on the other threads | 4.4 to 4.8 µs |
+
+The first version made those reads on the apply thread. In the main job with 1.5 million rows at 8,000 writes/s, a replica that returned after the cut-over
+merged 371,000 entries in 5.2 s with that version, and 328,000 in 4.2 s with this one. Those are single runs on a host with a load average above 60, and show
+no difference. A table larger than memory was not measured.
