@@ -102,3 +102,33 @@ UPDATE texts SET n = v + 1
 --> error 1292
 UPDATE texts SET n = CAST(x AS SIGNED)
 --> error 1292
+SELECT CASE '00:00:00' WHEN duration THEN 1 END FROM mixed_lists
+--> error 1235
+SELECT CASE duration WHEN '2024-12-31 01:23:47' THEN 1 END FROM mixed_lists
+--> error 1235
+SELECT CONCAT(name, 'b') >= day FROM mixed_lists
+--> error 1235
+SELECT CAST('127.5' AS DATETIME)
+--> error 1235
+SELECT LOCATE(_utf8mb4 x'000202', '_中E' COLLATE utf8mb4_unicode_ci)
+--> error 1235
+CREATE TABLE large_numbers (b BIGINT, d DECIMAL(30,0))
+--> ok 0
+INSERT INTO large_numbers VALUES (9007199254740993, 9007199254740993)
+--> ok 1
+SELECT b = '9007199254740992', b + 0 = '9007199254740992', d = '9007199254740992', d + 0 = '9007199254740992' FROM large_numbers
+--> (0|1|0|0) [INT, INT, INT, INT]
+SELECT b BETWEEN '1' AND '9007199254740992', b + 0 BETWEEN '1' AND '9007199254740992', d BETWEEN '1' AND '9007199254740992', b BETWEEN '1' AND b - 1 FROM large_numbers
+--> (0|1|1|1) [INT, INT, INT, INT]
+SELECT b IN ('1', '9007199254740992'), d IN ('1', '9007199254740992'), b IN (b - 1, '9007199254740992'), CASE b WHEN '9007199254740992' THEN 1 ELSE 0 END FROM large_numbers
+--> (0|1|1|1) [INT, INT, INT, INT]
+CREATE TABLE indexed_prices (price DECIMAL(20,2) PRIMARY KEY)
+--> ok 0
+INSERT INTO indexed_prices VALUES (0.1), (1.1), (2.3), (9007199254740993)
+--> ok 4
+SELECT price FROM indexed_prices WHERE price IN ('0.1', '2.30')
+--> (0.10; 2.30) [DECIMAL]
+SELECT price FROM indexed_prices WHERE price BETWEEN '0.1' AND '1.1'
+--> (0.10; 1.10) [DECIMAL]
+SELECT price FROM indexed_prices WHERE price IN ('9007199254740993', '5')
+--> (9007199254740993.00) [DECIMAL]

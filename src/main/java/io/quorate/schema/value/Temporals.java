@@ -35,6 +35,7 @@ public final class Temporals {
             "(\\d\\d)(\\d\\d?+)T?(\\d\\d?+)?(\\d\\d?+)?(?:(\\d\\d?+)(?:\\.(\\d*+))?)?";
     private static final Pattern COMPACT_DATE_TIME = Pattern.compile("(\\d{4})" + COMPACT_FIELDS);
     private static final Pattern COMPACT_DATE_TIME_WITHOUT_CENTURY = Pattern.compile("(\\d\\d)" + COMPACT_FIELDS);
+    private static final Pattern PARTLY_DELIMITED_DATE = Pattern.compile("\\s*+\\d{3,}+(?:\\.\\d++)++\\s*+");
     private static final Pattern DELIMITED_TIME =
             Pattern.compile("(-)?(?:(\\d{1,9})\\s++)?(\\d{1,9})(?::(\\d{1,9})(?::(\\d{1,9}))?)?(?:\\.(\\d*+))?");
     private static final Pattern COMPACT_TIME = Pattern.compile("-?(?:\\d{1,9}(?:\\.\\d*+)?|\\.\\d++)");
@@ -128,6 +129,13 @@ public final class Temporals {
     public static @Nullable LocalDateTime parseDateTime(String text) {
         Matcher fields = matchDateTime(text.strip());
         return fields == null ? null : buildDateTime(fields);
+    }
+
+    /** Throws error 1235 for a {@code text} such as "127.5", in which MySQL finds the date 2012-07-05. */
+    public static void refusePartlyDelimitedDate(String text) {
+        if (PARTLY_DELIMITED_DATE.matcher(text).matches()) {
+            throw SqlException.unsupported("reading " + ValueFormat.describeValue(text, 0) + " as a date");
+        }
     }
 
     private static @Nullable Matcher matchDateTime(String text) {

@@ -3,6 +3,7 @@ package io.quorate.sql.access;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.sql.expression.Comparison;
+import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.syntax.Node;
@@ -128,7 +129,11 @@ final class ConditionAnalyzer {
             if (!value.constant() || !comparison.matchesIndexOrder(column.type())) {
                 return List.of();
             }
-            values.add(comparison.convertOperand(value));
+            // As in MySQL, a key has all digits of a string even if the predicate compares doubles.
+            boolean isExactKey = comparison.domain() == Comparison.Domain.DOUBLE
+                    && column.getKind().isExactNumeric()
+                    && value.getKind().isString();
+            values.add(isExactKey ? Conversions.toDecimal(value) : comparison.convertOperand(value));
         }
         return List.of(new KeyCondition(table.findColumnPosition(name.name()), operator, values));
     }

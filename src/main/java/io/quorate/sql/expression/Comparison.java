@@ -103,6 +103,9 @@ public record Comparison(Domain domain, Collation collation, String operation) {
             throw SqlException.unsupported(
                     "comparing a date or time with a value that was implicitly converted to a string");
         }
+        if (operation.equals("CASE") && Types.isStringLike(operands.getFirst().type()) && !temporals.isEmpty()) {
+            throw SqlException.unsupported("CASE that compares a string with a date or time without CAST");
+        }
         boolean hasDate = temporals.stream().anyMatch(operand -> operand.getKind() == TypeKind.DATE);
         if (hasDate
                 && operands.stream().anyMatch(operand -> !operand.constant() && Types.isStringLike(operand.type()))) {
@@ -126,14 +129,27 @@ public record Comparison(Domain domain, Collation collation, String operation) {
             throw SqlException.unsupported(
                     "comparing a date or time with both a constant and a number that is not one");
         }
-        // Likewise, it reads a string constant exactly if the number is a column.
-        boolean convertsStrings = !numbers.stream().allMatch(Expression::constant);
+        boolean convertsStrings = readsStringsExactly(operands, numbers, operation);
         boolean exact = operands.stream()
                 .allMatch(operand -> Conversions.toNumber(operand).getKind().isExactNumeric()
                         || (convertsStrings
                                 && operand.constant()
                                 && operand.getKind().isString()));
         return exact ? Domain.EXACT : Domain.DOUBLE;
+    }
+
+    /** Returns whether MySQL compares {@code numbers} with a string constant exactly, and not as doubles. */
+    private static boolean readsStringsExactly(List<Expression> operands, List<Expression> numbers, String operation) {
+        if (!LIST_OPERATIONS.contains(operation)) {
+            return numbers.stream()
+                    .anyMatch(number ->
+                            number.isColumn() || (number.getKind() == TypeKind.DECIMAL && !number.constant()));
+        }
+        Expression first = operands.getFirst();
+        return !operation.equals("CASE")
+                && first.isColumn()
+                && first.getKind().isInteger()
+                && operands.stream().skip(1).allMatch(Expression::constant);
     }
 
     /** Of a constant date that is compared with a TIME column, MySQL uses only the time of day. */
@@ -197,7 +213,7 @@ public record Comparison(Domain domain, Collation collation, String operation) {
             case TIME ->
                 Conversions.toTime(
                         operand.constant() && !operand.getKind().isTemporal()
-                                ? operand.mapValue(operand.type(), Comparison::checkTimeConstant)
+                                ? operand.mapValue(operand.type(), this::checkTimeConstant)
                                 : operand);
         };
     }
@@ -216,26 +232,33 @@ public record Comparison(Domain domain, Collation collation, String operation) {
         return value;
     }
 
-    private static Object checkTimeConstant(Object value, EvaluationContext context) {
+    private Object checkTimeConstant(Object value, EvaluationContext context) {
         Duration time = Temporals.toTime(value, context.getTimeZone());
         if (time == null
                 || time.abs().compareTo(Temporals.MAX_TIME) > 0
-                || (value instanceof Number number && number.doubleValue() % 1 != 0)) {
+                || (value instanceof Number number && number.doubleValue() % 1 != 0)
+                || (LIST_OPERATIONS.contains(operation)
+                        && value instanceof Text
+                        && value.toString().indexOf('-') > 0)) {
             throw SqlException.unsupported(
                     "comparing a time with " + ValueFormat.describeValue(value, 0) + " without CAST");
         }
         return value;
     }
 
-    /** An invalid string is compared as the zero date, with a warning. */
+    /** An invalid string in a column is compared as the zero date, with a warning. A computed one can make the result NULL. */
     private static Expression convertDateValue(Expression operand) {
         if (!Types.isStringLike(operand.type())) {
             return Conversions.toDateTime(operand);
         }
         Expression converter = Conversions.toDateTime(Expression.ofColumn(operand.type(), false, 0));
-        return operand.mapValue(
-                converter.type(),
-                (value, context) -> requireNonNullElse(converter.evaluate(new Object[] {value}, context), ZERO_DATE));
+        return operand.mapValue(converter.type(), (value, context) -> {
+            Object dateTime = converter.evaluate(new Object[] {value}, context);
+            if (dateTime == null && !operand.isColumn()) {
+                throw SqlException.unsupported("comparing a date with a computed string that is not a date");
+            }
+            return requireNonNullElse(dateTime, ZERO_DATE);
+        });
     }
 
     private Object convertDateConstant(Object value, EvaluationContext context) {

@@ -301,6 +301,7 @@ public final class Conversions {
     public static @Nullable LocalDateTime readDateTime(Object value, EvaluationContext context) {
         LocalDateTime dateTime = Temporals.toDateTime(value, context.getTimeZone());
         if (dateTime == null && value instanceof Text text) {
+            Temporals.refusePartlyDelimitedDate(text.toString());
             dateTime = Temporals.parseDateTimeBeforeLetters(text.toString());
             if (dateTime != null) {
                 context.reportInvalidData(createTruncationError("datetime", value));

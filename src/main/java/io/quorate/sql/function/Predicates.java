@@ -193,9 +193,22 @@ final class Predicates {
             throw SqlException.unsupported("IN that compares a string with both strings and dates or times");
         }
         Collation listCollation = comparesStrings ? mergeListCollations(call) : Collation.BINARY;
-        return candidate -> comparesStrings && Types.isStringLike(candidate.type())
-                ? new Comparison(Comparison.Domain.STRING, listCollation, call.getName())
-                : Comparison.of(List.of(operand, candidate), call.getName());
+        boolean isConstantList = list.stream().allMatch(Expression::constant);
+        if (!isConstantList && operand.getKind().isTemporal()) {
+            // MySQL requires a common collation even though it compares dates.
+            var _ = mergeListCollations(call);
+        }
+        return candidate -> {
+            if (comparesStrings && Types.isStringLike(candidate.type())) {
+                return new Comparison(Comparison.Domain.STRING, listCollation, call.getName());
+            }
+            boolean readsDouble = !isConstantList
+                    && operand.getKind().isInteger()
+                    && !operand.getKind().isBitOrYear()
+                    && candidate.getKind().isString();
+            return Comparison.of(
+                    List.of(operand, readsDouble ? Conversions.toNumber(candidate) : candidate), call.getName());
+        };
     }
 
     /** A number in the list can hide a conflict of collations from MySQL. */
@@ -205,7 +218,8 @@ final class Predicates {
         } catch (SqlException e) {
             throw call.arguments().stream().map(Expression::type).allMatch(Types::isStringLike)
                     ? e
-                    : SqlException.unsupported("IN with numbers and strings of different collations without COLLATE");
+                    : SqlException.unsupported(
+                            "IN with other values and strings of different collations without COLLATE");
         }
     }
 

@@ -88,6 +88,13 @@ final class StringSearchFunctions {
         IntPredicate isBoundary = offset ->
                 offset == text.length || characterSet.getMaxBytesPerCharacter() == 1 || (text[offset] & 0xC0) != 0x80;
         ValueAccounting.reserveForKey(arguments.values()[1 - textIndex], collation, arguments.context());
+        if (targetLength > 0
+                && collation.usesUnicodeAlgorithm()
+                && keys.isEqualWithoutPadding(new byte[0], target)
+                && !new Text(text).isAscii()) {
+            // MySQL finds such a target in the middle of a character.
+            throw SqlException.unsupported("searching non-ASCII text for characters that its collation ignores");
+        }
         int position = 0;
         for (int start = 0; firstPosition > 0 && start <= text.length - targetLength; start++) {
             arguments.context().recordEvaluations(1 + targetLength);
