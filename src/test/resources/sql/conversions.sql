@@ -132,3 +132,5 @@ SELECT price FROM indexed_prices WHERE price BETWEEN '0.1' AND '1.1'
 --> (0.10; 1.10) [DECIMAL]
 SELECT price FROM indexed_prices WHERE price IN ('9007199254740993', '5')
 --> (9007199254740993.00) [DECIMAL]
+SELECT MAX(b) = '9007199254740992', SUM(b) = '9007199254740992' FROM large_numbers
+--> (1|0) [INT, INT]

@@ -180,3 +180,5 @@ ROLLBACK
 --> ok 0
 SELECT COUNT(*) FROM t WHERE id = 10
 --> (1) [INT]
+ALTER SCHEMA CHARSET 'ascii'
+--> error 1064

@@ -83,18 +83,21 @@ final class MigrationPlanner {
             return requireExactValues(new MigrationPlan(
                     layoutVersion, source, planInverse(spec.revertedId(), RowNumberColumn.removeFrom(source)), 0));
         }
-        AlterPlan plan = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
-                .planChange(RowNumberColumn.removeFrom(source), time, spec.zone());
+        AlterTable alter = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase());
+        AlterPlan plan = alter.planChange(RowNumberColumn.removeFrom(source), time, spec.zone());
         checkDatabase(plan.target().database(), spec);
         checkNameIsAvailable(catalog, plan.target());
         CheckNames.checkAvailable(plan.target(), catalog.listTables());
         store.getGroupVersion().checkTable(plan.target());
         if (new TableChange(source, plan.target()).addsFirstAutoIncrementColumn()) {
             TableDefinition numbered = RowNumberColumn.addTo(source);
+            // Other new columns must not get the id of the row number column.
+            TableDefinition target = alter.planChange(RowNumberColumn.removeFrom(numbered), time, spec.zone())
+                    .target();
             return new MigrationPlan(
                     layoutVersion,
                     numbered,
-                    RowNumberColumn.linkAutoIncrementColumn(numbered, plan.target()),
+                    RowNumberColumn.linkAutoIncrementColumn(numbered, target),
                     plan.autoIncrement());
         }
         MigrationPlan planned = new MigrationPlan(layoutVersion, source, plan.target(), plan.autoIncrement());

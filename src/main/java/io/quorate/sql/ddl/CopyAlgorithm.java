@@ -1,5 +1,7 @@
 package io.quorate.sql.ddl;
 
+import io.quorate.schema.CheckConstraint;
+import io.quorate.schema.Column;
 import io.quorate.schema.ColumnChange;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.RowIdColumn;
@@ -14,30 +16,36 @@ final class CopyAlgorithm {
     private CopyAlgorithm() {}
 
     static boolean isRequired(TableClauses clauses, TableChange change) {
-        TableDefinition source = change.source();
-        TableDefinition target = change.target();
-        boolean addsPrimaryKey =
-                clauses.listAll(TableClause.AddIndex.class).stream().anyMatch(TableClause.AddIndex::unique)
-                        && !RowIdColumn.isIn(target);
-        boolean dropsPrimaryKey = RowIdColumn.isIn(target)
-                ? !RowIdColumn.isIn(source)
-                : clauses.listAll(TableClause.DropIndex.class).stream()
-                        .anyMatch(drop ->
-                                drop.name().equalsIgnoreCase(source.primaryKey().name()));
         return clauses.listAll(TableClause.ForceRewrite.class).stream().anyMatch(TableClause.ForceRewrite::isCopy)
-                || (dropsPrimaryKey && !addsPrimaryKey)
-                || target.checks().stream()
-                        .anyMatch(check -> check.enforced()
-                                && source.checks().stream()
-                                        .noneMatch(old -> old.enforced()
-                                                && old.condition().equals(check.condition())))
-                || target.declaredColumns().stream()
-                        .anyMatch(column -> source.findColumnById(column.id())
-                                .filter(old -> !old.isHidden())
-                                .map(old -> !keepsStorage(old.type(), column.type())
-                                        || !old.findExpression().equals(column.findExpression())
-                                        || new ColumnChange(old, column).addsAutoIncrement())
-                                .orElse(column.isGenerated() && !column.isVirtual()));
+                || dropsKeyWithoutReplacement(clauses, change)
+                || change.target().checks().stream().anyMatch(check -> isNewlyEnforced(check, change.source()))
+                || change.target().declaredColumns().stream()
+                        .anyMatch(column -> changesValues(column, change.source()));
+    }
+
+    private static boolean dropsKeyWithoutReplacement(TableClauses clauses, TableChange change) {
+        if (RowIdColumn.isIn(change.target())) {
+            return !RowIdColumn.isIn(change.source());
+        }
+        String keyName = change.source().primaryKey().name();
+        return clauses.listAll(TableClause.DropIndex.class).stream()
+                        .anyMatch(drop -> drop.name().equalsIgnoreCase(keyName))
+                && clauses.listAll(TableClause.AddIndex.class).stream().noneMatch(TableClause.AddIndex::unique);
+    }
+
+    private static boolean isNewlyEnforced(CheckConstraint check, TableDefinition source) {
+        return check.enforced()
+                && source.checks().stream()
+                        .noneMatch(old -> old.enforced() && old.condition().equals(check.condition()));
+    }
+
+    private static boolean changesValues(Column column, TableDefinition source) {
+        return source.findColumnById(column.id())
+                .filter(old -> !old.isHidden())
+                .map(old -> !keepsStorage(old.type(), column.type())
+                        || !old.findExpression().equals(column.findExpression())
+                        || new ColumnChange(old, column).addsAutoIncrement())
+                .orElse(column.isGenerated() && !column.isVirtual());
     }
 
     private static boolean keepsStorage(ColumnType from, ColumnType to) {

@@ -173,8 +173,7 @@ public final class DdlParser {
     }
 
     private DdlStatement readAlterDatabase() {
-        Token next = cursor.peekToken(0);
-        boolean hasName = TokenCursor.isIdentifier(next) && !next.hasText("CHARSET");
+        boolean hasName = TokenCursor.isIdentifier(cursor.peekToken(0));
         String name = hasName ? cursor.readIdentifier() : TableName.requireDatabase(defaultDatabase);
         if (cursor.isAtEnd()) {
             throw cursor.createSyntaxError(cursor.peekToken(0));

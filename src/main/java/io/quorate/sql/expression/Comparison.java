@@ -143,7 +143,8 @@ public record Comparison(Domain domain, Collation collation, String operation) {
         if (!LIST_OPERATIONS.contains(operation)) {
             return numbers.stream()
                     .anyMatch(number ->
-                            number.isColumn() || (number.getKind() == TypeKind.DECIMAL && !number.constant()));
+                            (number.evaluator() instanceof Evaluator.ColumnValue column && !column.isAggregate())
+                                    || (number.getKind() == TypeKind.DECIMAL && !number.constant()));
         }
         Expression first = operands.getFirst();
         return !operation.equals("CASE")

@@ -14,7 +14,11 @@ public interface Evaluator {
     @Nullable
     Object evaluate(@Nullable Object[] row, EvaluationContext context);
 
-    record ColumnValue(int position) implements Evaluator {
+    record ColumnValue(int position, boolean isAggregate) implements Evaluator {
+        public ColumnValue(int position) {
+            this(position, false);
+        }
+
         @Override
         public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
             return row[position];

@@ -3,6 +3,7 @@ package io.quorate.sql.plan;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.SortKeys;
 import io.quorate.sql.function.ExpressionBinder;
@@ -185,9 +186,8 @@ final class Aggregation {
                     scope.getPlanning().binding().getConnectionCollation()));
             indexesByCall.put(call, index);
         }
-        return Expression.ofColumn(
-                functions.get(index).type(),
-                !call.name().equals("COUNT"),
-                scope.getEntries().size() + index);
+        int position = scope.getEntries().size() + index;
+        return Expression.ofColumn(functions.get(index).type(), !call.name().equals("COUNT"), position)
+                .withEvaluator(new Evaluator.ColumnValue(position, true));
     }
 }

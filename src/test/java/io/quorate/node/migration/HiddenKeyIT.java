@@ -65,6 +65,22 @@ class HiddenKeyIT {
     }
 
     @Test
+    void addsNumberedKeyTogetherWithOtherColumn() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.executeSql("ALTER TABLE items " + DROP_KEYS);
+        String change = "ADD day DATE, ADD number INT AUTO_INCREMENT PRIMARY KEY";
+
+        table.runStart(change, "--dry-run").assertExitCode(0);
+        table.startMigration(change, "--wait");
+
+        try (Connection connection = table.connectToPrimary()) {
+            assertThat(SqlAssertions.queryLong(
+                            connection, "SELECT COUNT(*) FROM items WHERE number = id AND day IS NULL"))
+                    .isEqualTo(MigratingTable.ROW_COUNT);
+        }
+    }
+
+    @Test
     void addsKeyOnceDuplicatesAreDeletedAndReverts() throws SQLException {
         MigratingTable table = new MigratingTable(CLUSTER, DROP_KEYS);
         table.executeSql("ALTER TABLE items " + DROP_KEYS, "INSERT INTO items SELECT * FROM items WHERE id = 2");
