@@ -44,6 +44,11 @@ public record Comparison(Domain domain, Collation collation, String operation) {
         List<Expression> operands =
                 allOperands.stream().filter(operand -> !operand.isNullLiteral()).toList();
         operands.forEach(operand -> Conversions.refuseJson(operand, operation + " of JSON values without CAST"));
+        if (operation.equals("IN")
+                && comparesTimeAsString(operands)
+                && !operands.stream().allMatch(Expression::constant)) {
+            throw SqlException.unsupported("IN of a time and a string without CAST");
+        }
         if (operands.stream().allMatch(operand -> Types.isStringLike(operand.type()))
                 || comparesTimeAsString(operands)) {
             return new Comparison(
@@ -78,6 +83,7 @@ public record Comparison(Domain domain, Collation collation, String operation) {
         boolean convertsConstants = others.stream().allMatch(Expression::constant)
                 && operands.stream().anyMatch(Expression::isColumn);
         return !others.isEmpty()
+                && others.size() < operands.size()
                 && others.stream().allMatch(operand -> Types.isStringLike(operand.type()))
                 && !convertsConstants;
     }

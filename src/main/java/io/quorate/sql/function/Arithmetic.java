@@ -218,14 +218,15 @@ public final class Arithmetic {
                     integerDigits, left.unsigned() || (right.unsigned() && !operator.equals("MOD")));
         }
         if (left.kind().isFloatingPoint() || right.kind().isFloatingPoint()) {
-            return ColumnType.DOUBLE;
+            return ColumnType.DOUBLE.withUnsigned(left.unsigned() && operator.equals("MOD"));
         }
         int scale = switch (operator) {
             case "*" -> left.scale() + right.scale();
             case "/" -> left.scale() + DIVISION_SCALE_INCREMENT;
             default -> Math.max(left.scale(), right.scale());
         };
-        return Types.createDecimalType(integerDigits, scale).withUnsigned(left.unsigned() && right.unsigned());
+        return Types.createDecimalType(integerDigits, scale)
+                .withUnsigned(left.unsigned() && (right.unsigned() || operator.equals("MOD")));
     }
 
     /** Converts the operand of a function of one number. MySQL reads a date there as a double with a fixed format. */
