@@ -80,6 +80,10 @@ final class CacheShard {
     private void replaceEntry(RowKey key, byte @Nullable [] row) {
         long slotOffset = findSlot(key);
         if (slotOffset != NO_SLOT) {
+            // Otherwise every version of a hot row would evict another row.
+            if (row != null && entries.tryReplaceRow(readPosition(slotOffset), key, row)) {
+                return;
+            }
             buckets.set(JAVA_LONG, slotOffset, 0);
         }
         if (row != null && EntryRing.canHold(key, row.length)) {

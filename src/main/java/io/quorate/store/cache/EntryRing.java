@@ -2,18 +2,18 @@ package io.quorate.store.cache;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
 
 /**
- * A ring buffer of rows, in which a new entry overwrites the oldest ones. An entry is a header (column family id, key
- * length, row length), the key and the row. Its position is the number of bytes that were appended before it.
+ * A ring buffer of rows, in which a new entry overwrites the oldest ones. An entry is a header (column family id, key length, row length, space for the row), the key and the row. Its position is the number of bytes that were appended before it.
  *
  * <p>A read that races with an append may return wrong bytes but stays within the buffer, so that the caller can
  * validate it afterwards.
  */
 final class EntryRing {
-    private static final int HEADER_BYTES = Long.BYTES;
+    private static final int HEADER_BYTES = Long.BYTES + Short.BYTES;
     /** Also the mask of a length. For a larger row, copying costs more than finding it in RocksDB. */
     private static final int MAX_ENTRY_BYTES = (1 << 12) - 1;
 
@@ -42,11 +42,26 @@ final class EntryRing {
     long appendEntry(RowKey key, byte[] row) {
         long position = endPosition;
         long offset = getOffset(position);
-        memory.set(JAVA_LONG_UNALIGNED, offset, encodeKeyHeader(key) << Short.SIZE | row.length);
+        memory.set(JAVA_SHORT_UNALIGNED, offset + Long.BYTES, (short) row.length);
         MemorySegment.copy(key.bytes, 0, memory, JAVA_BYTE, offset + HEADER_BYTES, key.bytes.length);
-        MemorySegment.copy(row, 0, memory, JAVA_BYTE, offset + HEADER_BYTES + key.bytes.length, row.length);
+        writeRow(offset, key, row);
         endPosition += HEADER_BYTES + key.bytes.length + row.length;
         return position;
+    }
+
+    /** Replaces the row of an entry that satisfies {@link #hasKey}, unless the entry is too small. */
+    boolean tryReplaceRow(long position, RowKey key, byte[] row) {
+        long offset = getOffset(position);
+        if (row.length > memory.get(JAVA_SHORT_UNALIGNED, offset + Long.BYTES)) {
+            return false;
+        }
+        writeRow(offset, key, row);
+        return true;
+    }
+
+    private void writeRow(long offset, RowKey key, byte[] row) {
+        memory.set(JAVA_LONG_UNALIGNED, offset, encodeKeyHeader(key) << Short.SIZE | row.length);
+        MemorySegment.copy(row, 0, memory, JAVA_BYTE, offset + HEADER_BYTES + key.bytes.length, row.length);
     }
 
     /** Returns whether the entry at {@code position} has not been overwritten and belongs to {@code key}. */

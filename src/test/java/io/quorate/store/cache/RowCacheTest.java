@@ -57,6 +57,16 @@ class RowCacheTest {
     }
 
     @Test
+    void keepsOtherRowsWhileHotRowsAreRewritten() {
+        cache.recordWrite(KEY, OLD_ROW, 1);
+        for (int sequence = 2; sequence < 100_000; sequence++) {
+            cache.recordWrite(createKey(2, sequence % 200), new byte[100 + sequence % 3], sequence);
+        }
+
+        assertThat(cache.findRow(KEY, Long.MAX_VALUE)).isEqualTo(OLD_ROW);
+    }
+
+    @Test
     void returnsNewestRowOrNothingWhileEvicting() {
         SplittableRandom random = new SplittableRandom(1);
         Map<Integer, byte[]> expectedRows = new HashMap<>();
