@@ -4,6 +4,7 @@ import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.store.catalog.Catalog;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ public final class WriteEntryBuilder {
     }
 
     private final List<TableHeader> tables = new ArrayList<>(1);
-    private final ByteWriter rows = new ByteWriter(320);
+    private final ByteWriter rows = new ByteWriter(448);
     private boolean hasAfterImage;
 
     /**
@@ -73,10 +74,11 @@ public final class WriteEntryBuilder {
     }
 
     public byte[] build(@Nullable SessionResult sessionResult) {
-        ByteWriter writer = PayloadKind.WRITE.startPayload(EXPECTED_HEADER_BYTES + rows.length());
+        ByteWriter writer = PayloadKind.WRITE.startPayload(EXPECTED_HEADER_BYTES);
         SessionResult.writeOptional(sessionResult, writer);
         writer.writeList(tables, table -> table.write(writer));
-        writer.writeBytes(rows.array(), 0, rows.length());
-        return writer.toByteArray();
+        byte[] payload = Arrays.copyOf(writer.array(), writer.length() + rows.length());
+        System.arraycopy(rows.array(), 0, payload, writer.length(), rows.length());
+        return payload;
     }
 }
