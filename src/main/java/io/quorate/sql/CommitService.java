@@ -65,6 +65,9 @@ public interface CommitService {
      */
     void submit(long epoch, byte[] payload, Callback callback);
 
+    /** Sends the submitted entries without waiting for their batch to fill, because other clients queue behind them. */
+    default void flushEntries() {}
+
     /** Succeeds once a majority has confirmed, after this call, that this node is the primary of {@code epoch}. */
     default void confirmEpoch(long epoch, Callback callback) {
         confirmRead(epoch, callback);

@@ -23,6 +23,7 @@ public final class TestLog implements CommitService {
     private volatile CompletableFuture<Boolean> acknowledgedEntriesApplied = CompletableFuture.completedFuture(true);
     private boolean paused;
     private boolean draining;
+    private int flushCount;
 
     TestLog(Store store) {
         this.store = store;
@@ -139,6 +140,15 @@ public final class TestLog implements CommitService {
         if (!paused) {
             commitPendingEntries();
         }
+    }
+
+    @Override
+    public synchronized void flushEntries() {
+        flushCount++;
+    }
+
+    synchronized int getFlushCount() {
+        return flushCount;
     }
 
     @Override

@@ -20,6 +20,17 @@ class TransactionTest extends EngineTestBase {
     }
 
     @Test
+    void flushesOnlyTheCommitThatAnotherTransactionWaitsFor() {
+        first.executeAll("UPDATE t SET n = 1 WHERE id = 1", "BEGIN", "UPDATE t SET n = 2 WHERE id = 1");
+        var waiting = second.startStatement("UPDATE t SET n = 3 WHERE id = 1");
+        waitForState(2, "Waiting for row lock; blocked by 1");
+        first.executeAll("COMMIT");
+
+        assertThat(getSummary(waiting)).isEqualTo("ok 1");
+        assertThat(log.getFlushCount()).isEqualTo(1);
+    }
+
+    @Test
     void appliesUnscopedIsolationVariableToNextTransactionOnly() {
         first.executeAll("SET @@transaction_isolation = 'READ-COMMITTED'");
         for (int count = 0; count < 2; count++) {

@@ -181,6 +181,16 @@ final class CommitPipeline implements CommitService {
     }
 
     @Override
+    public void flushEntries() {
+        executor.execute(() -> {
+            if (holdTimer != null && !requests.isEmpty()) {
+                holdTimer.cancel(false);
+                drainRequests();
+            }
+        });
+    }
+
+    @Override
     public void confirmRead(long epoch, Callback callback) {
         queueRequest(new Request(epoch, null, RequestKind.READ, callback));
     }

@@ -62,7 +62,7 @@ public final class LockingScan {
         try {
             return ranges.stream().allMatch(range -> visitRange(request, range, visitor));
         } finally {
-            missedWrite = transaction.endScan();
+            missedWrite = transaction.getLocks().endScan();
         }
     }
 
@@ -89,14 +89,14 @@ public final class LockingScan {
         for (KeyRange range : ranges) {
             context.recordWork(RowLocker.LOOKUP_WORK);
             missedWrite = hasUnlockedKey;
-            int lockPosition = transaction.getLockPosition();
+            int lockPosition = transaction.getLocks().getLockPosition();
             LockedRow row = locker.lockRowByUniqueKey(path.getIndexNumber(), range.start(), mode);
             if (row != null && path.getFilter().isTrue(row.getValues(), context)) {
                 if (!visitor.test(row)) {
                     return false;
                 }
             } else if (!transaction.isRepeatableRead()) {
-                transaction.releaseLocksAfter(lockPosition);
+                transaction.getLocks().releaseLocksAfter(lockPosition);
                 hasUnlockedKey = true;
             }
         }

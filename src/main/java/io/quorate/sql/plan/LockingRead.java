@@ -51,20 +51,20 @@ public record LockingRead(
         LockingScan scan = new LockingScan(path, writes, mode, context);
         MemoryAccount memory = context.getMemory();
         long initialBytes = memory.getUsedBytes();
-        int lockPosition = transaction.getLockPosition();
+        int lockPosition = transaction.getLocks().getLockPosition();
         for (int scanCount = 1; ; scanCount++) {
-            int conflictCount = transaction.getConflictCount();
+            int conflictCount = transaction.getLocks().getConflictCount();
             List<LockedRow> rows = ordering == null
                     ? lockFirstRows(scan, maxRowCount, context)
                     : lockSortedRows(scan, ordering.createSorter(context, maxRowCount), writes.getLocker());
             boolean mayBeOutdated = scan.hasMissedWrite()
                     && mode.lockWait() != Statement.LockWait.SKIP_LOCKED
                     && scanCount < MAX_SCAN_COUNT
-                    && (transaction.getConflictCount() > conflictCount
-                            || (scanCount == 1 && transaction.getLockPosition() > lockPosition));
+                    && (transaction.getLocks().getConflictCount() > conflictCount
+                            || (scanCount == 1 && transaction.getLocks().getLockPosition() > lockPosition));
             if (rows != null && !mayBeOutdated) {
                 if (scanCount > 1) {
-                    transaction.releaseOtherLocksAfter(lockPosition, rows);
+                    transaction.getLocks().releaseOtherLocksAfter(lockPosition, rows);
                 }
                 return rows;
             }

@@ -165,14 +165,14 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 result,
                 null,
                 transactions.isMultiStatement()
-                        ? transaction.drainDependencies()
+                        ? transaction.getLocks().drainDependencies()
                         : transactions.commit(execution.createSessionResult(result), execution.createLockRequester()));
     }
 
     /** Without a log entry of its own, a reply waits for the pending images that it read and for a majority. */
     private CompletableFuture<?> confirmObservations(Transaction transaction, long epoch) {
         return CompletableFuture.allOf(
-                transaction.drainDependencies(),
+                transaction.getLocks().drainDependencies(),
                 CommitService.adaptCallback(
                         callback -> execution.session.services.commitService.confirmEpoch(epoch, callback)));
     }

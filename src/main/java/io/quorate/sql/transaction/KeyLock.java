@@ -101,6 +101,10 @@ final class KeyLock {
         return exclusive || mode.isExclusive(submittedValue) ? listOtherHolders(transaction) : List.of();
     }
 
+    synchronized boolean hasWaiters() {
+        return waiterCount > 0;
+    }
+
     synchronized boolean isShared() {
         return !exclusive && !holders.isEmpty();
     }

@@ -57,7 +57,7 @@ final class LockTable {
         if (lock != null || !mayWait(request.lockWait())) {
             return lock;
         }
-        request.transaction().recordConflict();
+        request.transaction().getLocks().recordConflict();
         long startNanos = System.nanoTime();
         while (lock == null && System.nanoTime() - startNanos < MAX_SPIN_NANOS) {
             Thread.onSpinWait();
@@ -127,11 +127,11 @@ final class LockTable {
             KeyLock lock = requireNonNullElse(locks.putIfAbsent(request.key(), created), created);
             switch (lock.tryAcquire(request.transaction(), request.mode())) {
                 case ACQUIRED -> {
-                    request.transaction().addLock(lock);
+                    request.transaction().getLocks().addLock(lock);
                     return lock;
                 }
                 case ALREADY_HELD -> {
-                    request.transaction().addDependency(lock.getPendingCommit());
+                    request.transaction().getLocks().addDependency(lock.getPendingCommit());
                     return lock;
                 }
                 case CONFLICT -> {

@@ -71,7 +71,7 @@ public final class LockingCursor implements AutoCloseable {
                 keys,
                 request.mode().exclusive());
         locker.awaitPriorityRequests(request.indexNumber(), keys, request.mode());
-        transaction.addRange(range);
+        transaction.getLocks().addRange(range);
     }
 
     /** Returns the next selected row, or null at the end of the range. */
@@ -84,12 +84,12 @@ public final class LockingCursor implements AutoCloseable {
             if (hasPassedStoredKey) {
                 readStoredEntry();
             }
-            int lockPosition = transaction.getLockPosition();
+            int lockPosition = transaction.getLocks().getLockPosition();
             row = visitNextKey();
             // Later requests queue at a retained row lock, whereas the release of a range wakes all its waiters.
             boolean retainsLock = request.locksRows() || (transaction.isRepeatableRead() && !transaction.isLarge());
             if (row == null || !retainsLock) {
-                transaction.releaseLocksAfter(lockPosition);
+                transaction.getLocks().releaseLocksAfter(lockPosition);
             }
         }
         return row;
@@ -103,7 +103,7 @@ public final class LockingCursor implements AutoCloseable {
                 try {
                     retainLockedPart();
                 } finally {
-                    transaction.removeRange(range);
+                    transaction.getLocks().removeRange(range);
                 }
             }
         }
@@ -194,7 +194,7 @@ public final class LockingCursor implements AutoCloseable {
                     .isEmpty()) {
                 return false;
             }
-            transaction.addDependency(lock.getPendingCommit());
+            transaction.getLocks().addDependency(lock.getPendingCommit());
         }
         RowKeys row = new RowKeys(table, storedImage)
                 .setKey(request.indexNumber(), key)
@@ -275,7 +275,7 @@ public final class LockingCursor implements AutoCloseable {
     private void retainLockedPart() {
         RangeLock part = range.copyLockedPart();
         if (part != null && !locker.ranges.isRedundant(part, range)) {
-            transaction.addRange(part);
+            transaction.getLocks().addRange(part);
         }
     }
 }

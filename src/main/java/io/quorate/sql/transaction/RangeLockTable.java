@@ -47,7 +47,7 @@ final class RangeLockTable {
     /** Returns the open transactions whose ranges keep {@code requester} from locking or creating {@code row}. */
     synchronized List<Transaction> listBlockers(Transaction requester, RowKeys row, boolean exclusive) {
         List<Transaction> holders = listHolders(requester, row, exclusive);
-        holders.removeIf(holder -> holder.getPendingCommit() != null);
+        holders.removeIf(holder -> holder.getLocks().getPendingCommit() != null);
         return holders;
     }
 
@@ -57,11 +57,11 @@ final class RangeLockTable {
      */
     synchronized boolean tryPassRanges(Transaction requester, RowKeys row, boolean exclusive) {
         for (Transaction holder : listHolders(requester, row, exclusive)) {
-            PendingCommit commit = holder.getPendingCommit();
+            PendingCommit commit = holder.getLocks().getPendingCommit();
             if (commit == null) {
                 return false;
             }
-            requester.addDependency(commit);
+            requester.getLocks().addDependency(commit);
         }
         return true;
     }

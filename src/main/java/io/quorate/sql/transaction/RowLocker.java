@@ -72,7 +72,7 @@ public final class RowLocker {
         if (indexNumber == TableLayout.PRIMARY) {
             return lockRow(key, mode);
         }
-        int lockPosition = transaction.getLockPosition();
+        int lockPosition = transaction.getLocks().getLockPosition();
         while (true) {
             KeyLock keyLock = lockKey(indexNumber, key, LockMode.SHARED, mode.lockWait());
             if (keyLock == null || keyLock.getValue().length == 0) {
@@ -80,14 +80,14 @@ public final class RowLocker {
             }
             byte[] primaryKey = keyLock.getValue();
             // The holder of the row needs this key to change or delete the row.
-            transaction.releaseLocksAfter(lockPosition);
+            transaction.getLocks().releaseLocksAfter(lockPosition);
             KeyLock rowLock = lockPrimaryKey(primaryKey, mode);
             LockedRow row = rowLock == null ? null : readRow(rowLock);
             if (rowLock == null
                     || (row != null && Arrays.equals(key, table.encodeUniqueKey(indexNumber, row.getValues())))) {
                 return row;
             }
-            transaction.releaseLocksAfter(lockPosition);
+            transaction.getLocks().releaseLocksAfter(lockPosition);
         }
     }
 
@@ -116,7 +116,7 @@ public final class RowLocker {
 
     private @Nullable KeyLock lockKey(
             int indexNumber, byte[] key, LockMode mode, LockWait lockWait, byte @Nullable [] knownValue) {
-        int lockPosition = transaction.getLockPosition();
+        int lockPosition = transaction.getLocks().getLockPosition();
         while (true) {
             KeyLock lock = keyLocks.acquireLock(new LockTable.Request(
                     transaction, table.createLockKey(indexNumber, key), mode, lockWait, control, timeout));
@@ -129,7 +129,7 @@ public final class RowLocker {
                 transaction.addMemory(stored.length);
             }
             boolean exclusive = mode.isExclusive(lock.getValue());
-            if (!exclusive && transaction.getLockPosition() > lockPosition) {
+            if (!exclusive && transaction.getLocks().getLockPosition() > lockPosition) {
                 lock.downgrade();
             }
             RowKeys row = ranges.isEmpty() ? null : getRowKeys(indexNumber, lock);
@@ -138,7 +138,7 @@ public final class RowLocker {
             }
             // An earlier hold of a row in another transaction's range was a shared one.
             lock.downgrade();
-            transaction.releaseLocksAfter(lockPosition);
+            transaction.getLocks().releaseLocksAfter(lockPosition);
             if (!LockTable.mayWait(lockWait)) {
                 return null;
             }
@@ -148,14 +148,16 @@ public final class RowLocker {
 
     /** Returns once the ranges that kept the transaction from locking or creating {@code row} are released. */
     void awaitRanges(RowKeys row, boolean exclusive) {
-        transaction.recordConflict();
+        transaction.getLocks().recordConflict();
         long startNanos = System.nanoTime();
         Supplier<List<Transaction>> blockers = () -> ranges.listBlockers(transaction, row, exclusive);
         if (awaitFirstBlocker(blockers, startNanos)) {
             return;
         }
         if (exclusive) {
-            transaction.setPriorityRequest(keyLocks.priorityRequests.addRequest(transaction, row.listKeys(), blockers));
+            transaction
+                    .getLocks()
+                    .setPriorityRequest(keyLocks.priorityRequests.addRequest(transaction, row.listKeys(), blockers));
         }
         while (!awaitFirstBlocker(blockers, startNanos)) {
             control.checkCancellation();
@@ -168,7 +170,7 @@ public final class RowLocker {
         if (present.isEmpty()) {
             return true;
         }
-        CompletableFuture<Boolean> released = present.getFirst().getRangeRelease();
+        CompletableFuture<Boolean> released = present.getFirst().getLocks().getRangeRelease();
         while (!released.isDone() && System.nanoTime() - startNanos < LockTable.MAX_SPIN_NANOS) {
             Thread.onSpinWait();
         }
@@ -197,7 +199,7 @@ public final class RowLocker {
         if (image == null) {
             return readStoredValue(TableLayout.PRIMARY, key);
         }
-        transaction.addDependency(requireNonNull(lock).getPendingCommit());
+        transaction.getLocks().addDependency(requireNonNull(lock).getPendingCommit());
         return image;
     }
 

@@ -90,7 +90,7 @@ public final class TableWrites {
             values[rowIdPosition] = epochState.rowIds().generateId(this);
         }
         LockMode mode = changesDuplicate ? LockMode.EXCLUSIVE : LockMode.EXCLUSIVE_IF_ABSENT;
-        int lockPosition = transaction.getLockPosition();
+        int lockPosition = transaction.getLocks().getLockPosition();
         @Nullable KeyLock[] removed = new @Nullable KeyLock[table.getIndexCount()];
         @Nullable KeyLock[] added = new @Nullable KeyLock[table.getIndexCount()];
         byte[] image = null;
@@ -99,14 +99,14 @@ public final class TableWrites {
             try {
                 duplicateIndex = lockChangedKeys(previous, values, mode, removed, added);
             } catch (RuntimeException e) {
-                transaction.releaseLocksAfter(lockPosition);
+                transaction.getLocks().releaseLocksAfter(lockPosition);
                 throw e;
             }
             if (duplicateIndex >= 0) {
                 KeyLock duplicate = requireNonNull(added[duplicateIndex]);
                 // Which row an upsert changes depends on the absence of its earlier keys.
                 if (!changesDuplicate || !transaction.isRepeatableRead()) {
-                    transaction.releaseLocksAfter(lockPosition, duplicate::equals);
+                    transaction.getLocks().releaseLocksAfter(lockPosition, duplicate::equals);
                 }
                 return new Conflict(
                         duplicateIndex,
@@ -116,7 +116,7 @@ public final class TableWrites {
             if (tryWrite(previous, image, removed, added, lockPosition)) {
                 return null;
             }
-            transaction.releaseLocksAfter(lockPosition);
+            transaction.getLocks().releaseLocksAfter(lockPosition);
             getLocker().awaitRanges(new RowKeys(table, image), true);
         }
     }
@@ -128,7 +128,11 @@ public final class TableWrites {
         }
         // A deletion adds no key to any range, so it cannot fail.
         var _ = tryWrite(
-                row, KeyLock.ABSENT, removed, new @Nullable KeyLock[removed.length], transaction.getLockPosition());
+                row,
+                KeyLock.ABSENT,
+                removed,
+                new @Nullable KeyLock[removed.length],
+                transaction.getLocks().getLockPosition());
     }
 
     /**
@@ -232,7 +236,8 @@ public final class TableWrites {
         TableLayout current = new TableLayout(catalog, requireNonNull(catalog.findTable(writer.tableId)));
         boolean losesLocks = table.getDefinition().indexes().stream()
                 .mapToLong(IndexDefinition::keyspaceId)
-                .anyMatch(keyspaceId -> !current.hasKeyspace(keyspaceId) && transaction.hasReadKeyspace(keyspaceId));
+                .anyMatch(keyspaceId -> !current.hasKeyspace(keyspaceId)
+                        && transaction.getLocks().hasReadKeyspace(keyspaceId));
         if (losesLocks || current.findAutoIncrementColumnId() != table.findAutoIncrementColumnId()) {
             throw Transaction.createLayoutError(table);
         }

@@ -1,7 +1,5 @@
 package io.quorate.sql.transaction;
 
-import static java.util.Objects.requireNonNull;
-
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
@@ -19,20 +17,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The snapshot, locks and uncommitted writes of one transaction. One thread at a time uses it.
- *
- * <p>A commit releases its locks as soon as its entry is submitted to the log, and leaves its values as pending images.
- * A transaction that then acquires one of those locks depends on that commit. Its own entry follows in the log and
- * cannot commit first, but any other reply must wait for {@link #drainDependencies}.
- */
+ * The snapshot, locks and uncommitted writes of one transaction. One thread at a time uses it. */
 public final class Transaction {
-    private static final int LOCK_BYTES = 160;
+
     private static final int WRITE_BYTES = 80;
     private static final int MAX_INLINE_LOCK_COUNT = 2000;
 
@@ -76,21 +67,13 @@ public final class Transaction {
     private final boolean repeatableRead;
     private final boolean readOnly;
     private final MemoryAccount memory;
-    private final List<KeyLock> locks = new ArrayList<>();
-    private final List<TableWrites> tables = new ArrayList<>();
-    private final List<UndoRecord> undoLog = new ArrayList<>();
-    private final List<RangeLock> ranges = new ArrayList<>();
-    private @Nullable Set<PendingCommit> dependencies;
+    private final TransactionLocks locks;
+    private final List<TableWrites> tables = new ArrayList<>(1);
+    private final List<UndoRecord> undoLog = new ArrayList<>(2);
 
-    /** Created before the first range is published. */
-    private @Nullable CompletableFuture<Boolean> rangeRelease;
-
-    private volatile @Nullable PendingCommit pendingCommit;
-    private PriorityRequests.@Nullable Request priorityRequest;
-    private int conflictCount;
     private long epoch;
     private boolean hasLargeCommitPermit;
-    private @Nullable EpochState epochState;
+
     private @Nullable ReadView snapshot;
 
     public Transaction(TransactionManager manager, LockOwner owner, boolean repeatableRead, boolean readOnly) {
@@ -103,7 +86,12 @@ public final class Transaction {
                 SqlLimits.MAX_TRANSACTION_MEMORY_BYTES,
                 ErrorCode.TRANSACTION_TOO_LARGE,
                 SIZE_ERROR);
+        locks = new TransactionLocks(this, manager.commitService, memory);
         epoch = manager.commitService.getWritableEpoch();
+    }
+
+    public TransactionLocks getLocks() {
+        return locks;
     }
 
     public boolean isReadOnly() {
@@ -121,8 +109,7 @@ public final class Transaction {
 
     /** A large transaction runs and ends on a worker thread. */
     public boolean isLarge() {
-        return locks.size() + ranges.size() > MAX_INLINE_LOCK_COUNT
-                || memory.getUsedBytes() > MAX_CONCURRENT_COMMIT_BYTES;
+        return locks.getLockCount() > MAX_INLINE_LOCK_COUNT || memory.getUsedBytes() > MAX_CONCURRENT_COMMIT_BYTES;
     }
 
     public boolean hasSnapshot() {
@@ -179,7 +166,7 @@ public final class Transaction {
             throw manager.commitService.createWriteRefusal();
         }
         EpochState state = manager.getEpochState(epoch);
-        epochState = state;
+        locks.setLockTable(state.locks());
         TableWrites writes = findWrites(table);
         if (writes == null) {
             TableWriter writer = getGate().enterTable(table.getDefinition().id(), exclusive, requester);
@@ -227,7 +214,7 @@ public final class Transaction {
     }
 
     public void endStatement() {
-        setPriorityRequest(null);
+        locks.setPriorityRequest(null);
         tables.forEach(TableWrites::endStatement);
         if (!repeatableRead) {
             closeSnapshot();
@@ -252,87 +239,13 @@ public final class Transaction {
                 insertedKeys.add(record.lock());
             }
         }
-        int lockPosition = locks.size();
-        for (int foundCount = 0; foundCount < insertedKeys.size(); ) {
-            foundCount += insertedKeys.contains(locks.get(--lockPosition)) ? 1 : 0;
-        }
-        releaseLocksAfter(lockPosition, lock -> !insertedKeys.contains(lock));
-    }
-
-    /** Returns a position for {@link #releaseLocksAfter}. It rises with every key that becomes locked. */
-    public int getLockPosition() {
-        return locks.size();
-    }
-
-    /** Releases the key locks after {@code position}, under which nothing may have been written. */
-    public void releaseLocksAfter(int position) {
-        releaseLocksAfter(position, _ -> false);
-    }
-
-    void releaseLocksAfter(int position, Predicate<KeyLock> isRetained) {
-        int retainedEnd = position;
-        long releasedBytes = 0;
-        for (int index = position; index < locks.size(); index++) {
-            KeyLock lock = locks.get(index);
-            if (isRetained.test(lock)) {
-                locks.set(retainedEnd++, lock);
-            } else {
-                releasedBytes += estimateBytes(lock);
-                requireNonNull(epochState).locks().releaseLock(lock, this, null);
-            }
-        }
-        if (retainedEnd < locks.size()) {
-            locks.subList(retainedEnd, locks.size()).clear();
-            memory.addBytes(-releasedBytes);
-        }
-    }
-
-    /** Like {@link #releaseLocksAfter(int)}, but keeps the locks of {@code rows}. */
-    public void releaseOtherLocksAfter(int position, List<LockedRow> rows) {
-        Set<KeyLock> retained =
-                rows.stream().map(row -> requireNonNull(row.lock)).collect(Collectors.toSet());
-        releaseLocksAfter(position, retained::contains);
-    }
-
-    /** Returns how many lock requests have had to wait. */
-    public int getConflictCount() {
-        return conflictCount;
-    }
-
-    /**
-     * At READ COMMITTED, removes the ranges of the closed cursors, and returns whether another transaction has written
-     * in a part that they had passed.
-     */
-    public boolean endScan() {
-        boolean missedWrite = false;
-        while (!repeatableRead && !ranges.isEmpty()) {
-            RangeLock range = ranges.getLast();
-            removeRange(range);
-            missedWrite |= range.hasMissedWrite();
-        }
-        return missedWrite;
-    }
-
-    /**
-     * Returns a future of the pending commits whose locks were acquired since the last call. A reply need not wait for
-     * their apply, because the next statement waits for the writes that were acknowledged before it.
-     */
-    public CompletableFuture<@Nullable Void> drainDependencies() {
-        if (dependencies == null) {
-            return ExecutionControl.COMPLETED;
-        }
-        CompletableFuture<?>[] commits =
-                dependencies.stream().map(commit -> commit.acknowledged).toArray(CompletableFuture<?>[]::new);
-        dependencies = null;
-        return CompletableFuture.allOf(commits).exceptionally(_ -> {
-            // The outcome of the other commit may be unknown, but this transaction has submitted nothing.
-            throw manager.commitService.createWriteRefusal();
-        });
+        locks.releaseRecentLocks(insertedKeys);
     }
 
     public void rollback() {
-        removeRanges();
-        release(null);
+        locks.removeRanges();
+        locks.releaseLocks(null);
+        closeSnapshot();
         releaseMemory();
         leaveTables();
     }
@@ -361,8 +274,12 @@ public final class Transaction {
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
         synchronized (this) {
             manager.commitService.submit(epoch, payload, commit);
-            release(commit.pending);
+            if (locks.hasWaiters()) {
+                manager.commitService.flushEntries();
+            }
+            locks.releaseLocks(commit.pending);
         }
+        closeSnapshot();
         return commit.pending.acknowledged;
     }
 
@@ -412,42 +329,18 @@ public final class Transaction {
     }
 
     private synchronized void finishCommit(PendingCommit commit, @Nullable SqlException error) {
-        removeRanges();
+        locks.removeRanges();
         releaseMemory();
         leaveTables();
         // A failed commit stays pending until its epoch's locks are discarded, so every reader of its images fails.
         if (error == null) {
-            for (KeyLock lock : locks) {
-                requireNonNull(epochState).locks().finishCommit(lock, commit);
-            }
+            locks.finishCommit(commit);
         }
-    }
-
-    /** The ranges of a commit remain until it is applied, and make those who pass them depend on it. */
-    private void release(@Nullable PendingCommit commit) {
-        setPriorityRequest(null);
-        if (rangeRelease != null) {
-            pendingCommit = commit;
-        }
-        for (KeyLock lock : locks) {
-            requireNonNull(epochState).locks().releaseLock(lock, this, commit);
-        }
-        if (rangeRelease != null) {
-            rangeRelease.complete(true);
-        }
-        closeSnapshot();
     }
 
     private void leaveTables() {
         for (TableWrites writes : tables) {
             getGate().leaveTable(writes.writer);
-        }
-    }
-
-    private void removeRanges() {
-        while (!ranges.isEmpty()) {
-            RangeLock range = ranges.removeLast();
-            range.table.removeRange(range);
         }
     }
 
@@ -491,69 +384,6 @@ public final class Transaction {
         return manager.getGate();
     }
 
-    /** Returns the submitted commit of a transaction with ranges, or null while those are locked. Thread-safe. */
-    @Nullable
-    PendingCommit getPendingCommit() {
-        return pendingCommit;
-    }
-
-    /** Returns a future that completes when the ranges are no longer locked. Thread-safe once one has been found. */
-    CompletableFuture<Boolean> getRangeRelease() {
-        return requireNonNull(rangeRelease);
-    }
-
-    /** Returns whether the transaction relies on a lock in an index for a key that it has not written. */
-    boolean hasReadKeyspace(long keyspaceId) {
-        return ranges.stream().anyMatch(range -> range.keyspaceId == keyspaceId)
-                || locks.stream()
-                        .anyMatch(lock -> lock.key.keyspaceId() == keyspaceId && lock.uncommittedValue == null);
-    }
-
-    void addRange(RangeLock range) {
-        if (rangeRelease == null) {
-            rangeRelease = new CompletableFuture<>();
-        }
-        addMemory(range.estimateBytes());
-        ranges.add(range);
-        range.table.addRange(range);
-    }
-
-    void removeRange(RangeLock range) {
-        ranges.remove(ranges.lastIndexOf(range));
-        range.table.removeRange(range);
-        addMemory(-range.estimateBytes());
-    }
-
-    void addLock(KeyLock lock) {
-        locks.add(lock);
-        addDependency(lock.getPendingCommit());
-        addMemory(estimateBytes(lock));
-    }
-
-    private static int estimateBytes(KeyLock lock) {
-        byte[] value = lock.submittedValue;
-        return LOCK_BYTES + lock.key.bytes().length + (value == null ? 0 : value.length);
-    }
-
-    void addDependency(@Nullable PendingCommit commit) {
-        if (commit != null) {
-            dependencies = dependencies != null ? dependencies : HashSet.newHashSet(2);
-            dependencies.add(commit);
-        }
-    }
-
-    /** Keeps {@code request} until the next one or the end of the statement, so no reader precedes its write. */
-    void setPriorityRequest(PriorityRequests.@Nullable Request request) {
-        if (priorityRequest != null) {
-            priorityRequest.close();
-        }
-        priorityRequest = request;
-    }
-
-    void recordConflict() {
-        conflictCount++;
-    }
-
     void addMemory(int bytes) {
         memory.addBytes(bytes);
     }
@@ -561,9 +391,8 @@ public final class Transaction {
     /** {@code lockPosition} precedes the locks that were acquired for this write. */
     void writeValue(@Nullable UncommittedRows rows, KeyLock lock, byte[] value, int lockPosition) {
         addMemory(WRITE_BYTES + value.length);
-        boolean insertion = lock.getValue().length == 0
-                && lock.uncommittedValue == null
-                && locks.subList(lockPosition, locks.size()).contains(lock);
+        boolean insertion =
+                lock.getValue().length == 0 && lock.uncommittedValue == null && locks.isLockedAfter(lockPosition, lock);
         undoLog.add(new UndoRecord(rows, lock, lock.uncommittedValue, insertion));
         lock.uncommittedValue = value;
         if (rows != null) {
