@@ -46,6 +46,10 @@ public record Address(String host, int port) {
         return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
     }
 
+    public boolean hasSameHost(Address other) {
+        return host.equals(other.host) || (isLoopback() && other.isLoopback());
+    }
+
     @JsonValue
     @Override
     public String toString() {

@@ -22,10 +22,9 @@ public record NodeMemory(long budgetBytes) {
         if (configured != null) {
             return new NodeMemory(configured.byteCount());
         }
-        Address address = node.peerAddress();
         long hostNodeCount = cluster.listNodes().stream()
                 .map(NodeConfig::peerAddress)
-                .filter(other -> other.host().equals(address.host()) || (address.isLoopback() && other.isLoopback()))
+                .filter(node.peerAddress()::hasSameHost)
                 .count();
         return forShare(NativeMemory.getMachineBytes() / Math.max(1, hostNodeCount));
     }

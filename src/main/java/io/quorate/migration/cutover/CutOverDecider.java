@@ -43,6 +43,9 @@ public final class CutOverDecider {
 
     static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
 
+    /** At peak load a healthy primary needs about twice as long as the replicas. */
+    private static final int TOLERATED_PRIMARY_DELAY_FACTOR = 2;
+
     private static final int GRACE_PERIOD_DIVISOR = 20;
 
     private record Round(long number, long startNanos) {}
@@ -101,7 +104,7 @@ public final class CutOverDecider {
                 .filter(voter -> voter.node().equals(primaryNode))
                 .findAny()
                 .orElseThrow();
-        boolean staysBehind = trackPrimaryDelay(primary, gracePeriod, nowNanos);
+        boolean staysBehind = trackPrimaryDelay(primary, elapsedTime.minus(waitedTime), nowNanos);
         if (!primary.isReady()) {
             return decideForUnreadyPrimary(primary, ready, staysBehind);
         }
@@ -137,8 +140,9 @@ public final class CutOverDecider {
     }
 
     /** Updates the timers of the primary's delay, and returns whether one has expired. */
-    private boolean trackPrimaryDelay(VoterState primary, Duration gracePeriod, long nowNanos) {
-        Duration threshold = Collections.max(List.of(SWITCHOVER_THRESHOLD, gracePeriod));
+    private boolean trackPrimaryDelay(VoterState primary, Duration majorityBuildTime, long nowNanos) {
+        Duration threshold = Collections.max(
+                List.of(SWITCHOVER_THRESHOLD, majorityBuildTime.multipliedBy(TOLERATED_PRIMARY_DELAY_FACTOR)));
         Duration remainingTime = primary.getRemainingTime();
         boolean isFarBehind =
                 remainingTime == null ? primary.reportsNoCompletedWork() : remainingTime.compareTo(threshold) > 0;

@@ -1,6 +1,8 @@
 package io.quorate.node.migration;
 
+import io.quorate.cluster.Address;
 import io.quorate.cluster.Deadline;
+import io.quorate.cluster.admin.GroupMember;
 import io.quorate.migration.BuildReport;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.cutover.GroupProgress;
@@ -157,12 +159,10 @@ final class ReportExchange {
                     .findFirst()
                     .orElse(0.0);
             fractions.forEach((node, fraction) -> {
-                // A node that has lost time, as in a restart, may be needed for the majority. Only overload slows it.
                 boolean isBehind = fraction < referenceFraction - MAX_FRACTION_DEFICIT;
-                LatencyReading assigned = isBehind
-                        ? new LatencyReading(
-                                reading.limitNanos(), reading.overloadFraction(), reading.overloadFraction())
-                        : reading;
+                LatencyReading assigned = isOnAnotherHost(node)
+                        ? reading.keepOnlyBacklog()
+                        : isBehind ? reading.keepOnlyOverload() : reading;
                 if (node.equals(replica.getNodeId())) {
                     pacer.acceptWriteReading(assigned);
                 } else {
@@ -170,6 +170,18 @@ final class ReportExchange {
                 }
             });
         });
+    }
+
+    private boolean isOnAnotherHost(NodeId node) {
+        return findAddress(node)
+                .flatMap(address -> findAddress(replica.getNodeId()).map(own -> !own.hasSameHost(address)))
+                .orElse(false);
+    }
+
+    private Optional<Address> findAddress(NodeId node) {
+        return Optional.ofNullable(replica.getMembership().findMember(node))
+                .map(member -> GroupMember.decodeDescriptor(node.name(), member.descriptor(), member.voter())
+                        .peerAddress());
     }
 
     private static double sumFractions(Report report) {

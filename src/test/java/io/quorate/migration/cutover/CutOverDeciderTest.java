@@ -117,6 +117,17 @@ class CutOverDeciderTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"120,false", "121,true"})
+    void keepsPrimaryThatIsAtMostThreeTimesSlower(long remainingMinutes, boolean expectedSwitchover) {
+        report("n1", Phase.BACKFILL, Duration.ofMinutes(remainingMinutes), 0, Duration.ZERO);
+        reportReady(0, "n2", "n3", "n4");
+        Decision first = decideAfter(Duration.ofHours(1).toMillis());
+
+        assertThat(first).isInstanceOf(Decision.Wait.class);
+        assertThat(decideAfter(15_000)).isEqualTo(expectedSwitchover ? new Decision.Switchover("n2") : first);
+    }
+
+    @ParameterizedTest
     @CsvSource({"0,15000", "0.5,120000"})
     void switchesOverFromPrimaryWithoutEstimateAfterTimeout(double fraction, long timeoutMillis) {
         reportReady(0, "n2", "n3", "n4");
