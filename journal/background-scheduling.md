@@ -114,3 +114,41 @@ the stricter one cost 30% of the rate for no valid run.
   took 19. The reference is now the second most advanced build. Not timed by itself.
 - While a node's fsyncs are slow, its floor is a quarter of a worker. In the run with 100 ms fsyncs the budget fell as intended, and
   the fsyncs stayed slow, so the cause was outside the machine.
+
+## Separate machines
+
+Five 8-core virtual machines at peak load, with 8 million rows rewritten again and again. One setting changed every 5 s, so that
+the hosts' noise falls on all alike. Latencies are medians of one-second figures. Each table is one run; the second had noisier hosts.
+
+This kernel prefers running vCPUs to idle ones. With a budget of six workers, the workers of a replica got 1.6 to 2.2 vCPUs and waited
+as long in run queues, while two vCPUs were idle. A trace showed SQL loops waiting up to 4 ms behind each other.
+
+| Affinity | Write p50, p99 (ms) | The same in the second run |
+|---|---|---|
+| **None** | 12.7, 38 | 14.3, 37 |
+| Each worker on its own vCPU | 13.4, 45 | |
+| Each SQL loop on its own vCPU | | 14.2, 41 |
+| That, with apply and background threads on the other four | 10.6, 31 | 14.0, 41 |
+| Background threads on three vCPUs, all others on five | 15.2, 46 | |
+
+The gain of the first run did not repeat, so no affinity is set.
+
+| The primary's budget | vCPUs of its workers | Write p50, p99 (ms) |
+|---|---|---|
+| 0.1 | Under 0.3 | 14.3, 40 |
+| 0.6 | 0.59 | 14.0, 39 |
+| 1.2 | 0.93 | 13.7, 38 |
+| 3 | 1.44 | 15.4, 43 |
+
+**This second table is weak evidence.** The low budgets caused a switchover after the first 30 s of 240, and from then on the rotating
+budget applied to a replica. That switchover left a backlog for 11 s, so a primary now keeps its role unless it would triple the migration's time.
+
+In one sample a write took 4.7 ms in the primary, while the client's median was 12 ms. The rest is in the user-space tunnel, whose thread used
+70% of a vCPU on both machines, and in the client.
+
+| Change | Evidence | Gain by itself |
+|---|---|---|
+| Flushes and compactions write at most 8 times as fast as apply, and faster as level 0 grows | Without a migration, bursts of compactions took 1.1 to 1.6 vCPUs and raised p99 from 13 to about 22 ms | Not measured |
+| The scan for a unique filter sleeps three quarters of the time, and a kept index keeps its filter | It took 0.8 vCPUs on the primary after each cut-over | 0.15 vCPUs while it runs |
+| Replicas on other hosts ignore the write latency below a backlog | A budget of six on all replicas raised read p99 from 10 to between 12 and 21 ms | separate-machines.md |
+| Long builds pause for 2 s every 2 minutes to renew the baselines | By reading: a baseline from the night would hold a build at its floor all day | Only `PacerTest` |

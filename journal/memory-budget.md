@@ -56,3 +56,21 @@ RocksDB's limits on level 0 and on pending compactions delay or stop every colum
 16 KB/s. They are off. `WriteThrottle` instead charges apply only for the bytes that it writes to a column family with 40 or more
 files in level 0: 32 MiB/s at first, halved for every 8 more files, and never below 1 MiB/s. These rates are not tuned. Writes
 still stop when eight memtables wait for a flush, which is what bounds their memory.
+
+## The size of the block cache
+
+On a machine with 32 GiB the block cache could grow to 9 GiB, by a huge page at a time on the SQL threads. Those threads spent 4% of their time
+clearing new pages, and the kernel frees all of it before a killed node's sockets close. The page cache holds the same data blocks, so the
+cache is now limited to 1% of the file system, which is twice the indexes of a full disk. The gain was not timed by itself.
+
+## Peak load with 2 GiB
+
+Five 8-core machines, each node in a control group of 2 GiB, one run each, both stopped during the backfill. A node made about 17,000 disk reads/s of 0.3 ms.
+
+| Statements that wait for the disk run on | Rows | SQL vCPUs of the primary | vCPUs of its build | Write p50 (ms) |
+|---|---|---|---|---|
+| **Workers** | 20 million | 4.1 | 0.08 to 0.15 | 29 to 262 |
+| 24 event loops | 12 million | 4.0 | 0.16 to 0.20 | 22 to over 250 |
+
+The guess was that the move to a worker doubled the cost of a statement. It does not: each miss costs about 120 µs of processor time on either
+kind of thread, and half of the keys are uniform. The primary is saturated without any build.
