@@ -1,6 +1,7 @@
 package io.quorate.importer;
 
 import io.quorate.cluster.admin.importer.ImportStatus.State;
+import io.quorate.importer.source.SourceSchema;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,15 @@ record ImportProgress(
     /** Returns the pass of the current state. */
     Scan getScan() {
         return checksChanges() ? verification.scan : copy;
+    }
+
+    long estimateRowCount(SourceSchema schema) {
+        return state == State.COPYING ? Math.max(copy.rowCount, schema.estimateRowCount()) : copy.rowCount;
+    }
+
+    /** The row count is an estimate, so a pass that has reached it is not finished. */
+    double computeScanFraction(SourceSchema schema) {
+        return Math.min(0.99, (double) getScan().rowCount / Math.max(1, estimateRowCount(schema)));
     }
 
     ImportProgress withScan(Scan scan) {

@@ -4,7 +4,6 @@ import com.github.shyiko.mysql.binlog.GtidSet;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.importer.ImportStatus.State;
 import io.quorate.cluster.admin.importer.SourceOptions;
-import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.importer.source.SourceConnection;
 import io.quorate.importer.source.SourceInspector;
 import io.quorate.importer.source.SourceTable;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +23,8 @@ final class ImportRun {
     static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration COMMIT_INTERVAL = Duration.ofMillis(20);
 
-    /** Where a pass over the tables stood when this run started on it. */
-    private record ScanStart(State state, long timeNanos, long rowCount) {}
+    /** The finished fraction of a state when this run started on it. */
+    private record StateStart(State state, long timeNanos, double fraction) {}
 
     private final RunScope scope = new RunScope();
     private final LagMonitor lag = new LagMonitor();
@@ -37,7 +35,7 @@ final class ImportRun {
     private final IndexBuilder indexBuilder;
     private final KeylessTables keylessTables;
     private volatile boolean isConnected;
-    private volatile @Nullable ScanStart scanStart;
+    private volatile @Nullable StateStart stateStart;
 
     ImportRun(ImportHost host, long epoch, StoredImport stored, SourceOptions source, LongSupplier maxRowsPerSecond) {
         this.store = host.store();
@@ -69,25 +67,18 @@ final class ImportRun {
         SourceConnection lagConnection = openConnection();
         scope.startLoop("lag", LagMonitor.INTERVAL, () -> lag.measureLag(lagConnection, writer.getPosition()));
 
-        if (writer.getProgress().state() == State.COPYING) {
-            scanTables(
-                    connection,
-                    (worker, chunk) ->
-                            chunk.getTable().isKeyless() ? 0 : ChunkCopier.copyChunk(context, worker, chunk));
+        if (enterState(State.COPYING)) {
+            new TableScanner(context, connection, this::copyChunk).scanTables();
             context.waitForPosition(connection.readVisibleGtids());
             writer.updateProgress(progress -> progress.withState(State.INDEXING));
         }
-        if (writer.getProgress().state() == State.INDEXING) {
+        if (enterState(State.INDEXING)) {
             indexBuilder.addIndexes();
             writer.updateProgress(ImportProgress::startVerification);
         }
         scope.startLoop("check", ChangeChecker.INTERVAL, new ChangeChecker(context)::checkTransactions);
-        if (writer.getProgress().state() == State.VERIFYING) {
-            scanTables(
-                    connection,
-                    (worker, chunk) -> chunk.getTable().isKeyless()
-                            ? keylessTables.compareTable(worker, chunk.getTable())
-                            : RowComparer.compareChunk(context, worker, chunk));
+        if (enterState(State.VERIFYING)) {
+            new TableScanner(context, connection, this::compareChunk).scanTables();
             waitForChecks(connection.readExecutedGtids());
             writer.updateProgress(progress -> progress.withState(State.FOLLOWING));
         }
@@ -112,11 +103,21 @@ final class ImportRun {
         new SourceInspector(connection, context.schema().database()).readUnchangedTables(context.tables());
     }
 
-    private void scanTables(SourceConnection connection, ToLongBiFunction<SourceConnection, Chunk> task) {
+    /** Starts timing the current state, and returns whether that is {@code state}. */
+    private boolean enterState(State state) {
         ImportProgress progress = writer.getProgress();
-        scanStart = new ScanStart(
-                progress.state(), System.nanoTime(), progress.getScan().rowCount());
-        new TableScanner(context, connection, task).scanTables();
+        stateStart = new StateStart(progress.state(), System.nanoTime(), computeFraction(progress));
+        return progress.state() == state;
+    }
+
+    private long copyChunk(SourceConnection connection, Chunk chunk) {
+        return chunk.getTable().isKeyless() ? 0 : ChunkCopier.copyChunk(context, connection, chunk);
+    }
+
+    private long compareChunk(SourceConnection connection, Chunk chunk) {
+        return chunk.getTable().isKeyless()
+                ? keylessTables.compareTable(connection, chunk.getTable())
+                : RowComparer.compareChunk(context, connection, chunk);
     }
 
     private void waitForChecks(GtidSet gtids) {
@@ -181,17 +182,23 @@ final class ImportRun {
         return lag.findLagSeconds();
     }
 
-    Optional<GroupMigration> findIndexMigration() {
-        return indexBuilder.findCurrentMigration();
+    Optional<String> findWaitReason() {
+        return indexBuilder.findWaitReason();
     }
 
-    /** Returns the time left for the pass over the tables, at its rate in this run. */
-    Optional<Double> estimateScanSeconds(ImportProgress progress, long totalRows) {
-        long rowCount = progress.getScan().rowCount();
-        long remainingRows = totalRows - rowCount;
-        return Optional.ofNullable(scanStart)
-                .filter(start -> start.state == progress.state() && rowCount > start.rowCount && remainingRows > 0)
+    /** Returns the finished fraction of the state of {@code progress}. */
+    double computeFraction(ImportProgress progress) {
+        return progress.state() == State.INDEXING
+                ? indexBuilder.computeFraction()
+                : progress.computeScanFraction(context.schema());
+    }
+
+    /** Returns the time left in the state of {@code progress}, at the rate that this run has had in it. */
+    Optional<Double> estimateRemainingSeconds(ImportProgress progress) {
+        double fraction = computeFraction(progress);
+        return Optional.ofNullable(stateStart)
+                .filter(start -> start.state == progress.state() && fraction > start.fraction)
                 .map(start ->
-                        (System.nanoTime() - start.timeNanos) / 1e9 * remainingRows / (rowCount - start.rowCount));
+                        (System.nanoTime() - start.timeNanos) / 1e9 * (1 - fraction) / (fraction - start.fraction));
     }
 }

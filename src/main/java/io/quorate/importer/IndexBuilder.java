@@ -9,6 +9,7 @@ import io.quorate.importer.source.ImportException;
 import io.quorate.importer.source.SourceTable;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.metadata.DefinitionFormatter;
+import io.quorate.store.catalog.Catalog;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -31,9 +32,35 @@ final class IndexBuilder {
         this.context = context;
     }
 
+    /** Returns the fraction of the rows that have their indexes. Thread-safe. */
+    double computeFraction() {
+        Catalog catalog = host.store().getCatalog();
+        GroupMigration migration = currentMigration;
+        double totalRows = 0;
+        double finishedRows = 0;
+        for (int index = 0; index < context.tables().size(); index++) {
+            SourceTable table = context.tables().get(index);
+            double rowCount = context.schema().tables().get(index).rowCount() + 1.0;
+            totalRows += rowCount;
+            if (!lacksIndexes(table, catalog)) {
+                finishedRows += rowCount;
+            } else if (migration != null && table.getName().equals(migration.table())) {
+                finishedRows += rowCount * migration.progress();
+            }
+        }
+        return finishedRows / Math.max(1, totalRows);
+    }
+
     /** Thread-safe. */
-    Optional<GroupMigration> findCurrentMigration() {
-        return Optional.ofNullable(currentMigration);
+    Optional<String> findWaitReason() {
+        return Optional.ofNullable(currentMigration)
+                .filter(migration -> migration.state() != GroupMigration.State.READY && migration.waitReason() != null)
+                .map(migration -> "migration " + migration.id() + ": " + migration.waitReason());
+    }
+
+    private static boolean lacksIndexes(SourceTable table, Catalog catalog) {
+        return table.getTarget(catalog).indexes().size()
+                < table.getDefinition().indexes().size();
     }
 
     void addIndexes() {
@@ -41,8 +68,7 @@ final class IndexBuilder {
         host.migrations().listUnfinishedIds(database).forEach(this::finishMigration);
         for (SourceTable table : context.tables()) {
             TableDefinition definition = table.getDefinition();
-            if (table.getTarget(host.store().getCatalog()).indexes().size()
-                    < definition.indexes().size()) {
+            if (lacksIndexes(table, host.store().getCatalog())) {
                 String id = ImportHost.MIGRATION_ID_PREFIX
                         + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
                 String statement = definition.secondaryIndexes().stream()

@@ -119,10 +119,20 @@ class ImportFailureIT {
     }
 
     @Test
-    void refusesAccountThatSeesOnlySomeTables() throws Exception {
+    void needsPrivilegesOnWholeDatabaseButNoTlsWithoutPassword() throws Exception {
         executeOn(SOURCE, "CREATE USER partial", "GRANT SELECT ON app.items TO partial");
-        CommandResult result = app.startImport(TestImport.formatOptions(SOURCE) + "user=partial\npassword=");
+        String options = "[client]\nhost=127.0.0.1\nuser=partial\nport=" + SOURCE.getPort();
+        CommandResult result = app.startImport(options);
         assertThat(readOutput(result.assertExitCode(3))).contains("privilege SELECT", "privilege REPLICATION SLAVE");
+
+        executeOn(
+                SOURCE,
+                "GRANT ALL ON app.* TO partial",
+                "GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO partial");
+        app.startImport(options, "--wait").assertExitCode(0);
+        executeOn(SOURCE, "DELETE FROM app.items WHERE id = 1");
+        app.completeImport(SOURCE).assertExitCode(0);
+        app.assertSameTables(SOURCE);
     }
 
     @Test
@@ -177,6 +187,7 @@ class ImportFailureIT {
             SET sql_mode = ''; UPDATE app.items SET day = '2020-00-00' WHERE id = 2 | column day of the row (id=2)
             UPDATE app.items SET data = REPEAT('x', 5 << 20) WHERE id = 2 | too large
             UPDATE app.items SET data = REPEAT('x', 60 << 20) WHERE id = 2 | too large
+            SET binlog_transaction_compression = ON; UPDATE app.items SET data = REPEAT('x', 60 << 20) WHERE id = 2 | too large
             SET binlog_row_image = MINIMAL; UPDATE app.items SET code = 9 WHERE id = 2 | binlog_row_image=FULL
             SET binlog_format = STATEMENT; UPDATE app.items SET code = 9 WHERE id = 2 | binlog_format=ROW
             SET binlog_row_value_options = PARTIAL_JSON; UPDATE app.items SET document = JSON_SET(document, '$[0]', 2) | partial update
@@ -216,6 +227,20 @@ class ImportFailureIT {
         startAndFollow();
         executeOn(SOURCE, "SET sql_log_bin = 0", statement);
         assertThat(app.runCommand("verify").assertExitCode(1).stdout()).contains(expectedCause);
+    }
+
+    @Test
+    void stopsAtDocumentThatSourceCannotReturnAndResumes() throws Exception {
+        executeOn(
+                SOURCE,
+                "UPDATE app.items SET document = JSON_ARRAY(REPEAT('x', 70000))",
+                "SET GLOBAL max_allowed_packet = 65536");
+        CommandResult result = app.startImport(SOURCE, "--wait");
+        executeOn(SOURCE, "SET GLOBAL max_allowed_packet = DEFAULT");
+        assertThat(result.assertExitCode(1).stdout()).contains("max_allowed_packet");
+
+        startAndFollow();
+        app.assertSameTables(SOURCE);
     }
 
     @Test

@@ -64,6 +64,10 @@ final class ResultValues {
     }
 
     private static Object parseBytes(byte[] bytes, ColumnType type) {
+        if (type.kind() == TypeKind.JSON && bytes.length == 0) {
+            throw new IllegalArgumentException(
+                    "the source returns no JSON document that is larger than its max_allowed_packet");
+        }
         return switch (type.kind().getFamily()) {
             case BINARY -> new Binary(bytes);
             case DATE -> parseDate(bytes);

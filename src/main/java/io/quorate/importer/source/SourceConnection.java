@@ -72,7 +72,9 @@ public final class SourceConnection implements AutoCloseable {
         properties.setProperty("allowLocalInfile", "false");
         properties.setProperty("permitRedirect", "false");
         properties.setProperty("initSql", SESSION_SETTINGS);
-        if (source.authorities() != null) {
+        if (source.authorities() == null) {
+            properties.setProperty("sslMode", "disable");
+        } else {
             properties.setProperty("sslMode", source.verifyIdentity() ? "verify-full" : "verify-ca");
             properties.setProperty("serverSslCert", source.authorities());
             properties.setProperty("deferCertificateValidation", "false");

@@ -104,7 +104,8 @@ final class MigrationPlanner {
         return restartsCounter(planned) ? resetCounter(planned) : planned;
     }
 
-    private void checkDatabase(String database, MigrationSpec spec) {
+    /** Throws error 1044 unless the migration may change {@code database}. */
+    void checkDatabase(String database, MigrationSpec spec) {
         InternalDatabase.checkUserDatabase(database);
         if (!spec.id().startsWith(ImportHost.MIGRATION_ID_PREFIX)) {
             store.getImportTargets().checkWriteAccess(database);

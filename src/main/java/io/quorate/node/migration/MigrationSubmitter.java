@@ -27,6 +27,7 @@ final class MigrationSubmitter {
      * thread, so that an invalid change throws {@code SqlException} and leaves no record.
      */
     CompletableFuture<@Nullable Void> submitMigration(long epoch, MigrationSpec spec, Controls controls) {
+        planner.checkDatabase(spec.database(), spec);
         Instant now = Instant.now();
         boolean mustQueue = migrations.get().findQueueHead(spec.tableId()).isPresent();
         MigrationPlan plan = mustQueue ? null : planner.planStart(spec, now);
