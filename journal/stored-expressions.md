@@ -52,3 +52,12 @@ why the functions that build documents are refused.
 - `JSON_VALUE ... RETURNING DECIMAL(5,1)` stores 9.96 in a wider column, and rounds only for display.
 - Two differences were in all statements: `latin1` text assigned to a binary column kept its UTF-8 bytes, and a `TEXT` column that was read as a number
   gave a warning, and so an error in a write.
+
+After those fixes, seeds 1000 to 1249 of `ExpressionDifferentialIT` compared 26,254 JSON statements without a difference. Seeds 2000 to 2219
+compared 19,237 statements on stored expressions. None gave a different value, and six differences remain:
+
+| Count | MySQL | Quorate |
+|---|---|---|
+| 4 | Fails on a generated value of an `INSERT` that also omits a required column | Error 1364 for that column |
+| 1 | Rejects an `ALTER` with 1264 | Rejects it with 3819 |
+| 1 | Rewrites `0 <> date` to a zero date, and then cannot alter its own table | Alters it |

@@ -118,3 +118,5 @@ CREATE TABLE r (id INT PRIMARY KEY, s CHAR(9) CHECK ('a' REGEXP s))
 --> error 1235
 CREATE TABLE r (id INT PRIMARY KEY CHECK (EXP(id) > 2))
 --> error 1235
+CREATE TABLE r (placed DATE PRIMARY KEY CHECK (placed <> '0000-00-00'))
+--> error 1292

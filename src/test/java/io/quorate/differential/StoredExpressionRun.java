@@ -106,14 +106,16 @@ final class StoredExpressionRun {
         compareChange(new DataStatementGenerator(table, random).getFullScan());
     }
 
-    /** Dumps and imports create a table from the output of SHOW CREATE TABLE. */
+    /** Dumps and imports create a table from the output of SHOW CREATE TABLE. MySQL rejects some of its own. */
     private void checkPrintedDefinitions() throws SQLException {
         assertThat(DefinitionFormatter.formatTable(readTable(), 1, ZoneOffset.UTC))
                 .isEqualTo(definition);
         String reference = readDefinition(mysql);
         assertThat(DdlParser.listErrors(reference))
                 .as(reference)
-                .allMatch(error -> error.getCode() == ErrorCode.NOT_SUPPORTED);
+                .allMatch(error -> error.getCode() == ErrorCode.NOT_SUPPORTED
+                        || Outcome.executeStatement(mysql, reference.replaceFirst("`t`", "`copy`"))
+                                .hasErrorCode(error.getCode().getNumber()));
     }
 
     private TableDefinition readTable() throws SQLException {

@@ -1,6 +1,7 @@
 package io.quorate.sql.stored;
 
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -30,7 +31,14 @@ record DeterminismRules(TableDefinition table) {
 
     /** Also throws every error that binding {@code syntax} gives. */
     void checkExpression(Node syntax) {
-        getType(syntax);
+        try {
+            getType(syntax);
+        } catch (SqlException e) {
+            // An invalid date literal has another code in a definition than in a query.
+            throw e.getCode() == ErrorCode.INCORRECT_VALUE
+                    ? new SqlException(ErrorCode.TRUNCATED_INCORRECT_VALUE, e.getMessage(), e)
+                    : e;
+        }
         for (Node node : syntax.listNodes()) {
             List<TypeKind> operandKinds = node.getChildren().stream()
                     .map(operand -> getType(operand).kind())
