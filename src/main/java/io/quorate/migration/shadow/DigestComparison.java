@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,10 @@ final class DigestComparison {
     private final Frontier[] frontiers;
 
     private final List<OpenTask> openTasks = new ArrayList<>();
+
+    /** The open tasks that read the source, each part, and the source again. Each list is in descending key order. */
+    private final List<List<OpenTask>> passes;
+
     private final Map<TaskId, List<Digest>> recoveredChanges = new HashMap<>();
 
     // The source's digest lacks the keys that rescanLimit covers and rescanned does not.
@@ -53,6 +58,9 @@ final class DigestComparison {
     DigestComparison(Store store, ShadowLayout layout) {
         metadataKey = getMetadataKey(layout.plan());
         partCount = layout.parts().size();
+        passes = Stream.<List<OpenTask>>generate(ArrayList::new)
+                .limit(partCount + 2L)
+                .toList();
         frontiers = new Frontier[partCount + 1];
         Arrays.fill(frontiers, Frontier.NO_KEYS);
         differences = Digest.createDigests(partCount);
@@ -82,15 +90,15 @@ final class DigestComparison {
         }
         openTasks.forEach(
                 open -> recoveredChanges.put(new TaskId(open.task().number(), open.logIndex()), open.changes()));
-        openTasks.clear();
+        clearOpenTasks();
         for (TaskResult result : results.subList(mergedTaskCount, results.size())) {
             Task task = result.task();
             if (task.kind() == Task.Kind.RESET_VERIFICATION) {
-                openTasks.clear();
+                clearOpenTasks();
                 differences = Digest.createDigests(partCount);
                 mergedTaskCount = task.number() + 1;
             } else {
-                openTasks.add(new OpenTask(
+                addOpenTask(new OpenTask(
                         task,
                         result.logIndex(),
                         recoveredChanges.getOrDefault(
@@ -107,7 +115,7 @@ final class DigestComparison {
 
     /** Follows the changes to the range of {@code task}, which reads it at {@code logIndex}. */
     void startTask(Task task, long logIndex) {
-        openTasks.add(new OpenTask(task, logIndex, Digest.createDigests(partCount)));
+        addOpenTask(new OpenTask(task, logIndex, Digest.createDigests(partCount)));
         if (task.kind() == Task.Kind.RESCAN) {
             rescanned = task.to();
         } else if (task.kind() != Task.Kind.LOAD) {
@@ -118,6 +126,9 @@ final class DigestComparison {
     /** Ends the oldest open task. Apply must have passed its log index. */
     void mergeResult(TaskResult result) {
         OpenTask open = openTasks.removeFirst();
+        if (open.task().kind() != Task.Kind.LOAD) {
+            getPass(open.task()).removeFirst();
+        }
         for (List<Digest> digests : List.of(open.changes(), result.digests())) {
             for (int number = 0; number < digests.size(); number++) {
                 differences.get(number).addDigest(digests.get(number));
@@ -198,16 +209,49 @@ final class DigestComparison {
                 || (partNumber == Task.SOURCE && rescanLimit.coversKey(sourceKey) && !rescanned.coversKey(sourceKey))) {
             return null;
         }
-        for (OpenTask open : openTasks) {
-            Task task = open.task();
-            if (task.partNumber() == partNumber
-                    && task.kind() != Task.Kind.LOAD
-                    && isCovered(task.to(), partNumber, sourceKey, entries)
-                    && !isCovered(task.from(), partNumber, sourceKey, entries)) {
-                return logIndex > open.logIndex() ? open.changes() : null;
+        boolean isRescanned = partNumber == Task.SOURCE && rescanLimit.coversKey(sourceKey);
+        OpenTask open = findOpenTask(getPass(partNumber, isRescanned), partNumber, sourceKey, entries);
+        if (open == null) {
+            return differences;
+        }
+        return logIndex > open.logIndex() ? open.changes() : null;
+    }
+
+    /** A binary search, because a restart leaves every task since the last flush open until replay has passed it. */
+    private static @Nullable OpenTask findOpenTask(
+            List<OpenTask> pass, int partNumber, byte[] sourceKey, RowEntries entries) {
+        int low = 0;
+        for (int high = pass.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (isCovered(pass.get(middle).task().to(), partNumber, sourceKey, entries)) {
+                high = middle;
+            } else {
+                low = middle + 1;
             }
         }
-        return differences;
+        return low < pass.size() && !isCovered(pass.get(low).task().from(), partNumber, sourceKey, entries)
+                ? pass.get(low)
+                : null;
+    }
+
+    private List<OpenTask> getPass(int partNumber, boolean isRescan) {
+        return passes.get(isRescan ? partCount + 1 : partNumber - Task.SOURCE);
+    }
+
+    private List<OpenTask> getPass(Task task) {
+        return getPass(task.partNumber(), task.kind() == Task.Kind.RESCAN);
+    }
+
+    private void addOpenTask(OpenTask open) {
+        openTasks.addLast(open);
+        if (open.task().kind() != Task.Kind.LOAD) {
+            getPass(open.task()).add(open);
+        }
+    }
+
+    private void clearOpenTasks() {
+        openTasks.clear();
+        passes.forEach(List::clear);
     }
 
     private static boolean isCovered(Frontier frontier, int partNumber, byte[] sourceKey, RowEntries entries) {
