@@ -19,6 +19,9 @@ apart. The replica that was restarted is only 4 to 5.5 s old when the primary di
 | 9 | Paced replay; 7 million rows; ten times the compile thresholds in the writer, dropped | 2.4 | 110 | 23 |
 | 10 | 40 handshake threads at nice 10; dropped | 2.9 | 335 | 22 |
 | 11 | 4 million rows; 800 writers, with `--standby-connections 800`; promotions in the warm-up | **1.1** | 43 | 33 |
+| 12 | No standby connections; 900 writers; a tenth of the compile thresholds in the writer, dropped; profiler | 4.5 | 417 | 33 |
+| 13 | 1,200 writers; Conscrypt as the clients' TLS provider, dropped | 2.5 | 144 | 30 |
+| 14 | 5 million rows, verified; 900 writers and standby connections; binary search among open tasks | **0.7** | 44 | 28 |
 
 No run was valid: write p99 was 19 to 36 ms before the migration on these machines.
 
@@ -36,11 +39,18 @@ No run was valid: write p99 was 19 to 36 ms before the migration on these machin
 - **Replay bursts.** The limit on a replay lapsed in every poll without a new commit, which released up to 8 MiB. In the worst quarter second
   after a replica's return, 52, 14 and 53% of the writes were late. With `ReplayPacer`, 17 to 31% of that whole second's writes still are, against 8 to 73%.
 - **The warm-up of a restarted node** took 0.65 cores, and its compilations about 1.5 more, while that node was one of three. It now sleeps under load.
+- **Replay during a build.** A restart leaves every task since the last flush open, and each write searched them one by one: 40% of the apply
+  thread. The old primary served reads 16 s after its start in run 12, and after 4 s in run 14, whose backlog was not the same.
+- **A cold primary.** One run promoted a node that had restarted 22 s earlier, whose SQL then took 2.4 cores instead of 1.5. A restart now ranks a node lower for two minutes.
 
 ## What remains
 
 The writers' machine is saturated for the first second: 4 to 5 s of handshakes and 2 to 4 s of compiling them, while the new primary has 2.5 idle
 cores. Run 11 shows the group without that limit. Its option stays off by default, because it removes the reconnections that the job has always had.
-One named group or Bouncy Castle's curves changed a handshake's cost by less than 10% in the first 5,000.
+One named group or Bouncy Castle's curves changed a handshake's cost by less than 10% in the first 5,000. Conscrypt halved it on one
+thread, but saved only a quarter in run 13, which did not justify a library of 7 MB.
 
 Shenandoah was no better than ZGC: that reader was 7 s behind at the end of the warm-up.
+
+With 15,000 writes/s and no migration, five kills gave gaps of 125 to 162 ms. The kernel takes 40 to 50 ms to free the node's memory before it closes
+its sockets, the promotion 19 to 38 ms, and the client's new connection the rest. A node follows its primary 1.0 to 1.3 s after its start.

@@ -31,6 +31,9 @@ The lower limit of 230 ms needs a second of continuous messages, which is when a
 It is twice the longest silence in the table above. The small profile never uses it. A pause with no earlier sign still deposes a primary
 at 230 or 450 ms; no detector can tell it from a frozen one.
 
+`bench failover --variant freeze` at 3,000 writes/s on a busy machine gave 271, 264, 253, 258 and 265 ms. On eight loaded virtual machines, a
+probe process was never paused for 50 ms in 40 minutes.
+
 ## Thirty minutes of migrations under load
 
 Commit b92082f ran on five 8-core virtual machines about 2 ms apart, with the client on a sixth. They held neither the peak

@@ -1,6 +1,7 @@
 package io.quorate.node;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NettyTransport;
 import io.quorate.cluster.NodeConfig;
@@ -73,6 +74,7 @@ public final class Node implements AutoCloseable {
     private static final Duration TRANSACTION_DRAIN_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration SWITCHOVER_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration KEYSPACE_MOVE_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration CACHE_WARM_UP_TIME = Duration.ofMinutes(2);
     private static final int FAILURE_EXIT_CODE = 1;
 
     private final CompletableFuture<SqlEngine> createdEngine = new CompletableFuture<>();
@@ -213,7 +215,9 @@ public final class Node implements AutoCloseable {
                     options.getDataDirectory().getWarmUpDirectory(),
                     migrations.hasUnfinishedMigration(),
                     traffic::isBusy));
-            driver.setWarmUpCheck(warmUp::isRunning);
+            boolean isRestart = storage.getLogFiles().getRecoveredState().lastIndex() > 0;
+            Deadline cacheWarmUp = Deadline.after(isRestart ? CACHE_WARM_UP_TIME : Duration.ZERO);
+            driver.setWarmUpCheck(() -> warmUp.isRunning() || !cacheWarmUp.isExpired());
             Replica replica = driver.getReplica();
             replica.addStateListener(
                     () -> pacer.recordEpoch(replica.getRoleState().epoch(), System.nanoTime()));

@@ -3,7 +3,7 @@ package io.quorate.replication;
 /** How soon a node could serve as primary, from best to worst. */
 public enum Readiness {
     READY,
-    /** The write path is not compiled yet, so the node would be slow to work off the writes of a failover. */
+    /** Code or caches are still cold, so the node would be slow to work off the writes of a failover. */
     WARMING_UP,
     /** Set by the protocol, for a while, on a node that failed as candidate or primary. */
     RECENTLY_FAILED,

@@ -120,7 +120,7 @@ final class NodeContext {
         if (log.getSyncs().getOldestRequestAgeMillis(nowMillis) > settings.stallTimeoutMillis()) {
             return Readiness.UNABLE;
         }
-        return hostReadiness == Readiness.READY && nowMillis < deprioritizedUntilMillis
+        return hostReadiness.compareTo(Readiness.RECENTLY_FAILED) < 0 && nowMillis < deprioritizedUntilMillis
                 ? Readiness.RECENTLY_FAILED
                 : hostReadiness;
     }
