@@ -4,7 +4,7 @@
 lasted almost 6 s, and each death or return of a replica made a third of a second's reads late.
 
 All figures are single runs of `bench main-job --rows 3000000 --no-verify` on one set of five 8-core virtual machines about 2 ms
-apart. The replica that was restarted is only 4 to 5.5 s old when the primary dies. Runs 1 to 4 had a sampling profiler attached.
+apart. The replica that was restarted is only 4 to 5.5 s old when the primary dies. Runs 1 to 4 and 12 had a sampling profiler attached.
 
 | Run | Added to the previous run | Backlog ends, s | Write p99 during, ms | Read p99 during, ms |
 |---|---|---|---|---|
@@ -18,10 +18,11 @@ apart. The replica that was restarted is only 4 to 5.5 s old when the primary di
 | 8 | 700 writers instead of about 1,200; dropped | 3.2 | 268 | 23 |
 | 9 | Paced replay; 7 million rows; ten times the compile thresholds in the writer, dropped | 2.4 | 110 | 23 |
 | 10 | 40 handshake threads at nice 10; dropped | 2.9 | 335 | 22 |
-| 11 | 4 million rows; 800 writers, with `--standby-connections 800`; promotions in the warm-up | **1.1** | 43 | 33 |
-| 12 | No standby connections; 900 writers; a tenth of the compile thresholds in the writer, dropped; profiler | 4.5 | 417 | 33 |
+| 11 | 4 million rows; 800 writers, with `--standby-connections 800`; promotions in the warm-up | 1.1 | 43 | 33 |
+| 12 | No standby connections; 900 writers; a tenth of the compile thresholds in the writer, dropped | 4.5 | 417 | 33 |
 | 13 | 1,200 writers; Conscrypt as the clients' TLS provider, dropped | 2.5 | 144 | 30 |
-| 14 | 5 million rows, verified; 900 writers and standby connections; binary search among open tasks | **0.7** | 44 | 28 |
+| 14 | 5 million rows, verified; 900 writers and standby connections; binary search among open tasks | 0.7 | 44 | 28 |
+| 15 | Nodes have uncommon traps again | **1.3** | 33 | 24 |
 
 No run was valid: write p99 was 19 to 36 ms before the migration on these machines.
 
@@ -29,6 +30,7 @@ No run was valid: write p99 was 19 to 36 ms before the migration on these machin
 
 - **Deoptimization.** The optimizing compiler leaves out every branch and exception handler that has never run. A promotion, or a client's
   first lost connection, then discards the hot code. Four JVM options turn that speculation off, and about 30 traps remain on a new primary.
+  On nodes, the two trap limits ended the backlog 0.6 s sooner, but cost about 7% of SQL time and 17% of a build's, so only the generator keeps them.
 - **The client's handshakes.** The JDK takes 3 to 4 ms of processor time for one, and the node about 1 ms for the whole login. One machine stands
   in for a thousand writers. On carrier threads the handshakes also delayed every request, and more of them at a time made that worse.
   The driver creates a TLS context for each connection, so it cannot resume sessions.
@@ -37,7 +39,7 @@ No run was valid: write p99 was 19 to 36 ms before the migration on these machin
 - **Readers moved without need.** Each change of the serving nodes reassigned every reader whose first choice was down.
 
 - **Replay bursts.** The limit on a replay lapsed in every poll without a new commit, which released up to 8 MiB. In the worst quarter second
-  after a replica's return, 52, 14 and 53% of the writes were late. With `ReplayPacer`, 17 to 31% of that whole second's writes still are, against 8 to 73%.
+  after a replica's return, 52, 14 and 53% of the writes were late. Over that whole second it was 3 to 73% before `ReplayPacer` and 1 to 50% with it, so its gain is within the noise.
 - **The warm-up of a restarted node** took 0.65 cores, and its compilations about 1.5 more, while that node was one of three. It now sleeps under load.
 - **Replay during a build.** A restart leaves every task since the last flush open, and each write searched them one by one: 40% of the apply
   thread. The old primary served reads 16 s after its start in run 12, and after 4 s in run 14, whose backlog was not the same.

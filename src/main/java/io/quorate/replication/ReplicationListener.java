@@ -10,7 +10,7 @@ public interface ReplicationListener {
 
     /**
      * When the role changes from PRIMARY or DRAINING to neither, the entries up to the last reported commit index are
-     * committed, the outcome of later ones is unknown, and pending read confirmations have failed.
+     * committed, the outcome of later ones is unknown, and pending read confirmations have failed, except as {@link #onSwitchoverReadsConfirmed} describes.
      */
     void onRoleChanged(RoleState state, String cause);
 

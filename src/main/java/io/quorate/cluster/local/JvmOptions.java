@@ -46,9 +46,7 @@ public final class JvmOptions {
             "-XX:Tier3DelayOn=1",
             "-XX:Tier3DelayOff=1",
             "-XX:+UseTransparentHugePages",
-            // Code that assumes one role would be discarded at a promotion (journal/failover-tail.md).
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0",
+            // With less speculation, a promotion discards less compiled code (journal/failover-tail.md).
             "-XX:TypeProfileLevel=0",
             "-XX:-ProfileExceptionHandlers");
 
