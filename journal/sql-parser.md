@@ -40,17 +40,30 @@ The tests now use MySQL 8.4.2 and accept no differing row. Each run followed the
 Runs from seeds 120,000, 200,000 and 300,000 ended early, after 7, 1 and 1 differences. One of the last two grammar
 differences was a statement with two errors, of which each server reported another; the grammar now generates them separately.
 
-A million statements in one run without a difference have not been shown. Seven 8-core machines with 32 seeds each compare 1.1
-million in four minutes:
+Runs of about a million statements use 600 queries a round. Three 8-core machines with two test processes each need five minutes.
 
-| First seed | Differences | Outcome |
-|---|---|---|
-| 500,000 | A fractional `TIME` as a double; a sum of decimals with 83 digits | Both are now error 1235. |
-| 600,000 | Six from one cause: `CAST` of a negative time that rounds to zero | Now error 1235. |
-| | Seed 600,008: when an indexed `SET` becomes a `VARCHAR`, MySQL shortens the index to a prefix of one character | Open. Quorate keeps the whole column in the index. |
+| First seed | Statements | Differences | Outcome |
+|---|---|---|---|
+| 500,000 | 1.1 million | 2: a fractional `TIME` as a double; a sum of decimals with 83 digits | Error 1235 |
+| 600,000 | 1.1 million | 6: `CAST` of a negative time that rounds to zero | Error 1235 |
+| | | 1: when an indexed `SET` becomes a `VARCHAR`, MySQL takes its storage size for a prefix length | MySQL's answer. A refusal was tried first, and rejected a change in `shop.sql`. |
+| 700,000 | 1,256,536 | 2: a `TIME` between a number and NULL; a string `IN` a list of strings and dates | Error 1235 |
+| 710,000, mixed | 1,066,296 | 1: MySQL compares most numbers with a string as doubles | MySQL's answer |
+| | | 6: strings as dates or times in `CASE`, `IN` and `>=`; `LOCATE` of ignorable characters | Error 1235 |
+| 720,000, mixed | 1,241,512 | 2: the remainder of an unsigned number is unsigned; a `TIME` `IN` a list of strings | MySQL's answer; error 1235 |
+| 730,000 | 1,086,332 | 0 | |
 
-Seeds 600,096 to 600,127 also got error 1235 for 5.4% of their statements, above the test's bound of 5%, which is unchanged. On one
-machine, the command is:
+At two differences in a million, repeating the same run finds causes slowly. For the mixed runs the generators were changed
+temporarily: 95% of the queries were expressions instead of half, and one operand in 3 had an unusual type instead of one in 12.
+They refused about 6% of their statements, and 11 of their 12 processes therefore failed the test's bound of 5%.
+
+Seeds 600,096 to 600,127 had exceeded that bound too, with 5.4%. The commonest refusals were date literals in conditional functions, and `MIN` and
+`MAX` of `YEAR` and `BIT`. With the simple cases of the first and with `BIT` implemented, the run from 730,000 refused 2.9%. `MIN` of the
+year 0 stays refused, because MySQL prints it as `0` or `0000` depending on its plan.
+
+The grammar test had one difference in 45,003 statements from seed 2,000: MySQL reads `CHARSET` after `ALTER SCHEMA` as a name. So does Quorate now.
+
+On one machine, the command is:
 
 ```sh
 bin/test -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false -Dit.test='StatementDifferentialIT#answers*' \
