@@ -38,6 +38,10 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     private static final long DEFERRAL_NANOS_PER_ENTRY = TimeUnit.MICROSECONDS.toNanos(500);
 
     private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    /** A build's workers would wait behind the longer writes, so nothing is deferred for this long after a task. */
+    private static final long RECENT_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final long BLOCKED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** One task follows a shorter write. After a longer one, tasks get as much time as it took, so that they do not starve. */
@@ -61,6 +65,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private Runnable progressListener = () -> {};
     private long deferralEndNanos = System.nanoTime();
+    private long lastTaskNanos = deferralEndNanos - RECENT_TASK_NANOS;
     private volatile boolean deferralAllowed;
 
     /** While true, the thread wakes by its timeout, and a new batch need not wake it. */
@@ -228,6 +233,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
         for (Task<?> task = tasks.peek(); task != null; task = tasks.peek()) {
             task.run();
             tasks.remove();
+            lastTaskNanos = startNanos;
             if (closed || System.nanoTime() - startNanos >= budgetNanos) {
                 return;
             }
@@ -246,7 +252,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     private long applyDueBatches() {
         long startNanos = System.nanoTime();
         // Set before the other field is read, so that setDeferralAllowed either is seen or wakes this thread.
-        deferring = startNanos - deferralEndNanos < 0;
+        deferring = startNanos - deferralEndNanos < 0 && startNanos - lastTaskNanos >= RECENT_TASK_NANOS;
         if (deferring && deferralAllowed) {
             return deferralEndNanos - startNanos;
         }
