@@ -10,15 +10,15 @@ final class ActiveLoopCount {
     /** With one loop, a slow statement would delay every client. */
     private static final int MIN_COUNT = 2;
 
-    private static final double GROWTH_UTILIZATION = 0.85;
+    private static final double GROWTH_UTILIZATION = 0.8;
 
     /** The demand on a saturated loop is unknown, so all loops become active. */
     private static final double SATURATED_UTILIZATION = 0.95;
 
-    /** The highest mean utilization that a decrease of the count may cause. */
-    private static final double TARGET_UTILIZATION = 0.65;
+    /** The highest mean utilization that a decrease of the count may cause. It excludes the wait for a processor after a wake-up. */
+    private static final double TARGET_UTILIZATION = 0.5;
 
-    private static final long SHRINK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long SHRINK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final int maxCount;
     private volatile int count;

@@ -12,21 +12,21 @@ class ActiveLoopCountTest {
 
     @Test
     void shrinksToTheLoadAndKeepsTwoLoops() {
-        assertThat(runLoad(1.4, 100)).isEqualTo(3);
-        assertThat(runLoad(0.01, 100)).isEqualTo(2);
+        assertThat(runLoad(1.4, 200)).isEqualTo(3);
+        assertThat(runLoad(0.01, 200)).isEqualTo(2);
     }
 
     @Test
     void growsOneLoopAtATimeUnderRisingLoad() {
-        runLoad(0.5, 100);
+        runLoad(0.5, 200);
 
         assertThat(runLoad(1.8, 2)).isEqualTo(3);
-        assertThat(runLoad(1.8, 100)).isEqualTo(3);
+        assertThat(runLoad(1.8, 200)).isEqualTo(3);
     }
 
     @Test
     void activatesAllLoopsAfterOneSaturatedSample() {
-        runLoad(0.5, 100);
+        runLoad(0.5, 200);
 
         assertThat(runLoad(2, 1)).isEqualTo(8);
     }
