@@ -109,3 +109,18 @@ difference here: 68,000 to 76,000 selects/s before, 54,000 to 84,000 after. The 
 
 On a saturated machine the primary's event loops took 33 µs a write (1.35 cores at 40,500 writes/s), 60% of it in sockets. Locks,
 pending images and encoding took under a fifth. By extrapolation six loops allow about 180,000 writes/s, so they were left as they are.
+
+## Later changes
+
+[event-loop-scaling.md](event-loop-scaling.md) and [parallel-apply.md](parallel-apply.md) have the larger ones. These were chosen by
+their share of a profile, and not timed by themselves:
+
+| Change | Share before it |
+|---|---|
+| A delete takes the value of a unique key from its locked row, without a seek | 8% of the primary's SQL time |
+| A write entry's rows are copied once | 1.5 of the 10 KB that the primary allocates for a write |
+| A cached row is replaced in place if it fits | Every update took new space in the ring |
+
+No other allocation site has 5%. A young collection with 1,000 connections takes 4 to 6 ms for 2.6 MB of survivors, and scanning the
+sessions' dirty cards takes more of that than copying, so less allocation would make pauses rarer but not shorter. TLS takes 12% of
+a node's SQL time, and 18% of a router's 46 µs a request. The migration control thread takes 1% to 3% of a core.

@@ -44,3 +44,18 @@ The ranges overlap, so the gain of the chosen option is likely but not establish
 transaction's next read waits for all acknowledged writes. Not waiting has the best tail and was rejected: the count of affected
 rows, or `LAST_INSERT_ID(expression)`, would reveal a write that may still be lost. One row therefore takes at most one
 multi-statement transaction for each commit round trip.
+
+A locking read and a write that changes nothing now also wait only for the acknowledgement. Apply may be deferred by 8 ms, for
+which they would otherwise hold their locks.
+
+A commit also waited up to 1 ms for its batch to fill. It is now sent at once if a transaction waits for one of its locks.
+`bench load --rows 1000000 --writes-per-transaction 3 --writes-per-second 24000` on 32 vCPUs, alternately:
+
+| | Transactions/s, of 8,000 offered and any backlog |
+|---|---|
+| Before | 7,460; 7,450; 7,060 |
+| **Sent at once** | 8,120 (the load was held after 2 s); 8,470; 8,660 |
+
+The peak load needs 10,000, so **it is still not held in transactions of three writes**, and a network lengthens every hold. One more
+option was not built: answering an `UPDATE` early if its reply is the same on the committed and on the pending image. We estimate that it
+would halve the hold, but the reply itself tells an application that the previous holder has committed.

@@ -1,0 +1,51 @@
+# How many SQL event loops run
+
+## Problem
+
+At peak load the SQL loops took 4.8 of the nodes' 8.7 cores: 62 µs a read and 56 µs a write. No Java method had 3% of that. A replica's six
+loops woke 7,900 times a second for 12,500 reads, and each wake-up starts with cold caches. A smaller fixed number had been
+rejected because it bounds the highest rate ([commit-path.md](commit-path.md)).
+
+## Options
+
+`bench load --rows 1000000` at peak load on an idle 32-vCPU virtual machine, one run each.
+
+| Loops | SQL cores: primary, replica | Cores of five nodes | Write p50, p99 (ms) | Read p99 |
+|---|---|---|---|---|
+| 6 | 1.58, 0.77 | 7.9 | 1.92, 3.9 | 1.5 |
+| 2 | 1.15, 0.65 | 6.9 | 2.02, 3.9 | 1.7 |
+| 1 | 0.91, 0.55 | 6.4 | 2.64, 10.1 | 2.5 |
+| 2 to 8, for a utilization of 65% | 1.12, 0.63 | 6.9 | 2.01, 4.1 | 1.3 |
+| 1 to 8, for 55% | 1.17, 0.61 | 7.0 | 2.03, 5.0 | 2.2 |
+| 2 to 8, for 50%, on a busier host | 1.35, 0.67 | 7.5 | 2.11, 7.1 | 3.2 |
+
+`bench main-job --no-faults --rows 5000000` on five 8-core machines whose speeds differ, alternately:
+
+| Loops | Cores before the migration: primary | Replica | Write p99 before; during (ms) |
+|---|---|---|---|
+| 4 | 2.95, 3.00, 3.40 | 2.19, 1.91, 2.27 | 15, 16, 19; 25, 22, 25 |
+| 2 to 6, for 65%, shrinking after 0.5 s | 3.67, 2.55, 3.51 | 1.80, 1.76, 1.80 | 19, 13, 20; 31, 27, 49 |
+
+Replicas gained 0.3 cores, but the primary's tail was worse. Two likely causes are that the meter counts the wait for a processor
+after a wake-up as idle time, and that every stall of the host moved most connections twice. **The product aims at 50% and shrinks
+after 2 s.** That setting was not compared with four loops on these machines.
+
+## Moving a connection
+
+A direct connection deregisters from its loop after a response, and registers with its assigned one. A router's connection carries
+many sessions and is never idle, so it stays. Netty supports the move, with two hazards that `ConnectionMoveTest` covers:
+
+- An operation that another thread queues during the move runs on the previous loop. `ChannelExecutor` forwards it.
+- A channel that closes just before its deregistration gets no `channelInactive`, which would leak the session and its locks.
+
+## Distance from the limit
+
+At 45,000 reads/s for each replica, a read takes 37 µs of the SQL loops. In a profile at saturation, `send`, `recv` and `epoll_wait` took 56%
+of their time; on loopback, `send` includes the client's receive path and wake-up. That is 21 µs, and the target of 45,000 reads/s for each core allows 22 µs
+for everything. **The target cannot be met with one packet for each request on these machines.**
+
+| Not built | Its share of a replica's SQL time at peak load |
+|---|---|
+| Reusing RocksDB iterators within a snapshot; an idle one would pin obsolete files | 7% |
+| A cache of index ranges, which uniform keys would rarely hit | 17% |
+| `io_uring`, which saves the entry into the kernel but not TCP or the wake-ups | About 4% |
