@@ -172,6 +172,13 @@ class RollingUpgradeIT {
                 "migration " + id + " has ended",
                 () -> admin.readMigration(id).state().isFinished());
         assertThat(admin.readMigration(id).error()).isNull();
+        waitUntil(
+                "every node serves the new layout",
+                () -> admin.readGroup().listStatuses().stream()
+                                .map(NodeStatus::schemaVersion)
+                                .distinct()
+                                .count()
+                        == 1);
     }
 
     private void waitUntilHealthy() {
