@@ -33,10 +33,11 @@ after 2 s.** That setting was not compared with four loops on these machines.
 ## Moving a connection
 
 A direct connection deregisters from its loop after a response, and registers with its assigned one. A router's connection carries
-many sessions and is never idle, so it stays. Netty supports the move, with two hazards that `ConnectionMoveTest` covers:
+many sessions and is never idle, so it stays. Netty supports the move, with three hazards that `ConnectionMoveTest` covers:
 
 - An operation that another thread queues during the move runs on the previous loop. `ChannelExecutor` forwards it.
 - A channel that closes just before its deregistration gets no `channelInactive`, which would leak the session and its locks.
+- Nor does one that its new loop closes before registering it. The first version missed this, and a `KILL` in `MovedSessionIT` left a session behind in 2 of 14 runs.
 
 ## Distance from the limit
 

@@ -94,14 +94,16 @@ final class BatchWriter {
         }
     }
 
-    /** Writes and clears {@code records}. A snapshot must not be taken during the call. Also runs {@code concurrentWork}, for a large batch on another thread. */
+    /**
+     * Writes and clears {@code records}, and runs {@code concurrentWork}: for a large batch, on another thread. A
+     * snapshot must not be taken during the call.
+     */
     void writeRecords(BatchRecords records, Runnable concurrentWork) {
         boolean isWorthPartitioning = records.getRecordCount() >= MIN_PARALLEL_RECORD_COUNT
                 && records.getSizeBytes()
                         <= Math.min(MAX_PARALLEL_BYTES, (long) records.getRecordCount() * MAX_PARALLEL_BYTES_PER_RECORD)
                 && PROCESSOR_COUNT > WRITER_COUNT;
         if (!isWorthPartitioning || !atomicityLock.writeLock().tryLock()) {
-
             records.distributeSortedRecords(List.of(ownPartition));
             records.clearRecords();
             concurrentWork.run();

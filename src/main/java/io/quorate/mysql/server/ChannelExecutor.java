@@ -31,10 +31,16 @@ final class ChannelExecutor implements Executor {
 
     /** Thread-safe. */
     void closeChannel() {
+        Runnable close = () -> {
+            var _ = channel.close();
+        };
         try {
-            runOnOwner(() -> {
-                var _ = channel.close();
-            });
+            // A channel that is closed before its new loop has registered it would notify none of its handlers.
+            if (getOwner().inEventLoop() && channel.isRegistered()) {
+                close.run();
+            } else {
+                execute(close);
+            }
         } catch (RejectedExecutionException _) {
             // An event loop closes its channels when it shuts down.
         }

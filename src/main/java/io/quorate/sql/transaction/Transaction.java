@@ -20,8 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The snapshot, locks and uncommitted writes of one transaction. One thread at a time uses it. */
+/** The snapshot, locks and uncommitted writes of one transaction. One thread at a time uses it. */
 public final class Transaction {
 
     private static final int WRITE_BYTES = 80;

@@ -1,5 +1,6 @@
 package io.quorate.mysql.server;
 
+import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -103,6 +104,26 @@ class ConnectionMoveTest {
     @Test
     void releasesSessionThatIsClosedBeforeItsMove() throws IOException {
         sendCommands(CLOSING_COMMAND);
+
+        assertThat(closedOnEventLoop.join()).isTrue();
+    }
+
+    @Test
+    void releasesSessionThatItsNewLoopClosesBeforeRegisteringIt() throws IOException {
+        ClientConnection connection = accepted.join();
+        EventLoop source = connection.getChannel().eventLoop();
+        EventLoop target = source.equals(firstLoop) ? secondLoop : firstLoop;
+        CompletableFuture<Boolean> registrationQueued = new CompletableFuture<>();
+        target.execute(() -> {
+            registrationQueued.join();
+            connection.close();
+        });
+
+        sendCommands(1);
+        waitUntil(
+                "the connection has left its loop",
+                () -> connection.getChannel().eventLoop().equals(target));
+        source.execute(() -> registrationQueued.complete(true));
 
         assertThat(closedOnEventLoop.join()).isTrue();
     }
