@@ -15,6 +15,7 @@ import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
 final class ApplyBenchmark {
     private static final int CHUNK_SIZE = 50_000;
     private static final int READ_COUNT = 500_000;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final LocalDateTime START_TIME = LocalDateTime.of(2025, 1, 1, 0, 0);
     private static final Collation COLLATION = Collation.UTF8MB4_0900_AI_CI;
     private static final TableDefinition ORDERS = new TableDefinition(
@@ -219,7 +221,7 @@ final class ApplyBenchmark {
     }
 
     static long readThreadCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     /** Returns the user and system time of the running threads whose names start with {@code namePrefix}. */

@@ -35,7 +35,8 @@ import java.util.stream.Stream;
  *
  * <p>Arguments: directory, row count, writes a second, worker count, builds. With 0 builds it only loads the table, and
  * a copy of that directory saves a later run the load. System properties: {@code store.mib} is the store's memory,
- * {@code max.rows.per.second} the row limit, and {@code restart} crashes and reopens the store at 90% of each build.
+ * {@code max.rows.per.second} the row limit, and {@code restart} crashes and reopens the store at 90% of each build,
+ * after which the times of single threads omit those that have ended.
  */
 final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     private static final int LOAD_BATCH_SIZE = 500;

@@ -23,21 +23,28 @@ final class CatchUp {
     /** An ingest holds up apply for a time that grows with its file count. */
     private static final int MAX_FILES_PER_INGEST = 16;
 
+    /** For the smallest tasks. It grows with them, because the read-back lists all files again after each ingest. */
     private static final long INGEST_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
     private static final int MAX_DRAIN_STEP_BYTES = 64 << 10;
 
     private final BuildContext context;
     private final Capture capture;
-    private long ingestNanos = System.nanoTime() - INGEST_INTERVAL_NANOS;
+    private final long intervalNanos;
+    private long ingestNanos;
 
     CatchUp(BuildContext context) {
         this.context = context;
         capture = context.capture();
+        intervalNanos = INGEST_INTERVAL_NANOS
+                * context.getTaskBytes()
+                / context.limits().minTaskBytes();
+        ingestNanos = System.nanoTime() - intervalNanos;
     }
 
     /** Completes the written ranges. Unless {@code isForced}, it first lets some accumulate. */
     void completeRanges(boolean isForced) throws IOException {
-        boolean isDue = isForced || System.nanoTime() - ingestNanos >= INGEST_INTERVAL_NANOS;
+        boolean isDue = isForced || System.nanoTime() - ingestNanos >= intervalNanos;
         for (Part part : context.layout().parts()) {
             if (isDue || context.work().countPendingFiles(part.number()) >= MAX_FILES_PER_INGEST / 2) {
                 ingestFiles(part);
