@@ -35,7 +35,7 @@ time includes flushes and compactions, but not apply.
 | Phases | 10 million | 1,445; 1,807; 1,723 | 3.0; 2.7; 2.5 | 313; 313; 315 | 10; 8; 9 | 3,498 to 3,538 |
 | Pipeline | 10 million | 1,701; 1,442; 1,397 | 2.3; 2.6; 2.6 | 284; 284; 284 | 11; 9; 17 | 3,420 to 3,471 |
 
-Resident memory is not flat here, probably because the load fills a row cache of 2 GiB. Restart time was not measured.
+Resident memory is not flat here, probably because the load fills a row cache of 2 GiB. [build-cost.md](build-cost.md) has later runs with a smaller one.
 
 **Decision: the pipeline.** It was faster in the main job, slower by a sixth in the median of the unpaced 10 million rows, and only it
 meets the goal. With bounded steps the phases still capture every row
@@ -101,7 +101,8 @@ needed all of the old code, so such a build starts again.
 - The plan of a merge reads the index of every run in one step, and the file list of a keyspace is read after each flush or
   compaction. Neither holds up apply.
 - The backlog of a sorted index grows with the writes that change it. RocksDB compacts it, and it is dropped only at the end.
-- A merge task can be four times as large as others, so a restart during a merge at full speed can repeat about 3% of the work.
+- Without a row limit, a merge task may have 16 MiB however small its index is, because it reads from every run. A restart can then repeat
+  several percent of the work of a table below 100 GB, but only a few seconds of it.
 
 ## A left-out node that keeps applying
 

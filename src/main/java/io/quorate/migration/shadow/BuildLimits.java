@@ -49,7 +49,7 @@ record BuildLimits(
                 2 * sortBufferBytes, mergeFanIn, taskBytes, Math.min(maxTaskBytes, MAX_MERGE_TASK_GROWTH * taskBytes));
     }
 
-    /** Returns the size at which the open tasks of a merge are 1% of the work, or about one second of it if that is more. */
+    /** Returns the size at which the open tasks of a merge are 1% of the work, or about a second each if that is more. */
     long getMaxMergeTaskBytes(List<SortedRun> runs, long maxRowsPerSecond) {
         long minBytes = MAX_MERGE_TASK_GROWTH * minTaskBytes;
         if (maxRowsPerSecond > 0 && maxRowsPerSecond < minBytes / MERGED_BYTES_PER_LIMITED_ROW) {

@@ -42,7 +42,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.TableProperties;
 
 /**
- * A scale model of a copy of hours. Task, file, level and memtable sizes are a thousandth of those of a large node, so that
+ * A scale model of a copy of hours. Task, file and level sizes are 1/1,000 of those of a large node, and memtables 1/256, so that
  * two million rows have thousands of files, the levels of two billion, and a merge in several passes. The build runs
  * under writes, restarts, two absences, and a pause in which a fifth of the rows change.
  */
@@ -113,7 +113,7 @@ class BuildScaleTest {
             }
             node.getStore().flush();
             node.crashAndReopenStore();
-            assertTasksAreBounded();
+            assertTasksAreBounded(faults.size());
         }
     }
 
@@ -274,7 +274,7 @@ class BuildScaleTest {
                 .hasSizeGreaterThanOrEqualTo(3);
     }
 
-    private void assertTasksAreBounded() throws IOException {
+    private void assertTasksAreBounded(int faultCount) throws IOException {
         try (TaskManifest manifest = openManifest()) {
             List<TaskResult> results = manifest.takeTasks();
             // A merge task can have four times the usual size, an entry takes 8 bytes or more, and sizes are estimates.
@@ -312,7 +312,7 @@ class BuildScaleTest {
                     .hasSizeGreaterThan(20);
             assertThat(Directories.listChildren(manifest.getDirectory()))
                     .as("files that outlast their use")
-                    .hasSizeLessThan(60);
+                    .hasSizeLessThan(10 * faultCount);
         }
     }
 
