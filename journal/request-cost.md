@@ -124,3 +124,14 @@ their share of a profile, and not timed by themselves:
 No other allocation site has 5%. A young collection with 1,000 connections takes 4 to 6 ms for 2.6 MB of survivors, and scanning the
 sessions' dirty cards takes more of that than copying, so less allocation would make pauses rarer but not shorter. TLS takes 12% of
 a node's SQL time, and 18% of a router's 46 µs a request. The migration control thread takes 1% to 3% of a core.
+
+### All of them together
+
+`bench load` on an idle 32-vCPU machine, alternating with release 0.1.0. Commit 98cdeac aimed its loops at 65%, and had a JVM option
+that cost 7% of SQL time and was later removed.
+
+| Three runs each | 0.1.0 | 98cdeac |
+|---|---|---|
+| Cores of five nodes at peak load, 1 million rows | 8.5, 8.1, 7.7 | 7.6, 7.4, 7.2 |
+| Write p99, ms | 5.3, 3.4, 3.1 | 5.1, 4.0, 3.3 |
+| Reads/s for each core of a replica, at 160,000 reads/s on 300,000 rows | 20,700; 21,500; 22,000 | 20,900; 21,500; 21,500 |
