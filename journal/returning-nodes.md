@@ -32,5 +32,12 @@ machine, one run each. A transfer takes 3 to 7 s there, so the run shows neither
 | Progress lost by a snapshot (points) | 7.8 | 0 | 2 |
 | Files over the table's size | 2.87 | 2.06 | 2.3 |
 
+A later run, beside other tests and with the generator late, lost 3.6 points with a snapshot and reached 2.75 times the table. A source
+had been killed during both transfers. Its receiver went on to the next peer at once, because the list of sources predated the partial transfer, and the
+abandoned checkpoint pinned files for minutes. The receiver now waits for the restart and releases what it abandons, and a source limits what an idle checkpoint
+pins. The 3.6 points are the 8 s that the snapshot took, which the node had not made up when it first served reads.
+
+In the first 200 s of `bench changes --rows 200000` at 1,000 writes/s, 0.1.0 left out a healthy node in 12 of 14 cut-overs, and this version in 1 of 10.
+
 A restart forgets how far its last task took the build ahead of the limit, and the other nodes then follow. That is at most one task,
 which was 5 points of this small table.

@@ -134,6 +134,10 @@ public final class Applier {
         if (!(result instanceof ApplyResult.Blocked)) {
             appliedIndex = index;
         }
+        if (staged == null && getStagedWrites() != null) {
+            // A node that is being promoted steps down only once this is visible.
+            writeBatch();
+        }
         return result;
     }
 

@@ -141,8 +141,7 @@ public final class CutOverDecider {
 
     /** Updates the timers of the primary's delay, and returns whether one has expired. */
     private boolean trackPrimaryDelay(VoterState primary, Duration majorityBuildTime, long nowNanos) {
-        Duration threshold = Collections.max(
-                List.of(SWITCHOVER_THRESHOLD, majorityBuildTime.multipliedBy(TOLERATED_PRIMARY_DELAY_FACTOR)));
+        Duration threshold = computeToleratedPrimaryDelay(majorityBuildTime);
         Duration remainingTime = primary.getRemainingTime();
         boolean isFarBehind =
                 remainingTime == null ? primary.reportsNoCompletedWork() : remainingTime.compareTo(threshold) > 0;
@@ -151,6 +150,12 @@ public final class CutOverDecider {
         primaryDelayedNanos = updateTimer(primaryDelayedNanos, isSlow || remainingTime == null, nowNanos);
         return nowNanos - primaryFarBehindNanos.orElse(nowNanos) >= SWITCHOVER_THRESHOLD.toNanos()
                 || nowNanos - primaryDelayedNanos.orElse(nowNanos) >= STALLED_PRIMARY_TIMEOUT.toNanos();
+    }
+
+    /** Returns the remaining time up to which a ready majority waits for the primary instead of replacing it. */
+    static Duration computeToleratedPrimaryDelay(Duration majorityBuildTime) {
+        return Collections.max(
+                List.of(SWITCHOVER_THRESHOLD, majorityBuildTime.multipliedBy(TOLERATED_PRIMARY_DELAY_FACTOR)));
     }
 
     private static OptionalLong updateTimer(OptionalLong startNanos, boolean isRunning, long nowNanos) {

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param fraction the elapsed share of the time, from 0 to 1
  */
 public record GroupProgress(double fraction, @Nullable Duration remainingTime) {
-    /** A primary that is further behind a ready majority is replaced instead. */
-    private static final Duration MAX_PRIMARY_DELAY = CutOverDecider.SWITCHOVER_THRESHOLD.multipliedBy(2);
 
     /** Combines {@code reports} of one build. If they are no majority, the least advanced one stands for the others. */
     public static GroupProgress combineReports(List<BuildReport> reports, int voterCount, long maxRowsPerSecond) {
@@ -42,17 +40,20 @@ public record GroupProgress(double fraction, @Nullable Duration remainingTime) {
                         .orElse(null));
     }
 
-    /** Adds the wait for the build of the primary, which the cut-over needs too. */
-    public GroupProgress includePrimary(BuildReport primary) {
+    /** Adds the wait for the build of the primary, which the cut-over needs too unless it is replaced. */
+    public GroupProgress includePrimary(BuildReport primary, Duration elapsedTime) {
         Duration primaryTime = primary.remainingTime();
         if (remainingTime == null || primaryTime == null || primaryTime.compareTo(remainingTime) <= 0) {
             return this;
         }
         Duration gap = primaryTime.minus(remainingTime);
-        Duration delay = Collections.min(List.of(gap, MAX_PRIMARY_DELAY));
+        Duration maxDelay = CutOverDecider.computeToleratedPrimaryDelay(elapsedTime.plus(remainingTime))
+                .plus(CutOverDecider.SWITCHOVER_THRESHOLD);
+        Duration delay = Collections.min(List.of(gap, maxDelay));
         double deficit = Math.max(0, fraction - primary.progress().fraction());
         // A primary that catches up under a row limit has a large deficit, but causes little delay.
-        double delayShare = (1 - fraction) * delay.toNanos() / Math.max(1, remainingTime.toNanos());
+        double delayShare = (double) delay.toNanos()
+                / elapsedTime.plus(remainingTime).plus(delay).toNanos();
         return new GroupProgress(
                 fraction - Math.min(delayShare, deficit * delay.toNanos() / gap.toNanos()), remainingTime.plus(delay));
     }

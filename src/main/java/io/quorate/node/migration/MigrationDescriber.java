@@ -8,7 +8,6 @@ import io.quorate.cluster.admin.migration.GroupMigration.RevertState;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.migration.BuildReport;
-import io.quorate.migration.Controls;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
@@ -68,7 +67,7 @@ final class MigrationDescriber {
         Status status = determineStatus(migration, nodes, !conflicts.isEmpty());
         RevertState revertState = determineRevertState(migration);
         GroupProgress progress = stage instanceof Stage.Running running
-                ? combineProgress(running, migration.controls())
+                ? combineProgress(running, migration)
                 : new GroupProgress(stage instanceof Stage.Completed ? 1 : 0, null);
         Duration remainingTime =
                 status.state() == State.PAUSED || status.state() == State.BLOCKED ? null : progress.remainingTime();
@@ -230,14 +229,16 @@ final class MigrationDescriber {
                 leftOut);
     }
 
-    private GroupProgress combineProgress(Stage.Running running, Controls controls) {
+    private GroupProgress combineProgress(Stage.Running running, Migration migration) {
         if (running.plan().getMethod() == MigrationPlan.Method.METADATA) {
             return new GroupProgress(1, Duration.ZERO);
         }
         GroupProgress majority = GroupProgress.combineReports(
-                reports.listLastReports(running.buildId()), reports.listVoters().size(), controls.maxRowsPerSecond());
+                reports.listLastReports(running.buildId()),
+                reports.listVoters().size(),
+                migration.controls().maxRowsPerSecond());
         return reports.findLocalBuild(running.buildId())
-                .map(majority::includePrimary)
+                .map(primary -> majority.includePrimary(primary, migration.getElapsedTime(Instant.now())))
                 .orElse(majority);
     }
 

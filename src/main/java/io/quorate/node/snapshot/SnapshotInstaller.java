@@ -22,6 +22,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -109,7 +110,8 @@ public final class SnapshotInstaller implements AutoCloseable {
                     for (int round = 0; round < REPAIR_ROUND_COUNT && !isEnded.getAsBoolean(); round++) {
                         // Lets apply finish its queued entries, and the peers reach that index.
                         LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
-                        tryInstallFromAny(orderSources(sources, Long.MAX_VALUE), store::getAppliedIndex, isEnded);
+                        tryInstallFromAny(
+                                orderSources(sources, Long.MAX_VALUE).stream(), store::getAppliedIndex, isEnded);
                     }
                     endTransfer();
                     return !store.isDamaged();
@@ -123,9 +125,11 @@ public final class SnapshotInstaller implements AutoCloseable {
 
     private void installRequiredSnapshot() {
         while (!isFinished()) {
-            long stalledMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNanos);
-            List<NodeId> sources = orderSources(requirement.sources().get(), stalledMillis);
-            if (!tryInstallFromAny(sources, () -> requirement.minimumIndex(), this::isFinished)) {
+            List<NodeId> sources = orderSources(requirement.sources().get(), getStalledMillis());
+            // Evaluated before each attempt, so that a source which has just failed gets its time to restart.
+            Stream<NodeId> eligibleSources = sources.stream()
+                    .filter(source -> orderSources(sources, getStalledMillis()).contains(source));
+            if (!tryInstallFromAny(eligibleSources, () -> requirement.minimumIndex(), this::isFinished)) {
                 LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
             }
         }
@@ -134,7 +138,23 @@ public final class SnapshotInstaller implements AutoCloseable {
         }
     }
 
+    private long getStalledMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNanos);
+    }
+
+    /** Asks a source whose transfer was abandoned to delete its checkpoint. One that is unreachable does so later. */
+    private void releaseCheckpoint(NodeId source) {
+        try (RequestChannel channel = context.network().openRequestChannel(source, SnapshotMessage.SERVICE)) {
+            channel.sendRequest(new SnapshotMessage.Release().encode())
+                    .orTimeout(RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                    .handle((_, _) -> true)
+                    .join();
+        }
+    }
+
     private void endTransfer() {
+        lastErrors.keySet().forEach(this::releaseCheckpoint);
+        lastErrors.clear();
         remainingBytes = 0;
         directory.deleteFiles();
     }
@@ -146,10 +166,9 @@ public final class SnapshotInstaller implements AutoCloseable {
                 .orElse(sources);
     }
 
-    private boolean tryInstallFromAny(List<NodeId> sources, LongSupplier minimumIndex, BooleanSupplier isEnded) {
-        return sources.stream()
-                .anyMatch(
-                        source -> isEnded.getAsBoolean() || tryInstallFrom(source, minimumIndex.getAsLong(), isEnded));
+    private boolean tryInstallFromAny(Stream<NodeId> sources, LongSupplier minimumIndex, BooleanSupplier isEnded) {
+        return sources.anyMatch(
+                source -> isEnded.getAsBoolean() || tryInstallFrom(source, minimumIndex.getAsLong(), isEnded));
     }
 
     private boolean tryInstallFrom(NodeId source, long minimumIndex, BooleanSupplier isEnded) {
@@ -164,7 +183,6 @@ public final class SnapshotInstaller implements AutoCloseable {
             if (installer.apply(snapshot).join()) {
                 LOG.info("installed a snapshot: source={}, applied index={}", source, snapshot.getAppliedIndex());
             }
-            lastErrors.clear();
             return true;
         } catch (IOException | RuntimeException e) {
             if (e instanceof StoreException failure && failure.isDamage()) {

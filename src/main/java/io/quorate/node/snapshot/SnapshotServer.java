@@ -1,5 +1,6 @@
 package io.quorate.node.snapshot;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.node.snapshot.SnapshotMessage.Acknowledge;
 import io.quorate.node.snapshot.SnapshotMessage.Chunk;
@@ -25,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -53,6 +55,11 @@ public final class SnapshotServer implements AutoCloseable {
 
     private static final Unavailable EXPIRED = new Unavailable("the snapshot has expired");
     private static final int MAX_LISTED_PINNED_FILES = 16;
+
+    /** Covers a restart of the receiver. After it, an unused checkpoint may pin only a tenth of the tables' size. */
+    private static final long IDLE_MILLIS = 5000;
+
+    private static final long MIN_IDLE_PINNED_BYTES = 128 << 20;
 
     private record OpenSnapshot(long id, Path directory, Future<?> expiry) {}
 
@@ -267,9 +274,20 @@ public final class SnapshotServer implements AutoCloseable {
     }
 
     private void retainSnapshot(NodeId peer, long snapshotId, Path checkpointDirectory) {
-        Future<?> expiry =
-                executor.schedule(() -> releaseSnapshot(peer), PartialTransfer.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        Deadline deadline = Deadline.after(Duration.ofMillis(PartialTransfer.TIMEOUT_MILLIS));
+        Future<?> expiry = executor.scheduleWithFixedDelay(
+                () -> expireIdleSnapshot(peer, deadline), IDLE_MILLIS, IDLE_MILLIS, TimeUnit.MILLISECONDS);
         snapshots.put(peer, new OpenSnapshot(snapshotId, checkpointDirectory, expiry));
+    }
+
+    private void expireIdleSnapshot(NodeId peer, Deadline deadline) {
+        OpenSnapshot snapshot = snapshots.get(peer);
+        if (snapshot != null
+                && (deadline.isExpired()
+                        || measurePinnedBytes(snapshot)
+                                > Math.max(MIN_IDLE_PINNED_BYTES, store.estimateTableBytes() / 10))) {
+            releaseSnapshot(peer);
+        }
     }
 
     private void releaseSnapshot(NodeId peer) {

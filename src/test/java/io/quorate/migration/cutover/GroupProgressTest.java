@@ -30,9 +30,12 @@ class GroupProgressTest {
     void waitsForASlowPrimaryUntilItWouldBeReplaced() {
         GroupProgress majority = combineFractions(0, 0.75, 0.75, 0.75);
 
-        assertThat(majority.includePrimary(createReport(0.5)))
+        assertThat(majority.includePrimary(createReport(0.5), Duration.ofSeconds(50)))
                 .isEqualTo(new GroupProgress(0.5, Duration.ofSeconds(50)));
-        assertThat(majority.includePrimary(createReport(0)).remainingTime()).isEqualTo(Duration.ofSeconds(55));
+        assertThat(majority.includePrimary(createReport(0), Duration.ZERO).remainingTime())
+                .isEqualTo(Duration.ofSeconds(25 + 2 * 25 + 15));
+        assertThat(combineFractions(0, 1, 1, 1).includePrimary(createReport(0.5), Duration.ofSeconds(50)))
+                .isEqualTo(new GroupProgress(0.5, Duration.ofSeconds(50)));
     }
 
     private static BuildReport createReport(double fraction) {
