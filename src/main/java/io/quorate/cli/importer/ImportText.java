@@ -48,11 +48,13 @@ final class ImportText {
         switch (status.state()) {
             case FAILED ->
                 text.add("error: " + status.error())
-                        .add("Repeat 'quorate import start' to resume, or run 'quorate import cancel %s' to start over."
-                                .formatted(status.id()));
+                        .add(
+                                "Correct the cause and repeat 'quorate import start'. If a transaction is purged or cannot be applied, first run 'quorate import cancel %s'."
+                                        .formatted(status.id()));
             case FOLLOWING ->
-                text.add("Set super_read_only on the source, then run 'quorate import complete %s'."
-                        .formatted(status.id()));
+                text.add(
+                        "Run 'quorate import complete %s --wait', and set super_read_only on the source while it waits."
+                                .formatted(status.id()));
             default -> {}
         }
         return text.toString();

@@ -27,6 +27,8 @@ final class SourceOptionFile {
     private static final Pattern ESCAPE = Pattern.compile("\\\\([btnrs\\\\\"'])");
     private static final Pattern CERTIFICATE =
             Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
+    private static final List<String> SSL_MODES =
+            List.of("DISABLED", "PREFERRED", "REQUIRED", "VERIFY_CA", "VERIFY_IDENTITY");
     private static final int DEFAULT_PORT = 3306;
 
     private SourceOptionFile() {}
@@ -55,19 +57,40 @@ final class SourceOptionFile {
                 user,
                 options.getOrDefault("password", ""),
                 authorityFile == null ? null : readCertificates(Path.of(authorityFile)),
-                "VERIFY_IDENTITY".equalsIgnoreCase(options.get("ssl-mode")));
+                readSslMode(options, file).equals("VERIFY_IDENTITY"));
         source.checkVerification();
         return source;
+    }
+
+    /** Refuses a mode with which the connection would be less protected than the file intends. */
+    private static String readSslMode(Map<String, String> options, Path file) {
+        String mode = options.getOrDefault("ssl-mode", "PREFERRED").toUpperCase(Locale.ROOT);
+        if (!SSL_MODES.contains(mode)) {
+            throw OperationException.ofInvalidInput(
+                    "invalid ssl-mode=%s in %s, expected one of %s".formatted(mode, file, SSL_MODES));
+        }
+        if (SSL_MODES.indexOf(mode) >= SSL_MODES.indexOf("REQUIRED") && !options.containsKey("ssl-ca")) {
+            throw OperationException.ofInvalidInput("ssl-mode=%s in %s needs ssl-ca=FILE".formatted(mode, file));
+        }
+        return mode;
     }
 
     /** An error names only the number of a line, which can hold the password. */
     private static Map<String, String> parseOptions(Path file) {
         Map<String, String> options = new HashMap<>();
-        List<String> lines = readFile(file).lines().map(String::strip).toList();
+        List<String> lines = readFile(file)
+                .replaceFirst("^\\uFEFF", "")
+                .lines()
+                .map(String::strip)
+                .toList();
         boolean isSelected = false;
         for (int index = 0; index < lines.size(); index++) {
             String line = lines.get(index);
-            if (line.startsWith("[")) {
+            if (line.startsWith("!include")) {
+                throw OperationException.ofInvalidInput(
+                        "line %d of %s has !include, which is not supported; put the options in one file"
+                                .formatted(index + 1, file));
+            } else if (line.startsWith("[")) {
                 isSelected = GROUPS.stream().anyMatch(line.toLowerCase(Locale.ROOT)::startsWith);
             } else if (isSelected && !line.isEmpty() && !line.startsWith("#") && !line.startsWith(";")) {
                 Matcher option = OPTION.matcher(line);

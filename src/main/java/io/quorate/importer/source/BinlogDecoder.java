@@ -37,10 +37,10 @@ public final class BinlogDecoder {
     private static final int TABLE_ID_BYTES = 6;
     private static final int MAX_EXCERPT_LENGTH = 200;
     private static final Pattern STATEMENT_WITHOUT_EFFECT = Pattern.compile(
-            "(?is)(/\\*[^!].*?\\*/|\\s)*+(SAVEPOINT|GRANT|REVOKE|FLUSH|ANALYZE|OPTIMIZE|SET\\s+(PASSWORD|DEFAULT)|(CREATE|ALTER|DROP|RENAME)\\s+(USER|ROLE))\\b");
+            "(?is)(/\\*[^!].*?\\*/|\\s)*+(SAVEPOINT|GRANT|REVOKE|FLUSH|ANALYZE|OPTIMIZE|REPAIR|SET\\s+(PASSWORD|DEFAULT)|(CREATE|ALTER|DROP|RENAME)\\s+(USER|ROLE))\\b");
 
     private final String database;
-    private final Pattern databaseName;
+    private final DatabaseReferences references;
     private final Map<String, SourceTable> tablesByName;
     private final Consumer<SourceTransaction> consumer;
 
@@ -58,7 +58,7 @@ public final class BinlogDecoder {
     public BinlogDecoder(String database, List<SourceTable> tables, Consumer<SourceTransaction> consumer) {
         this.database = database;
         this.consumer = consumer;
-        databaseName = Pattern.compile("(?iU)(?<![\\w$])" + Pattern.quote(database.replace("`", "``")) + "(?![\\w$])");
+        references = new DatabaseReferences(database);
         tablesByName = tables.stream().collect(Collectors.toMap(SourceTable::getName, table -> table));
     }
 
@@ -171,7 +171,7 @@ public final class BinlogDecoder {
         } else if (hasBegun && !sql.startsWith("CREATE TABLE")) {
             // Through a view or a trigger, a statement in any database can change the imported tables.
             throw createError("a session of the source logged a statement instead of rows, expected binlog_format=ROW");
-        } else if (defaultDatabase.equals(database) || databaseName.matcher(sql).find()) {
+        } else if (defaultDatabase.equals(database) || references.canOccurIn(sql)) {
             throw createError("DDL ran on the source: " + sql.substring(0, Math.min(sql.length(), MAX_EXCERPT_LENGTH)));
         }
     }

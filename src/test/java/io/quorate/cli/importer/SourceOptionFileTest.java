@@ -43,10 +43,29 @@ class SourceOptionFileTest {
         assertThatThrownBy(() -> readOptions("host=localhost/?sslMode=disable")).hasMessageContaining("invalid host");
     }
 
+    @Test
+    void readsByteOrderMarkAndCarriageReturns() throws IOException {
+        assertThat(readText("\uFEFF[client]\r\nport=3307\r\nuser=importer\r\n")).hasToString("importer@127.0.0.1:3307");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            [client] | ssl-mode=VERIFY-IDENTITY | invalid ssl-mode=VERIFY-IDENTITY
+            [client] | ssl-mode=required | needs ssl-ca
+            [mysqld] | !includedir conf.d | has !include
+            """)
+    void refusesLineThatItCannotApply(String group, String line, String expectedMessage) {
+        assertThatThrownBy(() -> readText("[client]\nport=3307\nuser=importer\n" + group + "\n" + line))
+                .hasMessageContaining(expectedMessage);
+    }
+
     private SourceOptions readOptions(String line) throws IOException {
         Path authority = Files.writeString(directory.resolve("ca.pem"), "private key\n" + CERTIFICATE);
-        String text =
-                "[client]\nhost=::1\nuser=importer\nssl_ca=%s\n%s\n[mysqld]\nuser=mysql\n".formatted(authority, line);
+        return readText(
+                "[client]\nhost=::1\nuser=importer\nssl_ca=%s\n%s\n[mysqld]\nuser=mysql\n".formatted(authority, line));
+    }
+
+    private SourceOptions readText(String text) throws IOException {
         return SourceOptionFile.readOptions(Files.writeString(directory.resolve("source.cnf"), text));
     }
 }
