@@ -132,3 +132,9 @@ SET auto_increment_increment = 0, auto_increment_offset = 70000
 --> ok 0
 SELECT @@auto_increment_increment, @@auto_increment_offset
 --> (1|65535) [INT, INT]
+CREATE TABLE unnumbered (n INT)
+--> ok 0
+SET auto_increment_increment = 10
+--> ok 0
+ALTER TABLE unnumbered ADD id INT AUTO_INCREMENT PRIMARY KEY
+--> error 1235

@@ -108,3 +108,19 @@ CREATE TABLE x (id INT PRIMARY KEY, opens TIME, a DATETIME AS (opens))
 --> error 1235
 CREATE TABLE x (id INT PRIMARY KEY, a DATETIME AS (FROM_UNIXTIME(id)))
 --> error 1235
+CREATE TABLE zoned (a TEXT, b BLOB, c TEXT, d TEXT, e TEXT, assigned DATETIME AS (a), day INT AS (DAY(b)) STORED, CHECK (DAY(c) = 1), clock TIME AS (d), unconverted DATETIME AS (LEFT(e, 19)))
+--> ok 0
+INSERT INTO zoned (a) VALUES ('2020-01-01 23:00:00+02:00')
+--> error 1235
+INSERT INTO zoned (b) VALUES ('2020-01-01 23:00:00+02:00')
+--> error 1235
+INSERT INTO zoned (c) VALUES ('2020-01-01 23:00:00+02:00')
+--> error 1235
+INSERT INTO zoned (d) VALUES ('2020-01-01 23:00:00+02:00')
+--> error 1235
+INSERT INTO zoned (e) VALUES ('2020-01-01 23:00:00+02:00')
+--> ok 1
+SELECT unconverted FROM zoned
+--> (2020-01-01 23:00:00) [DATETIME]
+SELECT TIMEDIFF(e, '2020-01-01 00:00:00') FROM zoned
+--> error 1235

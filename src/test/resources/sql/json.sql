@@ -72,3 +72,7 @@ SELECT COALESCE(j, j) + 1 FROM t
 --> error 1235
 SELECT JSON_KEYS('{"a": 1}', '$[0]'), JSON_CONTAINS('[[{"a": 1}]]', '{}')
 --> (NULL|1) [JSON, INT]
+INSERT INTO t (id, n) SELECT 100, COALESCE(j, j) FROM t WHERE id = 5
+--> error 1235
+INSERT INTO t (id, n) SELECT 100, ANY_VALUE(j) FROM t WHERE id = 5
+--> error 1235

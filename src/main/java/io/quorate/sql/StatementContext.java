@@ -34,6 +34,9 @@ public interface StatementContext {
 
     Instant getStartTime();
 
+    /** Returns {@code auto_increment_increment}. */
+    long getAutoIncrementStep();
+
     @Nullable
     CommitTag getCommitTag();
 

@@ -151,7 +151,7 @@ public final class Coercion {
         if (EMPTY_TIME.matcher(text).matches()) {
             return Duration.ZERO;
         }
-        if (!(value instanceof Number) && UNCHECKED_TIME.matcher(text).matches()) {
+        if (!(value instanceof Number) && (UNCHECKED_TIME.matcher(text).matches() || Temporals.hasOffset(text))) {
             throw SqlException.unsupported("reading " + ValueFormat.describeValue(value, 0) + " as a time");
         }
         errors.reportIncorrectValue("time", value);

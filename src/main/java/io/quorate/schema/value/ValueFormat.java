@@ -110,7 +110,7 @@ public final class ValueFormat {
         }
         BigDecimal digits = (number instanceof Float
                         ? roundDigits(value, FLOAT_DIGIT_COUNT)
-                        : BigDecimal.valueOf(value))
+                        : findShortestDigits(value))
                 .stripTrailingZeros();
         int exponent = getExponent(digits);
         if (exponent >= -MAX_PLAIN_EXPONENT && (exponent < MAX_PLAIN_EXPONENT || digits.scale() > 0)) {
@@ -122,6 +122,13 @@ public final class ValueFormat {
         String scientific = formatScientific(digits);
         int excessLength = scientific.length() - maxLength;
         return excessLength <= 0 ? scientific : formatScientific(roundDigits(value, digits.precision() - excessLength));
+    }
+
+    /** Java prints at least two digits, although one can identify a subnormal number. */
+    private static BigDecimal findShortestDigits(double value) {
+        return Math.abs(value) < Double.MIN_NORMAL && roundDigits(value, 1).doubleValue() == value
+                ? roundDigits(value, 1)
+                : BigDecimal.valueOf(value);
     }
 
     private static BigDecimal roundDigits(double value, int digitCount) {

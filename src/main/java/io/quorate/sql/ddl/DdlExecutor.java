@@ -3,6 +3,8 @@ package io.quorate.sql.ddl;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableChange;
+import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitTag;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.InternalDatabase;
@@ -46,11 +48,14 @@ public final class DdlExecutor {
             if (statement instanceof CreateTable create) {
                 planner.buildDefinition(create);
             } else if (statement instanceof AlterTable alter) {
-                AlterPlan plan = alter.planChange(
-                        RowNumberColumn.removeFrom(planner.getTable(alter.table())),
-                        context.getStartTime(),
-                        context.getTimeZone());
+                TableDefinition table = RowNumberColumn.removeFrom(planner.getTable(alter.table()));
+                AlterPlan plan = alter.planChange(table, context.getStartTime(), context.getTimeZone());
                 store.getGroupVersion().checkTable(plan.target());
+                if (context.getAutoIncrementStep() != 1
+                        && new TableChange(table, plan.target()).addsFirstAutoIncrementColumn()) {
+                    throw SqlException.unsupported(
+                            "adding an AUTO_INCREMENT column unless auto_increment_increment is 1");
+                }
             }
         } catch (SqlException e) {
             // As in MySQL, any other error follows the commit; execute() then throws it.

@@ -8,6 +8,14 @@ import io.quorate.schema.TypeKind;
 public final class AssignmentConversion {
     private AssignmentConversion() {}
 
+    /** Converts the {@code output} of a query, which its rows have at {@code position}. */
+    public static Expression convertOutput(Expression output, int position, ColumnType target) {
+        Evaluator value = new Evaluator.ColumnValue(position);
+        boolean isConvertedJson =
+                output.getKind() == TypeKind.JSON && output.evaluator() instanceof Evaluator.Converted;
+        return convertSource(output.withEvaluator(isConvertedJson ? new Evaluator.Converted(value) : value), target);
+    }
+
     public static Expression convertSource(Expression source, ColumnType target) {
         if (target.kind().isNumeric() && source.coercibility() == Coercibility.HEXADECIMAL) {
             return Conversions.toNumber(source);

@@ -299,6 +299,7 @@ public final class Conversions {
 
     /** Returns null for an invalid value. Trailing letters, such as the Z of ISO 8601, cause only a warning. */
     public static @Nullable LocalDateTime readDateTime(Object value, EvaluationContext context) {
+        context.checkDateOperand(value);
         LocalDateTime dateTime = Temporals.toDateTime(value, context.getTimeZone());
         if (dateTime == null && value instanceof Text text) {
             Temporals.refusePartlyDelimitedDate(text.toString());

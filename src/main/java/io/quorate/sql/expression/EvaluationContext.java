@@ -16,6 +16,9 @@ public interface EvaluationContext {
 
     ZoneId getTimeZone();
 
+    /** Throws if {@code value} cannot be read as a date in this context. */
+    default void checkDateOperand(Object value) {}
+
     Instant getStartTime();
 
     boolean hasSqlMode(SqlMode mode);

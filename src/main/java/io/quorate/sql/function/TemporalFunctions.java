@@ -291,9 +291,11 @@ public final class TemporalFunctions {
                     }
                     Duration end = parseElapsedTime(arguments.getString(0), hasDate.test(left));
                     Duration start = parseElapsedTime(arguments.getString(1), hasDate.test(right));
-                    return end == null || start == null
-                            ? null
-                            : ResultLimits.clampTime(end.minus(start), arguments.context());
+                    if (end == null || start == null) {
+                        Temporals.refusePartialTime(end == null ? left : right);
+                        return null;
+                    }
+                    return ResultLimits.clampTime(end.minus(start), arguments.context());
                 },
                 BYTES);
     }

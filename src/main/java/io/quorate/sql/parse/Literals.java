@@ -115,6 +115,9 @@ final class Literals {
 
     static Node parseTemporal(TypeKind kind, String literal) {
         String text = literal.strip();
+        if (kind == TypeKind.DATETIME && Temporals.hasOffset(text)) {
+            throw SqlException.unsupported("a TIMESTAMP literal with a time zone offset; use CAST");
+        }
         Object value = kind == TypeKind.TIME ? Temporals.parseTime(text) : Temporals.parseDateTime(text);
         if (value == null
                 || (kind != TypeKind.TIME

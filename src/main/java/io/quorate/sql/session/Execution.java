@@ -273,6 +273,11 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
+    public long getAutoIncrementStep() {
+        return getAutoIncrementSequence().increment();
+    }
+
+    @Override
     public AutoIncrementSequence getAutoIncrementSequence() {
         return session.state.getSettings().getAutoIncrementSequence();
     }

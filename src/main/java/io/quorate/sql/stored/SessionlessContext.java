@@ -1,6 +1,10 @@
 package io.quorate.sql.stored;
 
 import io.quorate.schema.Collation;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Temporals;
+import io.quorate.schema.value.Text;
+import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.SqlMode;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.SessionAccess;
@@ -14,6 +18,15 @@ interface SessionlessContext extends EvaluationContext {
     @Override
     default ZoneId getTimeZone() {
         return ZoneOffset.UTC;
+    }
+
+    /** MySQL converts a string with an offset to the zone of the session that writes or reads the row. */
+    @Override
+    default void checkDateOperand(Object value) {
+        if ((value instanceof Text || value instanceof Binary)
+                && Temporals.hasOffset(ValueFormat.format(value, 0, getTimeZone()))) {
+            throw StoredFunctions.createUnsupportedError("reading a string with a time zone offset as a date");
+        }
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.quorate.sql.stored;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.quorate.schema.Column;
@@ -11,8 +9,6 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
-import io.quorate.schema.value.Temporals;
-import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.expression.AssignmentConversion;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Conversions;
@@ -22,7 +18,6 @@ import io.quorate.sql.expression.Types;
 import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.parse.StatementParser;
 import io.quorate.sql.syntax.Node;
-import java.time.ZoneId;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
@@ -84,15 +79,12 @@ public final class TableExpressions {
         return new GeneratedColumn(
                 table.findColumnPositionById(column.id()),
                 operandPositions,
-                parsesDate ? value.mapValue(value.type(), TableExpressions::applyOffset) : value);
+                parsesDate ? value.mapValue(value.type(), TableExpressions::checkDateOperand) : value);
     }
 
-    /** A statement would convert a string with a time zone offset to the zone of its session. */
-    private static Object applyOffset(Object string, EvaluationContext context) {
-        ZoneId zone = context.getTimeZone();
-        return Temporals.hasOffset(ValueFormat.format(string, 0, zone))
-                ? requireNonNullElse(Temporals.toDateTime(string, zone), string)
-                : string;
+    private static Object checkDateOperand(Object string, EvaluationContext context) {
+        context.checkDateOperand(string);
+        return string;
     }
 
     private static Expression bindExpression(StoredExpression expression, TableDefinition table) {

@@ -6,7 +6,6 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.expression.AssignmentConversion;
-import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.plan.ExecutionContext;
@@ -83,8 +82,9 @@ public record InsertPlan(
         QueryPlan plan = QueryPlanner.planInsertSource(query, planning);
         checkValueCount(plan.outputs().size(), positions.length, 0);
         List<Expression> values = IntStream.range(0, positions.length)
-                .mapToObj(index -> AssignmentConversion.convertSource(
-                        plan.outputs().get(index).withEvaluator(new Evaluator.ColumnValue(index)),
+                .mapToObj(index -> AssignmentConversion.convertOutput(
+                        plan.outputs().get(index),
+                        index,
                         targets.bindColumn(positions[index]).type()))
                 .toList();
         return new QueryPlan(plan.columns(), plan.rows().projectRows(values), values, plan.access());

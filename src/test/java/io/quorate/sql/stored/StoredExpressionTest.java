@@ -51,8 +51,8 @@ class StoredExpressionTest {
                     "SET time_zone = '+05:00'",
                     "SET NAMES utf8mb4 COLLATE utf8mb4_bin",
                     "CREATE TABLE t (s CHAR(30) PRIMARY KEY, parsed DATETIME AS (s), is_equal BOOL AS ('a' = 'A'))",
-                    "INSERT INTO t (s) VALUES ('2020-01-01 12:00:00+02:00')");
-            assertThat(session.execute("SELECT parsed, is_equal FROM t")).isEqualTo("2020-01-01 10:00:00|1");
+                    "INSERT INTO t (s) VALUES ('2020-01-01 12:00:00')");
+            assertThat(session.execute("SELECT parsed, is_equal FROM t")).isEqualTo("2020-01-01 12:00:00|1");
         }
     }
 
