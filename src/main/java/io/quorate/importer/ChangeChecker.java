@@ -8,7 +8,7 @@ import java.util.Map;
 
 /**
  * Compares each row that changes after the verification has started, so that little is left to check at the completion.
- * It reads the binary log on its own connection, so it can fall behind without using memory or delaying the import.
+ * It reads the binary log on its own connection, so it can fall behind in bounded memory, without delaying the import.
  */
 final class ChangeChecker {
     static final Duration INTERVAL = Duration.ofMillis(50);

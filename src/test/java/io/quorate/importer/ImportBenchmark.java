@@ -41,6 +41,7 @@ class ImportBenchmark {
 
     private static final int ROW_COUNT = Integer.getInteger("rows", 10_000_000);
     private static final int WRITES_PER_SECOND = Integer.getInteger("writes", 30_000);
+    private static final int SOURCE_FLUSH_MODE = Integer.getInteger("flush", 1);
     private static final int WRITER_COUNT = 32;
     private static final int ROWS_PER_INSERT = 100_000;
     private static final int READ_ONLY_ERROR = 1290;
@@ -107,6 +108,7 @@ class ImportBenchmark {
                 "SET GLOBAL innodb_buffer_pool_size = " + 500L * ROW_COUNT,
                 "SET GLOBAL innodb_redo_log_capacity = " + 400L * ROW_COUNT,
                 "SET GLOBAL sync_binlog = 0",
+                "SET GLOBAL innodb_flush_log_at_trx_commit = " + SOURCE_FLUSH_MODE,
                 "SET GLOBAL cte_max_recursion_depth = " + ROWS_PER_INSERT,
                 "CREATE DATABASE shop",
                 SourceDatabase.CREATE_ORDERS);
