@@ -35,7 +35,12 @@ machine, one run each. A transfer takes 3 to 7 s there, so the run shows neither
 A later run, beside other tests and with the generator late, lost 3.6 points with a snapshot and reached 2.75 times the table. A source
 had been killed during both transfers. Its receiver went on to the next peer at once, because the list of sources predated the partial transfer, and the
 abandoned checkpoint pinned files for minutes. The receiver now waits for the restart and releases what it abandons, and a source limits what an idle checkpoint
-pins. The 3.6 points are the 8 s that the snapshot took, which the node had not made up when it first served reads.
+pins. The 3.6 points are the 8 s that the snapshot took, which the node had not made up when it first served reads. The next run had 1.2 points and 2.14.
+
+On separate machines, with 10 million rows in 12 minutes at peak load and before those corrections, apply lag p99 was 21 ms and restarts lost nothing. But a snapshot
+took 90 s at 65 MB/s, and its receiver was 18.5 points behind when it served again. It kept only one task open, as its row limit implied, and each step
+of a task waits for a large batch of the replay. The number of open tasks now follows the rate of the catch-up; that was not measured there. All five
+nodes reached about 2.5 times the table, so snapshots are not the cause of that, which was not found.
 
 In the first 200 s of `bench changes --rows 200000` at 1,000 writes/s, 0.1.0 left out a healthy node in 12 of 14 cut-overs, and this version in 1 of 10.
 

@@ -31,6 +31,11 @@ final class RowBudget {
         catchUpFactor = rateFactor;
     }
 
+    /** Returns the rows that the next second allows, those of a catch-up included. */
+    double getAllowedRowsPerSecond() {
+        return Math.min(rowsPerSecond + deficitRows, catchUpFactor * rowsPerSecond);
+    }
+
     double getExcessRows(long nowNanos) {
         advanceTime(nowNanos);
         return Math.max(0, excessRows);

@@ -94,6 +94,11 @@ public final class Throttle {
         rowBudget.allowCatchUp(rowCount, rateFactor, System.nanoTime());
     }
 
+    /** See {@link RowBudget#getAllowedRowsPerSecond}. */
+    public synchronized double getAllowedRowsPerSecond() {
+        return rowBudget.getAllowedRowsPerSecond();
+    }
+
     /** Returns the number of rows by which the build is ahead of the row limit. */
     public synchronized double getExcessRows() {
         return rowBudget.getExcessRows(System.nanoTime());

@@ -140,10 +140,8 @@ final class TaskScheduler {
                 .map(OpenTask::task)
                 .filter(task -> !isRepeated(task.kind(), task.partNumber(), task.from()))
                 .count();
-        long maxRowsPerSecond = environment.throttle().getMaxRowsPerSecond();
-        return maxRowsPerSecond == 0
-                || (environment.throttle().getExcessRows() <= 0
-                        && limitedTaskCount <= maxRowsPerSecond / ROWS_PER_SECOND_PER_TASK);
+        return environment.throttle().getExcessRows() <= 0
+                && limitedTaskCount <= environment.throttle().getAllowedRowsPerSecond() / ROWS_PER_SECOND_PER_TASK;
     }
 
     private Frontier getStartedFrontier(Pass pass) {

@@ -15,8 +15,10 @@ class RowBudgetTest {
         budget.chargeRows(2000, 0);
         budget.allowCatchUp(601, 4, 0);
 
+        assertThat(budget.getAllowedRowsPerSecond()).isEqualTo(400);
         assertThat(budget.getExcessRows(SECOND)).isEqualTo(2000 - 400);
         assertThat(budget.getExcessRows(10 * SECOND)).isEqualTo(2000 - 1000 - 600);
+        assertThat(budget.getAllowedRowsPerSecond()).isEqualTo(100);
     }
 
     @Test
