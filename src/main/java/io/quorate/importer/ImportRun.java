@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ImportRun {
     static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration COMMIT_INTERVAL = Duration.ofMillis(20);
+    // A rate is estimated once either is reached.
+    private static final double MIN_SAMPLE_FRACTION = 0.02;
+    private static final Duration MIN_SAMPLE_TIME = Duration.ofSeconds(3);
 
     /** The finished fraction of a state when this run started on it. */
     private record StateStart(State state, long timeNanos, double fraction) {}
@@ -198,6 +201,8 @@ final class ImportRun {
         double fraction = computeFraction(progress);
         return Optional.ofNullable(stateStart)
                 .filter(start -> start.state == progress.state() && fraction > start.fraction)
+                .filter(start -> fraction - start.fraction >= MIN_SAMPLE_FRACTION
+                        || System.nanoTime() - start.timeNanos >= MIN_SAMPLE_TIME.toNanos())
                 .map(start ->
                         (System.nanoTime() - start.timeNanos) / 1e9 * (1 - fraction) / (fraction - start.fraction));
     }

@@ -90,9 +90,13 @@ public final class ImportService implements AutoCloseable {
             throw OperationException.ofInvalidInput("invalid import id: " + e.getMessage());
         }
         checkTarget(request.database());
+        int indexCount = host.store().getCatalog().listTables().stream()
+                .mapToInt(table -> table.indexes().size())
+                .sum();
         SourceSchema schema;
         try (SourceConnection connection = new SourceConnection(request.source(), ImportRun.RESPONSE_TIMEOUT)) {
-            schema = new SourceInspector(connection, request.database()).readSchema(request.tablesOnly());
+            schema = new SourceInspector(connection, request.database())
+                    .readSchema(request, Catalog.MAX_KEYSPACE_COUNT - indexCount);
         }
         host.store().createSpareKeyspaces(schema.tables().size());
         StoredImport.Revision revision = new StoredImport.Revision(

@@ -36,7 +36,8 @@ class ImportIT {
             SourceDatabase.createTables(source);
         }
         try (SourceWriters writers = new SourceWriters(SOURCE)) {
-            shop.startImport(SOURCE, "--max-rows-per-second=1").assertExitCode(0);
+            shop.startImport(SOURCE, "--max-rows-per-second=1", "--json-as-text")
+                    .assertExitCode(0);
             for (String counter : List.of("copied_rows", "verified_rows")) {
                 advanceImport(counter, 5_000);
                 executeLargeTransaction();

@@ -42,7 +42,7 @@ class ImportRegistryTest {
         store = Store.open(directory, StoreOptions.SMALL);
         loadRegistry();
         SourceSchema schema = new SourceSchema(
-                "app", Collation.DEFAULT, "", List.of(new SourceSchema.Table(STATEMENT, 0, 0)), List.of());
+                "app", Collation.DEFAULT, "", List.of(new SourceSchema.Table(STATEMENT, 0, 0)), List.of(), false);
         List<CatalogChange> changes = List.of(
                 new CatalogChange.CreateDatabase(new DatabaseDefinition("app", Collation.DEFAULT)),
                 new CatalogChange.CreateTable(TABLE.getDefinition(), 0));

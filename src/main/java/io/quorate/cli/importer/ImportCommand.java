@@ -58,6 +58,11 @@ public final class ImportCommand {
         @Option(names = "--tables-only", description = "Proceed without the views, triggers, routines and events.")
         private boolean tablesOnly;
 
+        @Option(
+                names = "--json-as-text",
+                description = "Keep only the text of decimals, dates, times and binary strings in JSON documents.")
+        private boolean jsonAsText;
+
         @Option(names = "--wait", description = "Return once the verified copy follows the source.")
         private boolean waitRequested;
 
@@ -68,7 +73,12 @@ public final class ImportCommand {
             String importId =
                     Objects.requireNonNullElse(id, defaultId.substring(0, Math.min(defaultId.length(), MAX_ID_LENGTH)));
             ImportApi.StartRequest request = new ImportApi.StartRequest(
-                    importId, database, SourceOptionFile.readOptions(optionsFile), tablesOnly, maxRowsPerSecond);
+                    importId,
+                    database,
+                    SourceOptionFile.readOptions(optionsFile),
+                    tablesOnly,
+                    jsonAsText,
+                    maxRowsPerSecond);
             ImportStatus status =
                     getClient().callPrimary(group, ImportApi.START, request, getTimeout(Duration.ofMinutes(2)));
             if (waitRequested) {

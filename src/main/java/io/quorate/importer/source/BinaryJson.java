@@ -8,6 +8,7 @@ import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.value.JsonText;
+import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -44,20 +45,24 @@ final class BinaryJson {
 
     private final byte[] document;
     private final ByteWriter output = new ByteWriter();
+    private boolean hasTypedString;
 
     private BinaryJson(byte[] document) {
         this.document = document;
     }
 
-    /** Returns UTF-8 text. MySQL reads an empty document as the JSON null. */
-    static byte[] formatDocument(byte[] document) {
+    /** MySQL reads an empty document as the JSON null. */
+    static Text formatDocument(byte[] document, boolean asText) {
         BinaryJson json = new BinaryJson(document);
         if (document.length == 0) {
             json.appendText("null");
         } else {
             json.appendValue(document[0], json.openReader(1));
         }
-        return json.output.toByteArray();
+        if (json.hasTypedString && !asText) {
+            throw SourceValues.createJsonTypeError();
+        }
+        return SourceValues.createJson(json.output.toByteArray(), asText);
     }
 
     private ByteReader openReader(long offset) {
@@ -116,6 +121,7 @@ final class BinaryJson {
 
     private void appendOpaque(int fieldType, byte[] bytes) {
         ByteReader input = new ByteReader(bytes);
+        hasTypedString |= fieldType != FIELD_DECIMAL;
         switch (fieldType) {
             case FIELD_DECIMAL ->
                 appendText(BinlogValues.readDecimal(input, input.readByte(), input.readByte())

@@ -229,7 +229,7 @@ public final class BinlogDecoder {
             try {
                 values[position] = nulls.get(position)
                         ? null
-                        : BinlogValues.readValue(input, columns.get(position).type());
+                        : BinlogValues.readValue(input, columns.get(position).type(), table.readsJsonAsText());
             } catch (IllegalArgumentException e) {
                 throw table.createValueError(values, position, e);
             }

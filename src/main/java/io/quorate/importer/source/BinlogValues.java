@@ -23,7 +23,7 @@ final class BinlogValues {
 
     private BinlogValues() {}
 
-    static Object readValue(ByteReader input, ColumnType type) {
+    static Object readValue(ByteReader input, ColumnType type, boolean jsonAsText) {
         int width = type.kind().getByteWidth();
         int fractionBytes = (type.scale() + 1) / 2;
         return switch (type.kind()) {
@@ -49,7 +49,7 @@ final class BinlogValues {
             // The binary log omits the padding.
             case BINARY -> new Binary(Arrays.copyOf(readString(input, type), type.length()));
             case VARBINARY, TINYBLOB, BLOB, MEDIUMBLOB, LONGBLOB -> new Binary(readString(input, type));
-            case JSON -> SourceValues.createText(type, BinaryJson.formatDocument(readString(input, type)));
+            case JSON -> BinaryJson.formatDocument(readString(input, type), jsonAsText);
             case DATE -> {
                 int packed = (int) readUnsigned(input, width);
                 yield SourceValues.createDate(packed >> 9, (packed >> 5) & 15, packed & 31);

@@ -7,6 +7,7 @@ import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Text;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -20,9 +21,14 @@ final class ResultValues {
     private static final int DATE_LENGTH = "0000-00-00".length();
     private static final int MINUTES_AND_SECONDS_LENGTH = ":00:00".length();
 
+    private static final char TYPED_JSON_MARKER = '!';
+    /** A date, time or binary value is a string only in the text of its document. */
+    private static final String EXACT_JSON =
+            "IF(JSON_SEARCH(%1$s, 'all', '%%') <=> JSON_SEARCH(NULLIF(CAST(%1$s AS CHAR), ''), 'all', '%%') OR LENGTH(%1$s) = 0, %2$s, '%3$c')";
+
     private ResultValues() {}
 
-    static String formatSelectItem(Column column) {
+    static String formatSelectItem(Column column, boolean jsonAsText) {
         String name = quoteIdentifier(column.name());
         TypeKind kind = column.type().kind();
         if (kind.isEnumOrSet() || kind.isBitOrYear()) {
@@ -35,13 +41,15 @@ final class ResultValues {
         if (kind == TypeKind.JSON
                 || (kind.isText() && column.type().collation().getCharacterSet() != CharacterSet.UTF8MB4)) {
             // A conversion would replace invalid bytes. The cast is NULL for a value above max_allowed_packet.
-            return "IFNULL(CAST(%s AS BINARY), %1$s)".formatted(name);
+            String bytes = "IFNULL(CAST(%s AS BINARY), %1$s)".formatted(name);
+            return kind == TypeKind.JSON && !jsonAsText ? EXACT_JSON.formatted(name, bytes, TYPED_JSON_MARKER) : bytes;
         }
         // The driver would return NULL for a zero date.
         return kind.isTemporal() ? "CONCAT(" + name + ")" : name;
     }
 
-    static @Nullable Object readValue(ResultSet rows, int index, ColumnType type) throws SQLException {
+    static @Nullable Object readValue(ResultSet rows, int index, ColumnType type, boolean jsonAsText)
+            throws SQLException {
         return switch (type.kind().getFamily()) {
             case INTEGER, ENUM -> {
                 if (type.kind().isInteger() && !(type.unsigned() && type.kind().getByteWidth() == Long.BYTES)) {
@@ -58,17 +66,25 @@ final class ResultValues {
             }
             default -> {
                 byte[] bytes = rows.getBytes(index);
-                yield bytes == null ? null : parseBytes(bytes, type);
+                yield bytes == null ? null : parseBytes(bytes, type, jsonAsText);
             }
         };
     }
 
-    private static Object parseBytes(byte[] bytes, ColumnType type) {
-        if (type.kind() == TypeKind.JSON && bytes.length == 0) {
+    private static Text parseJson(byte[] bytes, boolean asText) {
+        if (bytes.length == 0) {
             throw new IllegalArgumentException(
                     "the source returns no JSON document that is larger than its max_allowed_packet");
         }
+        if (bytes[0] == TYPED_JSON_MARKER) {
+            throw SourceValues.createJsonTypeError();
+        }
+        return SourceValues.createJson(bytes, asText);
+    }
+
+    private static Object parseBytes(byte[] bytes, ColumnType type, boolean jsonAsText) {
         return switch (type.kind().getFamily()) {
+            case JSON -> parseJson(bytes, jsonAsText);
             case BINARY -> new Binary(bytes);
             case DATE -> parseDate(bytes);
             case TIME -> bytes[0] == '-' ? parseTime(bytes, 1).negated() : parseTime(bytes, 0);

@@ -202,7 +202,9 @@ public final class SourceConnection implements AutoCloseable {
 
     private long readColumns(
             SourceTable table, List<Column> columns, String clauses, Consumer<@Nullable Object[]> consumer) {
-        String items = columns.stream().map(ResultValues::formatSelectItem).collect(joining(", "));
+        String items = columns.stream()
+                .map(column -> ResultValues.formatSelectItem(column, table.readsJsonAsText()))
+                .collect(joining(", "));
         int[] positions = columns.stream()
                 .mapToInt(column -> table.getDefinition().findColumnPositionById(column.id()))
                 .toArray();
@@ -211,7 +213,7 @@ public final class SourceConnection implements AutoCloseable {
             for (int index = 0; index < positions.length; index++) {
                 try {
                     values[positions[index]] = ResultValues.readValue(
-                            row, index + 1, columns.get(index).type());
+                            row, index + 1, columns.get(index).type(), table.readsJsonAsText());
                 } catch (IllegalArgumentException e) {
                     throw table.createValueError(values, positions[index], e);
                 }

@@ -3,6 +3,7 @@ package io.quorate.importer.source;
 import static io.quorate.schema.SqlQuoting.quoteIdentifier;
 import static io.quorate.schema.SqlQuoting.quoteString;
 
+import io.quorate.cluster.admin.importer.ImportApi;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
@@ -61,7 +62,7 @@ public final class SourceInspector {
     }
 
     /** Returns the schema, or throws {@link ImportException} with every problem. */
-    public SourceSchema readSchema(boolean tablesOnly) {
+    public SourceSchema readSchema(ImportApi.StartRequest request, int maxIndexCount) {
         checkSettings();
         checkPrivileges();
         String gtids = connection.readExecutedGtids().toString();
@@ -75,8 +76,18 @@ public final class SourceInspector {
             problems.add("the default collation %s of the database is not supported".formatted(collationName));
         }
         List<SourceSchema.Table> tables = readTables();
+        int indexCount = tables.stream()
+                .mapToInt(table -> new SourceTable(database, table.statement())
+                        .getDefinition()
+                        .indexes()
+                        .size())
+                .sum();
+        if (indexCount > maxIndexCount) {
+            problems.add(
+                    "the tables have %d indexes, and the group can take %d more".formatted(indexCount, maxIndexCount));
+        }
         listOtherObjects().forEach(object -> {
-            if (tablesOnly) {
+            if (request.tablesOnly()) {
                 warnings.add(object + " is not imported");
             } else {
                 problems.add(object + " cannot be imported; --tables-only proceeds without it");
@@ -85,7 +96,7 @@ public final class SourceInspector {
         if (!problems.isEmpty()) {
             throw new ImportException("cannot import database " + database + ":\n  " + String.join("\n  ", problems));
         }
-        return new SourceSchema(database, collation.orElseThrow(), gtids, tables, warnings);
+        return new SourceSchema(database, collation.orElseThrow(), gtids, tables, warnings, request.jsonAsText());
     }
 
     /** Returns the current tables, and stops the import unless their definitions are those of {@code expectedTables}. */

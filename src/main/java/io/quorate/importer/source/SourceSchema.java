@@ -10,13 +10,18 @@ import java.util.List;
  * @param warnings risks that do not prevent an import
  */
 public record SourceSchema(
-        String database, Collation collation, String gtids, List<Table> tables, List<String> warnings) {
+        String database,
+        Collation collation,
+        String gtids,
+        List<Table> tables,
+        List<String> warnings,
+        boolean jsonAsText) {
     /** {@code statement} is the result of SHOW CREATE TABLE. The numbers are InnoDB's estimates. */
     public record Table(String statement, long rowCount, long rowBytes) {}
 
     public List<SourceTable> parseTables() {
         return tables.stream()
-                .map(table -> new SourceTable(database, table.statement))
+                .map(table -> new SourceTable(database, table.statement, jsonAsText))
                 .toList();
     }
 

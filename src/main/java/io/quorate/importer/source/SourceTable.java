@@ -28,6 +28,7 @@ public final class SourceTable {
 
     private final TableDefinition definition;
     private final long autoIncrement;
+    private final boolean jsonAsText;
     private final List<Column> columns;
     private final RowCodec rowCodec;
     private final KeyCodec keyCodec;
@@ -35,6 +36,11 @@ public final class SourceTable {
 
     /** {@code statement} is the result of SHOW CREATE TABLE in UTC. */
     public SourceTable(String database, String statement) {
+        this(database, statement, false);
+    }
+
+    SourceTable(String database, String statement, boolean jsonAsText) {
+        this.jsonAsText = jsonAsText;
         CreateTable create = (CreateTable) DdlParser.parseStatement(statement, database);
         definition = create.buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
         autoIncrement = create.clauses().getAutoIncrement();
@@ -66,6 +72,11 @@ public final class SourceTable {
     /** Returns the columns that the source has. */
     List<Column> getColumns() {
         return columns;
+    }
+
+    /** Returns whether a value in a JSON document may lose a type that the document's text does not show. */
+    boolean readsJsonAsText() {
+        return jsonAsText;
     }
 
     public boolean isKeyless() {

@@ -3,6 +3,7 @@ package io.quorate.importer.source;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.value.EnumValue;
+import io.quorate.schema.value.JsonText;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.Utf8;
 import java.math.BigInteger;
@@ -40,6 +41,21 @@ final class SourceValues {
             offset += Utf8.getEncodedLength(codePoint);
         }
         return text;
+    }
+
+    /** A decimal that has the digits of a double or an integer is exact, and only then is the text normalized. */
+    static Text createJson(byte[] bytes, boolean asText) {
+        Text text = createText(ColumnType.JSON, bytes);
+        if (!asText
+                && !JsonText.normalizeDocument(text.toString(), "the source").equals(text)) {
+            throw createJsonTypeError();
+        }
+        return text;
+    }
+
+    static IllegalArgumentException createJsonTypeError() {
+        return new IllegalArgumentException(
+                "the JSON document has a decimal, date, time or binary value; to keep only its text, cancel the import and start it with --json-as-text");
     }
 
     static LocalDate createDate(int year, int month, int day) {

@@ -30,10 +30,16 @@ public final class ImportApi {
      * An import to run.
      *
      * @param tablesOnly whether the database may have views, triggers, routines and events, which are not imported
+     * @param jsonAsText whether a decimal, date, time or binary string in a JSON document may lose its type
      * @param maxRowsPerSecond the limit on rows that are copied or verified, or 0 for none
      */
     public record StartRequest(
-            String id, String database, SourceOptions source, boolean tablesOnly, long maxRowsPerSecond) {}
+            String id,
+            String database,
+            SourceOptions source,
+            boolean tablesOnly,
+            boolean jsonAsText,
+            long maxRowsPerSecond) {}
 
     public record ThrottleRequest(String id, long maxRowsPerSecond) {}
 
