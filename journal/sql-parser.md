@@ -51,7 +51,8 @@ Runs of about a million statements use 600 queries a round. Three 8-core machine
 | 710,000, mixed | 1,066,296 | 1: MySQL compares most numbers with a string as doubles | MySQL's answer |
 | | | 6: strings as dates or times in `CASE`, `IN` and `>=`; `LOCATE` of ignorable characters | Error 1235 |
 | 720,000, mixed | 1,241,512 | 2: the remainder of an unsigned number is unsigned; a `TIME` `IN` a list of strings | MySQL's answer; error 1235 |
-| 730,000 | 1,086,332 | 0 | |
+| 730,000 | 1,086,332 | 0 | At commit 931246b |
+| 740,000 | 1,101,332 | 0 | At commit 24ffbcc, with 3.0% refused, and 4.2% in the worst process |
 
 At two differences in a million, repeating the same run finds causes slowly. For the mixed runs the generators were changed
 temporarily: 95% of the queries were expressions instead of half, and one operand in 3 had an unusual type instead of one in 12.
