@@ -142,6 +142,21 @@ class TransactionTest extends EngineTestBase {
     }
 
     @Test
+    void keepsDeletedRowWithHiddenKeyInSnapshotAfterOwnInsertInNextEpoch() {
+        engine.raiseGroupVersion();
+        first.executeAll("CREATE TABLE keyless (n INT)", "INSERT INTO keyless VALUES (1), (2)");
+        engine.stepDown();
+        log.startNextEpoch();
+        first.executeAll("BEGIN", "SELECT n FROM keyless");
+        second.executeAll("DELETE FROM keyless WHERE n = 2");
+        assertThat(second.execute("SELECT n FROM keyless")).isEqualTo("1");
+
+        first.executeAll("INSERT INTO keyless VALUES (3)");
+
+        assertThat(first.execute("SELECT n FROM keyless")).isEqualTo("1; 2; 3");
+    }
+
+    @Test
     void locksSourceRowsOfInsertWithQuery() {
         first.executeAll("BEGIN", "UPDATE t SET n = 7 WHERE id = 1");
         var waiting = second.startStatement("INSERT INTO t (n) SELECT n FROM t WHERE id = 1");

@@ -18,9 +18,17 @@ final class RowIdGenerator {
     private final ConcurrentMap<Long, AtomicLong> lastNumbersByTableId = new ConcurrentHashMap<>();
 
     Binary generateId(TableWrites writes) {
-        return RowIdColumn.encodeNumber(lastNumbersByTableId
-                .computeIfAbsent(writes.getTable().getDefinition().id(), _ -> new AtomicLong(readLastNumber(writes)))
-                .incrementAndGet());
+        return RowIdColumn.encodeNumber(getLastNumber(writes).incrementAndGet());
+    }
+
+    /** Must precede a deletion. A new row with the deleted row's id would hide it from the inserter's snapshot. */
+    void reserveStoredIds(TableWrites writes) {
+        var _ = getLastNumber(writes);
+    }
+
+    private AtomicLong getLastNumber(TableWrites writes) {
+        return lastNumbersByTableId.computeIfAbsent(
+                writes.getTable().getDefinition().id(), _ -> new AtomicLong(readLastNumber(writes)));
     }
 
     private static long readLastNumber(TableWrites writes) {

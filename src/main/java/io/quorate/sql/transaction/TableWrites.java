@@ -122,6 +122,9 @@ public final class TableWrites {
     }
 
     public void deleteRow(LockedRow row) {
+        if (table.getRowIdPosition() >= 0) {
+            epochState.rowIds().reserveStoredIds(this);
+        }
         @Nullable KeyLock[] removed = new @Nullable KeyLock[table.getIndexCount()];
         for (int number = 1; number < removed.length; number++) {
             removed[number] = table.getIndex(number).unique() ? lockRemovedKey(number, row) : null;
