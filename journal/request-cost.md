@@ -135,3 +135,8 @@ that cost 7% of SQL time and was later removed.
 | Cores of five nodes at peak load, 1 million rows | 8.5, 8.1, 7.7 | 7.6, 7.4, 7.2 |
 | Write p99, ms | 5.3, 3.4, 3.1 | 5.1, 4.0, 3.3 |
 | Reads/s for each core of a replica, at 160,000 reads/s on 300,000 rows | 20,700; 21,500; 22,000 | 20,900; 21,500; 21,500 |
+
+A repetition with the final settings is void: the host withheld 4 to 9 vCPUs, and no run of 0.1.0 held the load. One run at 160,000
+writes/s on 300,000 rows completed all writes with a p50 of 7 ms and a p99 of 246 ms, and three at 150,000 or 160,000 fell further behind.
+The primary's loops took 5.9 cores, about half of that in the kernel. **The target of 180,000 writes/s is not met.** Reads on the
+primary were not changed.
