@@ -32,6 +32,11 @@ public record ReplicationSettings(
         return 2L * primaryTimeoutMillis;
     }
 
+    /** Returns the silence that a primary tolerates from a replica of a group that has only a bare majority. */
+    public long getMaxReplicaTimeoutMillis() {
+        return 3 * getReplicaTimeoutMillis();
+    }
+
     /** Returns the silence that a replica tolerates from a primary that has announced long pauses. */
     public long getMaxPrimaryTimeoutMillis() {
         return 3L * primaryTimeoutMillis;

@@ -119,7 +119,7 @@ final class PrimaryRole implements RoleHandler {
                 role = Role.PRIMARY;
             }
         }
-        if (!replicas.canReachSufficientSet()) {
+        if (replicas.hasLostSufficientSet()) {
             return ReplicaRole.startProbing(node, "no majority is reachable from " + node.id);
         }
         String failure = findFailure(durableIndex);

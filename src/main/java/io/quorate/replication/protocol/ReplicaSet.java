@@ -114,25 +114,42 @@ final class ReplicaSet {
         });
     }
 
+    /**
+     * Returns whether the primary should step down because too few replicas answer. It waits longer for a replica if the group has
+     * no node to spare, because the others could not promote a successor without this node anyway.
+     */
+    boolean hasLostSufficientSet() {
+        long longTimeoutMillis = node.settings.getMaxReplicaTimeoutMillis();
+        return !isSufficientWithin(node.settings.getReplicaTimeoutMillis(), true)
+                && (!isSufficientWithin(longTimeoutMillis, true) || isSufficientWithin(longTimeoutMillis, false));
+    }
+
     /** A replica counts as verified until its first reply arrives or is overdue. */
-    boolean canReachSufficientSet() {
-        return node.getMembership().isSufficient(member -> getReachableTrust(member, TrustState.VERIFIED));
+    private boolean isSufficientWithin(long timeoutMillis, boolean includesPrimary) {
+        return node.getMembership()
+                .isSufficient(member -> includesPrimary || !member.id().equals(node.id)
+                        ? getReachableTrust(member, TrustState.VERIFIED, timeoutMillis)
+                        : TrustState.STALE);
     }
 
     /** An unverified node does not count, because it may yet turn out to be stale. */
     boolean canReachVerifiedMajority(Membership membership) {
-        return membership.isSufficient(member -> getReachableTrust(member, TrustState.STALE) == TrustState.VERIFIED
-                ? TrustState.VERIFIED
-                : TrustState.STALE);
+        long timeoutMillis = node.settings.getReplicaTimeoutMillis();
+        return membership.isSufficient(
+                member -> getReachableTrust(member, TrustState.STALE, timeoutMillis) == TrustState.VERIFIED
+                        ? TrustState.VERIFIED
+                        : TrustState.STALE);
     }
 
-    private TrustState getReachableTrust(Member member, TrustState trustBeforeReply) {
+    private TrustState getReachableTrust(Member member, TrustState trustBeforeReply, long timeoutMillis) {
         ReplicaStream stream = streams.get(member.id());
         if (stream == null) {
             return node.log.getState().trust();
         }
         ReplicaRun run = stream.getRun();
-        TrustState trust = run == null ? trustBeforeReply : run.getTrust(member);
-        return stream.isReachable() ? trust : TrustState.STALE;
+        if (run == null) {
+            return stream.isReachable() ? trustBeforeReply : TrustState.STALE;
+        }
+        return stream.isReachableWithin(timeoutMillis) ? run.getTrust(member) : TrustState.STALE;
     }
 }

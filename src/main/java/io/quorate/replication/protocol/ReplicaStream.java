@@ -148,8 +148,11 @@ final class ReplicaStream {
     }
 
     boolean isReachable() {
-        return node.nowMillis - lastContactMillis <= node.settings.getReplicaTimeoutMillis()
-                && !node.downPeers.contains(id);
+        return isReachableWithin(node.settings.getReplicaTimeoutMillis());
+    }
+
+    boolean isReachableWithin(long timeoutMillis) {
+        return node.nowMillis - lastContactMillis <= timeoutMillis && !node.downPeers.contains(id);
     }
 
     NodeId getId() {

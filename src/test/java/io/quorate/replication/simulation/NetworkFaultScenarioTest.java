@@ -88,6 +88,30 @@ class NetworkFaultScenarioTest extends GroupScenario {
     }
 
     @Test
+    void keepsPrimaryOfBareMajorityThroughPauseOfReplica() {
+        group.isolateMachines(n4, n5);
+        group.scheduler.runFor(5000);
+        long epoch = n1.process.roleState.epoch();
+        long acknowledgedCount = group.checker.getAcknowledgedCount();
+
+        n3.process.pause();
+        submitWrites(n1, 1);
+        group.scheduler.runFor(2000);
+        assertThat(group.checker.getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+        n3.process.resume();
+        group.scheduler.runFor(1000);
+
+        assertThat(n1.process.roleState.epoch()).isEqualTo(epoch);
+        assertThat(group.checker.getAcknowledgedCount()).isEqualTo(acknowledgedCount + 1);
+
+        n3.process.pause();
+        group.scheduler.runFor(3000);
+        assertThat(n1.process.clients.submitWrite(WriteKind.PLAIN.createPayload(0)))
+                .as("accepted after the step-down")
+                .isFalse();
+    }
+
+    @Test
     void stepsDownWhenHeartbeatsPassButEntriesDoNot() {
         group.machines.forEach(peer -> group.network.dropLargeMessages(n1, peer));
         submitWrites(n1, 1);
