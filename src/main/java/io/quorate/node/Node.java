@@ -273,6 +273,9 @@ public final class Node implements AutoCloseable {
         driver.start(engine::isMemoryUsageHigh, engine::areWorkersSaturated, engine::hasTableHolds);
         resources.register(GroupUpgrader.start(store, driver.getReplica(), driver.getCommitService(), network));
         network.startListening(options.config().peerAddress());
+        if (options.memoryProfile() == MemoryProfile.SMALL) {
+            BackgroundScheduler.shortenHeartbeatTimeSlices();
+        }
     }
 
     private void startAdminServer(

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,8 @@ public final class BackgroundScheduler {
     private static final String WORKER_NAME = "backfill";
     private static final String KEY_SCANNER_NAME = "key-scanner";
     private static final String HANDSHAKE_NAME = "handshake";
+    private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
+    private static final Pattern HEARTBEAT_THREAD_NAMES = Pattern.compile("replication|VM Thread|GC Thread");
     private static final double MIN_SPARE_SHARE = 0.12;
     private static final int MIN_SPARE_INTERVAL_COUNT = 3;
 
@@ -67,6 +70,41 @@ public final class BackgroundScheduler {
             }
             body.run();
         });
+    }
+
+    /**
+     * For a process without an instance: lets the threads that heartbeats wait for preempt the others of a crowded host
+     * (journal/small-profile.md). Does nothing if the process was started with a nice value.
+     */
+    public static void shortenHeartbeatTimeSlices() {
+        if (SchedulingClass.readNiceValue() != 0) {
+            return;
+        }
+        try {
+            for (Path thread : Directories.listChildren(THREAD_DIRECTORY)) {
+                shortenTimeSlice(thread);
+            }
+        } catch (IOException e) {
+            LOG.debug("cannot list the threads", e);
+        }
+    }
+
+    private static void shortenTimeSlice(Path thread) {
+        try {
+            if (HEARTBEAT_THREAD_NAMES.matcher(readThreadName(thread)).lookingAt()) {
+                SchedulingClass.NORMAL.applyTo(parseThreadId(thread));
+            }
+        } catch (IOException e) {
+            LOG.debug("thread {} has ended", thread, e);
+        }
+    }
+
+    private static String readThreadName(Path thread) throws IOException {
+        return Files.readString(thread.resolve("comm")).strip();
+    }
+
+    private static long parseThreadId(Path thread) {
+        return Long.parseLong(thread.toFile().getName());
     }
 
     /** Returns whether the threads of normal priority have recently left some of the processor time unused. */
@@ -123,7 +161,7 @@ public final class BackgroundScheduler {
 
     private void classifyNewThreads() throws IOException {
         Map<Path, Integer> counts = new HashMap<>();
-        for (Path thread : Directories.listChildren(Path.of("/proc/self/task"))) {
+        for (Path thread : Directories.listChildren(THREAD_DIRECTORY)) {
             int count = classificationCounts.getOrDefault(thread, 0);
             if (count < CLASSIFICATION_COUNT) {
                 classifyThread(thread);
@@ -136,8 +174,7 @@ public final class BackgroundScheduler {
 
     /** Also resets the other threads, because a thread inherits the class of its creator. */
     private void classifyThread(Path thread) throws IOException {
-        selectClass(Files.readString(thread.resolve("comm")).strip())
-                .applyTo(Long.parseLong(thread.toFile().getName()));
+        selectClass(readThreadName(thread)).applyTo(parseThreadId(thread));
     }
 
     /** Linux truncates {@code threadName} to 15 characters. */

@@ -75,6 +75,10 @@ public final class JvmOptions {
             "-XX:MinHeapFreeRatio=10",
             "-XX:MaxHeapFreeRatio=20",
             "-XX:G1PeriodicGCInterval=10000",
+            // Unloading is most of the remark pause, which exceeds the primary timeout on a saturated host.
+            "-XX:-ClassUnloadingWithConcurrentMark",
+            // Without unloading, only a full collection frees compiled code.
+            "-XX:ReservedCodeCacheSize=128m",
             "-XX:MetaspaceSize=96m",
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=2",
