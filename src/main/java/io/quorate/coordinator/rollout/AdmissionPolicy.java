@@ -1,33 +1,49 @@
 package io.quorate.coordinator.rollout;
 
-import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Decides which pending groups of a rollout may start. */
 record AdmissionPolicy(Rollout rollout, RolloutObservations observations, GroupGateway gateway, Instant now) {
-    /** Returns the rollout's tasks with as many groups admitted as the limits allow, in the rollout's order. */
+    /** Returns the rollout's tasks with as many groups admitted as the limits allow. */
     List<GroupTask> admitGroups(HostBudget budget) {
         long freeSlotCount = countFreeSlots();
-        List<GroupTask> tasks = new ArrayList<>();
-        for (GroupTask task : rollout.tasks()) {
-            Optional<NodeStatus> primary =
-                    freeSlotCount > 0 && task.isPending() && !task.controls().paused()
-                            ? gateway.findPrimaryStatus(task.group())
-                            : Optional.empty();
-            if (primary.isPresent() && reserveHosts(task, budget)) {
-                freeSlotCount--;
-                tasks.add(task.admit(primary.get()));
-            } else {
-                tasks.add(task);
+        Map<String, GroupTask> admitted = new HashMap<>();
+        for (GroupTask task : listTasksInStartOrder(countMissingCanaries() > 0 ? Long.MAX_VALUE : 0)) {
+            if (admitted.size() < freeSlotCount
+                    && task.isPending()
+                    && !task.controls().paused()) {
+                gateway.findPrimaryStatus(task.group())
+                        .filter(_ -> reserveHosts(task, budget))
+                        .ifPresent(primary -> admitted.put(task.group(), task.admit(primary)));
             }
         }
-        return tasks;
+        return rollout.tasks().stream()
+                .map(task -> admitted.getOrDefault(task.group(), task))
+                .toList();
+    }
+
+    /**
+     * Admission by load starts the largest groups first, because one that starts last would run alone. The first
+     * {@code canaryCount} tasks, and those of similar size, keep the rollout's order.
+     */
+    List<GroupTask> listTasksInStartOrder(long canaryCount) {
+        List<GroupTask> tasks = rollout.tasks();
+        Comparator<GroupTask> bySize = Comparator.comparingInt(observations::computeSizeClass);
+        return rollout.admitsByLoad()
+                ? Stream.concat(
+                                tasks.stream().limit(canaryCount),
+                                tasks.stream().skip(canaryCount).sorted(bySize.reversed()))
+                        .toList()
+                : tasks;
     }
 
     /** Adds the builds that this rollout is running to {@code budget}. */
@@ -53,7 +69,7 @@ record AdmissionPolicy(Rollout rollout, RolloutObservations observations, GroupG
         HostBudget budget = new HostBudget();
         addRunningGroups(budget);
         long count = 0;
-        for (GroupTask task : rollout.tasks()) {
+        for (GroupTask task : listTasksInStartOrder(0)) {
             if (isHoldingSlot(task) || (task.isPending() && reserveHosts(task, budget))) {
                 count++;
             }

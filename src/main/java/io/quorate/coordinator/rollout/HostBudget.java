@@ -4,9 +4,11 @@ import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.platform.HostLoad;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ final class HostBudget {
 
     private final Map<String, Double> sampledLoads = new HashMap<>();
     private final Map<String, Double> unsampledLoads = new HashMap<>();
+
+    /** The hosts that a group waits for. Later groups with smaller builds must not keep them occupied. */
+    private final Set<String> awaitedHosts = new HashSet<>();
 
     /** Returns the load of one node's build. */
     static double computeBuildLoad(MigrationApi.@Nullable Estimate estimate, long maxRowsPerSecond) {
@@ -61,12 +66,16 @@ final class HostBudget {
                                 fitsWithin(demand, buildLoad, demand.load().processorCount()));
         if (admitted) {
             addLoad(unsampledLoads, demands, buildLoad);
+        } else {
+            demands.stream()
+                    .filter(demand -> !fitsWithin(demand, buildLoad, computeCapacity(demand)))
+                    .forEach(demand -> awaitedHosts.add(demand.host()));
         }
         return admitted;
     }
 
     private double computeCapacity(HostDemand demand) {
-        return demand.load().stalledFraction() > MAX_STALLED_FRACTION
+        return demand.load().stalledFraction() > MAX_STALLED_FRACTION || awaitedHosts.contains(demand.host())
                 ? 1
                 : Math.max(
                         1,

@@ -96,12 +96,15 @@ final class RolloutDescriber {
                     : createReport(task, State.QUEUED, limitDescription);
         }
         Observation observation = policy.observations().migrations.get(task.group());
+        GroupMigration observed = observation == null ? null : observation.migration();
         // An end is reported only once it is replicated, so that every coordinator accepts a retry or revert after it.
-        GroupMigration latest = observation == null
-                        || observation.migration() == null
-                        || observation.migration().state().isFinished()
-                ? createReport(task, task.controls().paused() ? State.PAUSED : State.RUNNING, pauseReason)
-                : observation.migration();
+        GroupMigration latest = observed == null || observed.state().isFinished()
+                ? createReport(
+                        task,
+                        task.controls().paused() ? State.PAUSED : State.RUNNING,
+                        pauseReason,
+                        observed == null ? 0 : observed.progress())
+                : observed;
         if (observation == null || observation.failure() == null) {
             return latest;
         }
@@ -115,6 +118,10 @@ final class RolloutDescriber {
     }
 
     private GroupMigration createReport(GroupTask task, State state, @Nullable String waitReason) {
+        return createReport(task, state, waitReason, state == State.COMPLETED ? 1 : 0);
+    }
+
+    private GroupMigration createReport(GroupTask task, State state, @Nullable String waitReason, double progress) {
         MigrationRequest request = rollout.migration();
         GroupTask.Outcome outcome = Objects.requireNonNullElse(
                 task.outcome(), GroupTask.Outcome.createUnstarted(0, null, rollout.createdAt()));
@@ -130,7 +137,7 @@ final class RolloutDescriber {
                 waitReason,
                 outcome.startedAt(),
                 outcome.elapsedSeconds(),
-                state == State.COMPLETED ? 1 : 0,
+                progress,
                 null,
                 task.controls().postponeCutOver(),
                 task.controls().maxRowsPerSecond(),

@@ -6,12 +6,12 @@ import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.PriorityQueue;
@@ -22,17 +22,29 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
     /** The fixed cost of a migration, which also keeps the size of an empty table above 0. */
     private static final double BASE_SECONDS = 0.5;
 
+    private static final double SIMILAR_SIZE_RATIO = 2;
+    private static final double RELIABLE_PROGRESS = 0.25;
+    private static final double RELIABLE_SECONDS = 15;
+
     private record Finish(String group, double seconds) {}
+
+    /** A group's estimated seconds, and the ratio of its actual time to them. */
+    private record Sample(double size, double ratio) {
+        double computeDistance(double otherSize) {
+            return Math.max(size / otherSize, otherSize / size);
+        }
+    }
 
     /** Returns the report with its progress, its ETA, and the group that ends last. */
     MigrationReport addForecast() {
-        Map<String, Double> sizes = estimateSizes();
+        Map<String, Double> estimates = estimateSizes();
+        Optional<Map<String, Double>> durations = predictDurations(estimates);
         long concurrency =
                 Math.max(policy.estimateConcurrency(), policy.rollout().admitsByLoad() ? countPeakConcurrency() : 0);
-        double progress = computeProgress(sizes, concurrency);
+        double progress = computeProgress(durations.orElse(estimates), concurrency);
         Optional<Finish> last = report.state() == State.RUNNING
                         && policy.rollout().findHaltingGroup().isEmpty()
-                ? predictLastFinish(sizes)
+                ? durations.map(this::predictLastFinish)
                 : Optional.empty();
         return report.withForecast(
                 progress,
@@ -65,7 +77,7 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
     private double computeProgress(Map<String, Double> sizes, long concurrency) {
         ToDoubleFunction<GroupMigration> size = group -> getSize(sizes, group);
         ToDoubleFunction<GroupMigration> remainder = group -> getSize(sizes, group) * (1 - group.progress());
-        List<GroupMigration> groups = report.groups();
+        List<GroupMigration> groups = listGroupsInStartOrder();
         if ((report.state() != State.RUNNING && report.state() != State.PAUSED) || report.error() != null) {
             return 1
                     - groups.stream().mapToDouble(remainder).sum()
@@ -108,31 +120,59 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
                 .orElse(0);
     }
 
-    private Optional<Finish> predictLastFinish(Map<String, Double> sizes) {
-        // The median ignores a completed group whose duration includes a pause or an outage.
-        double[] ratios = report.groups().stream()
-                .flatMapToDouble(group -> findDuration(group).stream().map(seconds -> seconds / getSize(sizes, group)))
-                .sorted()
-                .toArray();
-        if (ratios.length == 0) {
+    /** Scales each estimate by the actual times of the groups of the most similar size. Empty until a group has such a time. */
+    private Optional<Map<String, Double>> predictDurations(Map<String, Double> estimates) {
+        List<Sample> samples = new ArrayList<>();
+        for (GroupMigration group : report.groups()) {
+            double size = getSize(estimates, group);
+            findDuration(group)
+                    .ifPresent(seconds -> samples.add(new Sample(size, Math.max(BASE_SECONDS, seconds) / size)));
+        }
+        if (samples.isEmpty()) {
             return Optional.empty();
         }
-        ToDoubleFunction<GroupMigration> remainingSeconds = group -> Objects.requireNonNullElse(
-                group.etaSeconds(), ratios[ratios.length / 2] * getSize(sizes, group) * (1 - group.progress()));
-        return Optional.of(scheduleGroups(
+        samples.sort(Comparator.comparingDouble(Sample::ratio));
+        Map<String, Double> durations = new HashMap<>();
+        estimates.forEach((group, size) -> {
+            double minDistance = samples.stream()
+                    .mapToDouble(sample -> sample.computeDistance(size))
+                    .min()
+                    .orElseThrow();
+            List<Sample> similar = samples.stream()
+                    .filter(sample -> sample.computeDistance(size) <= SIMILAR_SIZE_RATIO * minDistance)
+                    .toList();
+            // The median ignores a completed group whose duration includes a pause or an outage.
+            durations.put(group, size * similar.get(similar.size() / 2).ratio());
+        });
+        return Optional.of(durations);
+    }
+
+    private Finish predictLastFinish(Map<String, Double> durations) {
+        return scheduleGroups(
                 listGroups(State.RUNNING),
                 listGroups(State.QUEUED),
-                remainingSeconds,
+                group -> findReliableEta(group).orElse(getSize(durations, group) * (1 - group.progress())),
                 policy.estimateConcurrency(),
-                policy.countMissingCanaries()));
+                policy.countMissingCanaries());
+    }
+
+    /** The first ETAs of a build extrapolate its start-up time, and can be 50 times too long. */
+    private static OptionalDouble findReliableEta(GroupMigration group) {
+        return group.etaSeconds() != null
+                        && (group.progress() >= RELIABLE_PROGRESS
+                                || group.elapsedSeconds() >= RELIABLE_SECONDS
+                                || group.maxRowsPerSecond() > 0)
+                ? OptionalDouble.of(group.etaSeconds())
+                : OptionalDouble.empty();
     }
 
     private static OptionalDouble findDuration(GroupMigration group) {
-        if (group.state() == State.RUNNING && group.etaSeconds() != null) {
+        OptionalDouble eta = findReliableEta(group);
+        if (group.state() == State.RUNNING && eta.isPresent()) {
             // The second term excludes the time in which the group was paused.
             return OptionalDouble.of(Math.min(
-                    group.elapsedSeconds() + group.etaSeconds(),
-                    group.progress() < 1 ? group.etaSeconds() / (1 - group.progress()) : Double.MAX_VALUE));
+                    group.elapsedSeconds() + eta.getAsDouble(),
+                    group.progress() < 1 ? eta.getAsDouble() / (1 - group.progress()) : Double.MAX_VALUE));
         }
         return group.state() == State.COMPLETED ? OptionalDouble.of(group.elapsedSeconds()) : OptionalDouble.empty();
     }
@@ -160,7 +200,17 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
     }
 
     private List<GroupMigration> listGroups(State state) {
-        return report.groups().stream().filter(group -> group.state() == state).toList();
+        return listGroupsInStartOrder().stream()
+                .filter(group -> group.state() == state)
+                .toList();
+    }
+
+    private List<GroupMigration> listGroupsInStartOrder() {
+        Map<String, GroupMigration> groups = new HashMap<>();
+        report.groups().forEach(group -> groups.put(group.group(), group));
+        return policy.listTasksInStartOrder(policy.rollout().canaryCount()).stream()
+                .map(task -> requireNonNull(groups.get(task.group())))
+                .toList();
     }
 
     private static double getSize(Map<String, Double> sizes, GroupMigration group) {

@@ -28,6 +28,17 @@ final class RolloutObservations {
         return estimates.getOrDefault(group, Optional.empty());
     }
 
+    /** Returns 0 for an estimate under a second or for none, and one more for each doubling. */
+    int computeSizeClass(GroupTask task) {
+        return findEstimate(task.group())
+                .map(estimate -> Math.max(
+                        0,
+                        1
+                                + Math.getExponent(
+                                        estimate.computeSeconds(task.controls().maxRowsPerSecond()))))
+                .orElse(0);
+    }
+
     double computeBuildLoad(GroupTask task) {
         return HostBudget.computeBuildLoad(
                 findEstimate(task.group()).orElse(null), task.controls().maxRowsPerSecond());

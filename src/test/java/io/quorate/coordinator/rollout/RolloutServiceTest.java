@@ -333,6 +333,51 @@ class RolloutServiceTest {
         assertRunningGroups("g1", "g3", "g4", "g5");
     }
 
+    @Test
+    void startsLargestGroupFirstAndKeepsItsHostsFreeOfSmallOnes() {
+        groups.configureView = view -> view.setHostLoad(new HostLoad(8, 1.9, 0), 1, 2, 3, 4, 5);
+        GROUPS.forEach(group -> groups.estimates.put(group, new MigrationApi.Estimate(1_000, 0.5)));
+        groups.estimates.put("g3", new MigrationApi.Estimate(1_000, 60));
+        groups.estimates.put("g5", new MigrationApi.Estimate(1_000, 600));
+        startRolloutByLoad();
+        assertRunningGroups("g5");
+
+        groups.finishBackfills("g5");
+        assertRunningGroups("g1", "g2", "g3", "g4");
+    }
+
+    @Test
+    void takesCanaryInGivenOrderWhateverItsSize() {
+        groups.estimates.put("g5", new MigrationApi.Estimate(1_000, 600));
+        service.startRollout(
+                new RolloutApi.StartRequest(createRequest("ALTER TABLE t ADD c INT", false), GROUPS, 1, 1, true));
+
+        assertRunningGroups("g1");
+    }
+
+    @Test
+    void predictsQueuedGroupFromGroupOfSimilarSize() {
+        // g1 and g5 have the same estimate. g1 takes 6 s, and each of the three small groups 2 s.
+        List.of("g1", "g5").forEach(group -> groups.estimates.put(group, new MigrationApi.Estimate(12_000, 127.5)));
+        GROUPS.forEach(group -> groups.etaSeconds.put(group, group.equals("g1") ? 5.0 : 1.0));
+
+        assertThat(startRollout(0, 4, false).etaSeconds()).isEqualTo(1 + 6);
+    }
+
+    @Test
+    void keepsProgressOfGroupWhoseEndIsNotYetStored() {
+        startRollout(0, 5, false);
+        Rollout stored = store.findRollout("m1").orElseThrow();
+        RolloutDriver driver = new RolloutDriver(new InMemoryRolloutStore(), groups, () -> now);
+        groups.finishBackfills(GROUPS.toArray(String[]::new));
+
+        // The update fails, because this driver's store lacks the revision.
+        MigrationReport report = driver.describeRollout(driver.advanceRollout(stored));
+
+        assertThat(report.state()).isEqualTo(State.RUNNING);
+        assertThat(report.progress()).isEqualTo(1);
+    }
+
     private MigrationReport startRolloutByLoad() {
         return service.startRollout(
                 new RolloutApi.StartRequest(createRequest("ALTER TABLE t ADD c INT", false), GROUPS, 0, 1, true));
