@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /** Predicts the end of a rollout by scheduling its queued groups behind the running ones. {@code report} has one group for each task. */
@@ -42,10 +43,10 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
         long concurrency =
                 Math.max(policy.estimateConcurrency(), policy.rollout().admitsByLoad() ? countPeakConcurrency() : 0);
         double progress = computeProgress(durations.orElse(estimates), concurrency);
-        Optional<Finish> last = report.state() == State.RUNNING
-                        && policy.rollout().findHaltingGroup().isEmpty()
-                ? durations.map(this::predictLastFinish)
-                : Optional.empty();
+        Optional<Finish> last =
+                hasAdvancingGroup() && policy.rollout().findHaltingGroup().isEmpty()
+                        ? durations.map(this::predictLastFinish)
+                        : Optional.empty();
         return report.withForecast(
                 progress,
                 last.map(Finish::seconds).orElse(null),
@@ -78,7 +79,7 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
         ToDoubleFunction<GroupMigration> size = group -> getSize(sizes, group);
         ToDoubleFunction<GroupMigration> remainder = group -> getSize(sizes, group) * (1 - group.progress());
         List<GroupMigration> groups = listGroupsInStartOrder();
-        if ((report.state() != State.RUNNING && report.state() != State.PAUSED) || report.error() != null) {
+        if ((!hasAdvancingGroup() && report.state() != State.PAUSED) || report.error() != null) {
             return 1
                     - groups.stream().mapToDouble(remainder).sum()
                             / groups.stream().mapToDouble(size).sum();
@@ -149,8 +150,8 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
 
     private Finish predictLastFinish(Map<String, Double> durations) {
         return scheduleGroups(
-                listGroups(State.RUNNING),
-                listGroups(State.QUEUED),
+                listGroups(RolloutForecast::isAdvancing),
+                listGroups(group -> group.state() == State.QUEUED),
                 group -> findReliableEta(group).orElse(getSize(durations, group) * (1 - group.progress())),
                 policy.estimateConcurrency(),
                 policy.countMissingCanaries());
@@ -168,7 +169,7 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
 
     private static OptionalDouble findDuration(GroupMigration group) {
         OptionalDouble eta = findReliableEta(group);
-        if (group.state() == State.RUNNING && eta.isPresent()) {
+        if (isAdvancing(group) && eta.isPresent()) {
             // The second term excludes the time in which the group was paused.
             return OptionalDouble.of(Math.min(
                     group.elapsedSeconds() + eta.getAsDouble(),
@@ -199,10 +200,17 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
         return Collections.max(running, running.comparator());
     }
 
-    private List<GroupMigration> listGroups(State state) {
-        return listGroupsInStartOrder().stream()
-                .filter(group -> group.state() == state)
-                .toList();
+    private boolean hasAdvancingGroup() {
+        return report.groups().stream().anyMatch(RolloutForecast::isAdvancing);
+    }
+
+    /** A group is ready once a majority is, and may then still wait for the build of its primary. */
+    private static boolean isAdvancing(GroupMigration group) {
+        return group.state() == State.RUNNING || (group.state() == State.READY && !group.isAwaitingCompletion());
+    }
+
+    private List<GroupMigration> listGroups(Predicate<GroupMigration> condition) {
+        return listGroupsInStartOrder().stream().filter(condition).toList();
     }
 
     private List<GroupMigration> listGroupsInStartOrder() {

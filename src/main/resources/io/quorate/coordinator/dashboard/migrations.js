@@ -56,7 +56,7 @@ function describeStaleness(migration, page) {
 function renderMigration(migration, staleness, showsNodes) {
   const { groups, slowest_group: slowestGroup } = migration;
   const rollout = groups.length > 1;
-  const running = migration.state === 'running' && staleness === null;
+  const running = (migration.state === 'running' || migration.eta_seconds > 0) && staleness === null;
   return createElement('div', { class: staleness ? 'migration stale' : 'migration', 'data-key': getKey(migration) },
     createLine(
       createElement('strong', {}, migration.id),

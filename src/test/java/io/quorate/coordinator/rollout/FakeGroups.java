@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 /** Groups that implement the contract of {@link MigrationApi}, and whose migrations end when the test says so. */
 public final class FakeGroups implements GroupGateway {
     final Set<String> withoutMajority = ConcurrentHashMap.newKeySet();
+    final Set<String> withUnreadyPrimary = ConcurrentHashMap.newKeySet();
     final Set<String> refusingStarts = ConcurrentHashMap.newKeySet();
 
     final Map<String, MigrationApi.Estimate> estimates = new ConcurrentHashMap<>();
@@ -118,7 +119,7 @@ public final class FakeGroups implements GroupGateway {
                 return State.ROLLED_BACK;
             }
             if (backfilled) {
-                return postponed ? State.READY : State.COMPLETED;
+                return postponed || withUnreadyPrimary.contains(group) ? State.READY : State.COMPLETED;
             }
             return paused ? State.PAUSED : State.RUNNING;
         }

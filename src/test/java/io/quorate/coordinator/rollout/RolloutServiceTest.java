@@ -365,6 +365,17 @@ class RolloutServiceTest {
     }
 
     @Test
+    void includesReadyGroupThatWaitsForItsPrimaryInEta() {
+        groups.withUnreadyPrimary.add("g2");
+        groups.etaSeconds.put("g2", 40.0);
+        startRollout(0, 5, false);
+        groups.finishBackfills(GROUPS.toArray(String[]::new));
+        assertState(State.READY);
+
+        assertThat(service.showRollout("m1").etaSeconds()).isEqualTo(40);
+    }
+
+    @Test
     void keepsProgressOfGroupWhoseEndIsNotYetStored() {
         startRollout(0, 5, false);
         Rollout stored = store.findRollout("m1").orElseThrow();
