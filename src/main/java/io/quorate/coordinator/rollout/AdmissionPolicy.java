@@ -37,7 +37,10 @@ record AdmissionPolicy(Rollout rollout, RolloutObservations observations, GroupG
      */
     List<GroupTask> listTasksInStartOrder(long canaryCount) {
         List<GroupTask> tasks = rollout.tasks();
-        Comparator<GroupTask> bySize = Comparator.comparingInt(observations::computeSizeClass);
+        // Another thread may add an estimate during the sort.
+        Map<String, Integer> sizeClasses = new HashMap<>();
+        Comparator<GroupTask> bySize = Comparator.comparingInt(
+                task -> sizeClasses.computeIfAbsent(task.group(), _ -> observations.computeSizeClass(task)));
         return rollout.admitsByLoad()
                 ? Stream.concat(
                                 tasks.stream().limit(canaryCount),

@@ -31,11 +31,8 @@ final class RolloutObservations {
     /** Returns 0 for an estimate under a second or for none, and one more for each doubling. */
     int computeSizeClass(GroupTask task) {
         return findEstimate(task.group())
-                .map(estimate -> Math.max(
-                        0,
-                        1
-                                + Math.getExponent(
-                                        estimate.computeSeconds(task.controls().maxRowsPerSecond()))))
+                .map(estimate -> estimate.computeSeconds(task.controls().maxRowsPerSecond()))
+                .map(seconds -> Math.max(0, 1 + Math.getExponent(seconds)))
                 .orElse(0);
     }
 

@@ -116,7 +116,7 @@ final class ReplicaSet {
 
     /**
      * Returns whether the primary should step down because too few replicas answer. It waits longer for a replica if the group has
-     * no node to spare, because the others could not promote a successor without this node anyway.
+     * only a bare majority, because a promotion would need the same replica (journal/failure-detection.md).
      */
     boolean hasLostSufficientSet() {
         long longTimeoutMillis = node.settings.getMaxReplicaTimeoutMillis();
