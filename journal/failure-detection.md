@@ -34,6 +34,15 @@ at 230 or 450 ms; no detector can tell it from a frozen one.
 `bench failover --variant freeze` at 3,000 writes/s on a busy machine gave 271, 264, 253, 258 and 265 ms. On eight loaded virtual machines, a
 probe process was never paused for 50 ms in 40 minutes.
 
+## Step-downs with a bare majority
+
+After a zone loss on saturated hosts ([fleet-runs.md](fleet-runs.md)), about 40 promotions followed a step-down. In most of those that we read,
+one of the two remaining replicas had stalled for about a second, over the 900 ms after which it counts as unreachable. The promotion then
+needed that same replica, and every client had to reconnect.
+
+A longer timeout for all groups would delay the failover when a primary can send but not receive. So a primary waits 2.7 s only if the
+replicas that it has heard in that time are no majority without it. The price is that writes to such a group fail after 2.7 s instead of 0.9 s when a third node freezes.
+
 ## Thirty minutes of migrations under load
 
 Commit b92082f ran on five 8-core virtual machines about 2 ms apart, with the client on a sixth. They held neither the peak

@@ -96,6 +96,42 @@ still applied the load. Each run now has a heartbeat row of its own. The third a
 In the rollouts without faults the slowest groups took twice the median. In the one that we looked at, four replicas were ready
 after 11 s and waited for a primary on a slow host, which was less than the 15 s behind that cause a switchover.
 
+## Many nodes on few hosts
+
+Three runs, one each, with the small profile on 8-core hosts. Rollouts with the default admission ran back to back. A node was
+killed every 2 s for 100 s, a host was away from 5 to 25 s, a coordinator died at 15 s, and a zone was frozen with SIGSTOP from 61 s
+and restarted at 85 s. Only the last run had all the fixes below. Two groups had the listed rate; no group was near the peak load.
+
+| | Saturated | 48 groups | 120 groups |
+|---|---|---|---|
+| Groups; nodes on a host | 120; 48 | 48; 19 | 120; 27 |
+| Rows of most groups; of one in 11 or 12 | 20,000; 150,000 | 40,000; 500,000 | 30,000; 400,000 |
+| Writes/s of the busiest groups | 2,000 | 1,000 | 1,000 |
+| A rollout, with no operator step | 142 s | 10 to 21 s | 13 to 45 s |
+| Checker | Passed | Not run | Passed |
+| Writes; reads completed | 64%; 97% | 99.94%; 100% | 99.90%; 100% |
+| Promotions without a fault | About 60 | 0 | 0 |
+| From the zone loss to the promotion | | 0.54 to 0.80 s in the seven that we read | 0.51 to 1.74 s; 35 of 49 within 1 s |
+| From the zone loss to an acknowledged write | Up to 30 s | 0.67 to 1.37 s | 0.78 to 7.5 s, median 1.5 s |
+| From the start of a third node to one | | 1.2 to 4.4 s | 1.2 to 13 s |
+
+The completed shares of the last two runs include about three and two minutes of load before the faults.
+
+The first run was an overload by mistake: its hosts had 100 to 200 runnable threads. That exposed three causes of promotions: the remark
+pause and the wait for a processor ([small-profile.md](small-profile.md)), and step-downs in groups with a bare majority
+([failure-detection.md](failure-detection.md)). It was not repeated with the fixes, so the last run does not show what they gain.
+
+**Both targets for writability are missed.** What remains:
+
+- The first write follows the promotion by 0.4 s or more. We suppose that is the TLS handshakes of all writers at once, in
+  barely compiled code; we did not trace it.
+- Equal replicas are ranked by id, so 43 of 49 new primaries were the third node of their group, and all were in one zone. The two
+  longest gaps had their new primary on the one saturated host. A replica's recent stalls should lower its rank.
+- A third node's time is almost all the start of its JVM, which took 11 s on that host.
+
+`quorate status` for 1,000 running nodes without load took 0.86 to 1.23 s through a coordinator, and 1.53 to 1.73 s with none
+running (five runs each).
+
 ## Runbook and dashboard
 
 The commands of docs/operations.md and docs/recovery.md, except the rolling restart, were run on a local cluster of four groups,

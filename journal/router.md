@@ -78,6 +78,9 @@ The longest reads followed each `undrain`, mostly while writes stayed fast. The 
 the new process at once, where they waited for a password hash and for interpreted code. A returning replica's share now
 grows with the square of the time, over 10 s.
 
+With that, five 2-core hosts were restarted one every 15 s, at 4,000 reads/s and 1,000 writes/s through a router on a sixth. In one run, all
+requests through the router completed. Read p99 was 22 ms, 28 ms in the worst 10 s, and the longest read took 199 ms.
+
 ## Session state of a recovered response
 
 The insert id in a response does not determine `LAST_INSERT_ID()`: an explicit id sets only the first, and

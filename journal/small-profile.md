@@ -83,6 +83,23 @@ migrated 100,000 rows each with their 20 nodes on four cores, which is twice tha
 
 Small nodes now use 5. That makes such promotions rarer and does not exclude them; `--max-concurrent-groups` limits the load.
 
+### Remark pauses and time slices
+
+With 48 nodes on each saturated 8-core host, replication threads stalled for up to 1.5 s. We first blamed the build workers' long time
+slice, but three quarters of the stalls over 800 ms were outside their node's logged build phases. Each of four variants then ran on a quarter of the 600
+nodes, on the same hosts, for 105 s:
+
+| Variant | Young collections; remarks over 450 ms | Stalls over 450; 800 ms |
+|---|---|---|
+| Unchanged | 11; 35 | 101; 18 |
+| One collector thread | 20; 53 | 127; 27 |
+| A young generation of at least 24 MiB | 11; 22 | 59; 15 |
+| **A time slice of 0.5 ms for the replication, VM and collector threads** | 5; 16 | 64; 6 |
+
+The larger young generation was left out, because idle memory is already over its target. Time slices need Linux 6.12. Most long pauses were remarks, which
+unload classes and compiled code. In a second such run, on hosts that were not saturated, **no unloading** lowered the mean remark
+from 28 to 5 ms, and stalls over 250 ms from 13 to 7. Also skipping periodic collections under load gave 6, so they stay.
+
 ## Idle memory
 
 One replica of an idle group, 20 to 70 s after its start, one run each. The target is 110 MiB.
