@@ -28,6 +28,8 @@ DELETE FROM t USE INDEX (s)
 --> error 1064
 DELETE test.t.* FROM t WHERE id = 9
 --> ok 0
+SELECT id FROM t WHERE t._ROWID = 1
+--> error 1235
 SELECT nosuch.t.* FROM t
 --> error 1051
 SELECT T.id FROM t

@@ -29,6 +29,10 @@ public final class SqlException extends RuntimeException {
         return new SqlException(ErrorCode.UNKNOWN_DATABASE, "Unknown database '" + name + "'");
     }
 
+    public static SqlException duplicateAlias(String alias) {
+        return new SqlException(ErrorCode.DUPLICATE_TABLE_ALIAS, "Not unique table/alias: '" + alias + "'");
+    }
+
     public ErrorCode getCode() {
         return code;
     }

@@ -14,7 +14,6 @@ import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -129,12 +128,7 @@ final class CatalogChangePlanner {
 
     private List<CatalogChange> planDropTables(DdlStatement.DropTables drop) {
         List<CatalogChange> changes = new ArrayList<>();
-        Set<TableName> seen = new HashSet<>();
         for (TableName name : drop.tables()) {
-            if (!seen.add(name)) {
-                throw new SqlException(
-                        ErrorCode.DUPLICATE_TABLE_ALIAS, "Not unique table/alias: '" + name.name() + "'");
-            }
             TableDefinition table = catalog.findTable(name.database(), name.name());
             changes.addAll(
                     table != null

@@ -8,6 +8,7 @@ import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +49,39 @@ public record ColumnSpecification(
         return defaultValue == null ? column : column.withDefault(defaultValue.resolveDefault(column, zone));
     }
 
+    /** Throws the errors of {@link #buildColumn} that MySQL finds in its parser, before the implicit commit. */
+    void checkDeclaration(ZoneId zone) {
+        try {
+            buildColumn(0, Collation.DEFAULT, zone);
+        } catch (SqlException e) {
+            if (isParserError(e.getCode())) {
+                throw e;
+            }
+        }
+    }
+
+    private boolean isParserError(ErrorCode code) {
+        return switch (code) {
+            case PRECISION_TOO_BIG,
+                    SCALE_TOO_BIG,
+                    SCALE_EXCEEDS_PRECISION,
+                    DISPLAY_WIDTH_TOO_BIG,
+                    INVALID_COLUMN_SPECIFIER,
+                    INVALID_ON_UPDATE,
+                    BLOB_CANNOT_HAVE_DEFAULT,
+                    COLLATION_CHARACTER_SET_MISMATCH -> true;
+            case INVALID_DEFAULT -> hasNullDefault() || defaultValue instanceof DefaultClause.CurrentTimestamp;
+            case COLUMN_LENGTH_TOO_BIG -> type.kind() == TypeKind.CHAR || type.kind() == TypeKind.BINARY;
+            default -> false;
+        };
+    }
+
+    private boolean hasNullDefault() {
+        return new DefaultClause.Literal(null).equals(defaultValue);
+    }
+
     /** Returns whether the definition asks for NULL, which a primary key column must not. */
     boolean isExplicitlyNullable() {
-        return nullable != null ? nullable : new DefaultClause.Literal(null).equals(defaultValue);
+        return nullable != null ? nullable : hasNullDefault();
     }
 }

@@ -17,20 +17,10 @@ import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.SessionResult;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Runs DDL statements. Thread-safe; each call blocks until its change is applied or its migration has ended. */
 public final class DdlExecutor {
-    private static final Set<ErrorCode> ERRORS_BEFORE_COMMIT = Set.of(
-            ErrorCode.NOT_SUPPORTED,
-            ErrorCode.PRECISION_TOO_BIG,
-            ErrorCode.SCALE_TOO_BIG,
-            ErrorCode.SCALE_EXCEEDS_PRECISION,
-            ErrorCode.DISPLAY_WIDTH_TOO_BIG,
-            ErrorCode.INVALID_COLUMN_SPECIFIER,
-            ErrorCode.INVALID_ON_UPDATE);
-
     private final Store store;
     private final DdlService service;
 
@@ -43,6 +33,11 @@ public final class DdlExecutor {
     public void checkSupported(String statementText, StatementContext context) {
         DdlStatement statement = DdlParser.parseStatement(
                 TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode()), context.getDatabase());
+        if (statement instanceof CreateTable create) {
+            create.clauses().checkDeclarations(context.getTimeZone());
+        } else if (statement instanceof AlterTable alter) {
+            alter.clauses().checkDeclarations(context.getTimeZone());
+        }
         CatalogChangePlanner planner = new CatalogChangePlanner(store.getCatalog(), store.getGroupVersion(), context);
         try {
             if (statement instanceof CreateTable create) {
@@ -59,7 +54,7 @@ public final class DdlExecutor {
             }
         } catch (SqlException e) {
             // As in MySQL, any other error follows the commit; execute() then throws it.
-            if (ERRORS_BEFORE_COMMIT.contains(e.getCode())) {
+            if (e.getCode() == ErrorCode.NOT_SUPPORTED) {
                 throw e;
             }
         }

@@ -205,6 +205,8 @@ public final class DdlParser {
         boolean ifExists = cursor.acceptKeywords("IF", "EXISTS");
         List<TableName> tables = cursor.readList(this::readTableName);
         cursor.acceptAny("RESTRICT", "CASCADE");
+        cursor.expectEnd();
+        TableName.checkDistinct(tables);
         return new DdlStatement.DropTables(tables, ifExists);
     }
 

@@ -2,6 +2,7 @@ package io.quorate.sql.ddl;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.SqlException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,6 +15,11 @@ public record TableClauses(List<TableClause> clauses) {
 
     boolean contains(Class<? extends TableClause> type) {
         return clauses.stream().anyMatch(type::isInstance);
+    }
+
+    void checkDeclarations(ZoneId zone) {
+        listAll(TableClause.ColumnClause.class)
+                .forEach(clause -> clause.column().checkDeclaration(zone));
     }
 
     Collation resolveCollation(Collation inherited) {

@@ -3,6 +3,9 @@ package io.quorate.sql.ddl;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.parse.TokenCursor;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A table name with its database resolved. */
@@ -21,6 +24,16 @@ public record TableName(String database, String name) {
             throw new SqlException(ErrorCode.NO_DATABASE_SELECTED, "No database selected");
         }
         return database;
+    }
+
+    /** Throws error 1066 if {@code names} has a duplicate. */
+    public static void checkDistinct(List<TableName> names) {
+        Set<TableName> seen = new HashSet<>();
+        for (TableName name : names) {
+            if (!seen.add(name)) {
+                throw SqlException.duplicateAlias(name.name());
+            }
+        }
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.quorate.sql.parse;
 
-import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
@@ -30,8 +29,7 @@ record WriteParser(TokenCursor cursor) {
                 !replace && cursor.acceptKeywords("ON", "DUPLICATE", "KEY", "UPDATE") ? readAssignments() : List.of();
 
         if (table.name().equals(rowAlias)) {
-            cursor.deferError(
-                    new SqlException(ErrorCode.DUPLICATE_TABLE_ALIAS, "Not unique table/alias: '" + rowAlias + "'"));
+            cursor.deferError(SqlException.duplicateAlias(table.name()));
         }
         return new Statement.Insert(
                 table, source.columns(), source.rows(), source.query(), ignore, replace, rowAlias, onDuplicate);

@@ -60,7 +60,7 @@ record GroupingRules(
                     .flatMap(Function.identity())
                     .toList();
             findFreeColumn(query.having(), visible).ifPresent(column -> {
-                throw Scope.createUnknownColumnError(column.getQualifiedName(), "having clause");
+                throw Scope.createUnknownColumnError(column, "having clause");
             });
         }
     }

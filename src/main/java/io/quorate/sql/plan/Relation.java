@@ -103,8 +103,7 @@ record Relation(List<Scope.Entry> entries, RowSource rows) {
             if (left.entries.stream()
                     .anyMatch(other -> other.tableAlias().equals(entry.tableAlias())
                             && Objects.equals(other.database(), entry.database()))) {
-                throw new SqlException(
-                        ErrorCode.DUPLICATE_TABLE_ALIAS, "Not unique table/alias: '" + entry.tableAlias() + "'");
+                throw SqlException.duplicateAlias(entry.tableAlias());
             }
             boolean merged =
                     join.usingColumns().stream().anyMatch(entry.column().name()::equalsIgnoreCase);

@@ -28,7 +28,9 @@ public final class Scope {
         boolean matchesName(Node.ColumnName name) {
             return column.name().equalsIgnoreCase(name.name())
                     && !column.name().equals(RowIdColumn.NAME)
-                    && (name.table() == null ? !needsQualifier : matchesQualifier(name.table(), tableAlias))
+                    && ((name.table() == null || name.table().isEmpty())
+                            ? !needsQualifier
+                            : matchesQualifier(name.table(), tableAlias))
                     && (name.database() == null || matchesQualifier(name.database(), database));
         }
 
@@ -115,7 +117,7 @@ public final class Scope {
     public int getPosition(Node.ColumnName name, String clause) {
         int position = findPosition(name);
         if (position < 0) {
-            throw createUnknownColumnError(name.getQualifiedName(), clause);
+            throw createUnknownColumnError(name, clause);
         }
         return position;
     }
@@ -128,6 +130,12 @@ public final class Scope {
         usedColumns[position] = true;
         ResultColumn column = entries.get(position).column();
         return Expression.ofColumn(column.type(), column.nullable(), position);
+    }
+
+    static SqlException createUnknownColumnError(Node.ColumnName name, String clause) {
+        return name.name().equalsIgnoreCase("_rowid")
+                ? SqlException.unsupported("_rowid; name the key column")
+                : createUnknownColumnError(name.getQualifiedName(), clause);
     }
 
     static SqlException createUnknownColumnError(String name, String clause) {

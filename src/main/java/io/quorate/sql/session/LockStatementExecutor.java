@@ -2,8 +2,10 @@ package io.quorate.sql.session;
 
 import io.quorate.schema.SqlException;
 import io.quorate.sql.Role;
+import io.quorate.sql.ddl.TableName;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.syntax.TableSource;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,6 +18,9 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
             throw createReplicaError("LOCK TABLES ... READ");
         }
         execution.control.requireWorker();
+        TableName.checkDistinct(Stream.concat(statement.readTables().stream(), statement.writeTables().stream())
+                .map(this::qualifyAlias)
+                .toList());
         execution.commitImplicitly();
         runner.confirmRead();
         SessionLocks held = session.transactions.locks;
@@ -34,6 +39,11 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
             held.checkNoGlobalLock();
         }
         held.lockTables(locks, session.requireWritableEpoch(), execution.createLockRequester());
+    }
+
+    private TableName qualifyAlias(TableSource.Named table) {
+        String database = table.database() != null ? table.database() : execution.session.getDatabase();
+        return new TableName(TableName.requireDatabase(database), table.alias());
     }
 
     void unlockTables() {

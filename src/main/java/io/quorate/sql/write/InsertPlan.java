@@ -72,7 +72,7 @@ public record InsertPlan(
                 omittedPositions,
                 rows,
                 query,
-                bindOnDuplicate(statement, planning, table, columns),
+                bindOnDuplicate(statement, planning, table, columns, omittedPositions),
                 statement.ignore(),
                 statement.replace());
     }
@@ -91,13 +91,18 @@ public record InsertPlan(
     }
 
     private static List<ColumnAssignment> bindOnDuplicate(
-            Statement.Insert statement, PlanningContext planning, TableLayout table, List<Scope.Entry> columns) {
-        Stream<Scope.Entry> insertedRow = columns.stream()
-                .map(entry -> new Scope.Entry(
-                        null,
-                        requireNonNullElse(statement.rowAlias(), ""),
-                        entry.column(),
-                        statement.rowAlias() == null));
+            Statement.Insert statement,
+            PlanningContext planning,
+            TableLayout table,
+            List<Scope.Entry> columns,
+            int[] omittedPositions) {
+        // VALUES() reaches every column of the inserted row, but a row alias only those of the column list.
+        Stream<Scope.Entry> insertedRow = IntStream.range(0, columns.size()).mapToObj(position -> {
+            boolean isListed = statement.columns().isEmpty() || Arrays.binarySearch(omittedPositions, position) < 0;
+            String alias = isListed ? statement.rowAlias() : null;
+            return new Scope.Entry(
+                    null, requireNonNullElse(alias, ""), columns.get(position).column(), alias == null);
+        });
         Scope sources =
                 new Scope(planning, Stream.concat(columns.stream(), insertedRow).toList(), null);
         Scope targets = new Scope(planning, columns, null);
