@@ -166,7 +166,12 @@ final class AlterStatements {
                         committer.commitPayload(epoch, rollback.encode()).exceptionally(_ -> null));
             }
             if (migrations.get().findById(id).filter(Migration::isFinished).isEmpty()) {
-                throw waiter.createDetachedError("The statement was interrupted");
+                // The cause distinguishes a KILL from a step-down, after which a router repeats the statement.
+                throw waiter.createDetachedError(
+                        "The statement was interrupted",
+                        context.isKilled()
+                                ? new SqlException(ErrorCode.QUERY_INTERRUPTED, "The statement was killed")
+                                : null);
             }
         }
     }

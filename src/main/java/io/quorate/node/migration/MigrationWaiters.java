@@ -52,7 +52,8 @@ final class MigrationWaiters {
     void failEndedEpochs(LongSupplier writableEpoch) {
         for (Waiter waiter : waiters) {
             if (waiter.epoch != writableEpoch.getAsLong()) {
-                waiter.end.completeExceptionally(waiter.createDetachedError("This node is no longer the primary"));
+                waiter.end.completeExceptionally(
+                        waiter.createDetachedError("This node is no longer the primary", null));
             }
         }
     }
@@ -84,11 +85,12 @@ final class MigrationWaiters {
             return notes;
         }
 
-        SqlException createDetachedError(String cause) {
+        SqlException createDetachedError(String reason, @Nullable SqlException cause) {
             return new SqlException(
                     ErrorCode.OUTCOME_UNKNOWN,
                     "%s, and migration %s continues; run 'quorate migration show %2$s' for its outcome"
-                            .formatted(cause, id));
+                            .formatted(reason, id),
+                    cause);
         }
 
         private synchronized void startNoteScan(Migration migration) {

@@ -331,7 +331,9 @@ final class RelaySession implements ResponseTarget {
     }
 
     private boolean isCausedByStepDown(SqlException error) {
-        return error.getCode() == ErrorCode.OUTCOME_UNKNOWN
+        boolean isKilled =
+                error.getCause() instanceof SqlException cause && cause.getCode() == ErrorCode.QUERY_INTERRUPTED;
+        return (error.getCode() == ErrorCode.OUTCOME_UNKNOWN && !isKilled)
                 || commandEpoch != context.backend().commits().getWritableEpoch();
     }
 

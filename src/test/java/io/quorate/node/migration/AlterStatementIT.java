@@ -35,11 +35,11 @@ class AlterStatementIT {
     private static final String POSTPONE = "--postpone-cut-over";
 
     @ParameterizedTest
-    @ValueSource(strings = {"QUERY", "CONNECTION"})
-    void cancelsMigrationWhenItsStatementIsKilled(String scope) throws Exception {
+    @CsvSource({"QUERY, false", "CONNECTION, false", "QUERY, true", "CONNECTION, true"})
+    void cancelsMigrationWhenItsStatementIsKilled(String scope, boolean isRouted) throws Exception {
         MigratingTable table = new MigratingTable(CLUSTER, REWRITE);
         table.startMigration(REWRITE, POSTPONE);
-        try (Connection connection = table.connectToPrimary()) {
+        try (Connection connection = isRouted ? connectToRouter(table) : table.connectToPrimary()) {
             Future<Integer> errorCode = startStatement(connection, "ALTER TABLE items DROP COLUMN zip, ALGORITHM=COPY");
             GroupAdmin admin = CLUSTER.createAdmin(GROUP);
             waitUntil(
@@ -60,11 +60,12 @@ class AlterStatementIT {
         table.assertEqualsExpected();
     }
 
-    @Test
-    void detachesKilledStatementThatHadAttached() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void detachesKilledStatementThatHadAttached(boolean isRouted) throws Exception {
         MigratingTable table = new MigratingTable(CLUSTER, REWRITE);
         table.startMigration(REWRITE, POSTPONE);
-        try (Connection connection = table.connectToPrimary()) {
+        try (Connection connection = isRouted ? connectToRouter(table) : table.connectToPrimary()) {
             Future<Integer> errorCode = startStatement(connection, "ALTER TABLE items " + REWRITE);
             table.waitForState(State.READY);
             table.executeSql("KILL QUERY " + waitForAlterSession(table));
@@ -82,10 +83,7 @@ class AlterStatementIT {
         table.startMigration(change, POSTPONE);
         table.waitForState(State.READY);
         RouterConfig router = CLUSTER.getConfig().getRouter(null);
-        try (Connection connection = DriverManager.getConnection(
-                "jdbc:mysql://" + router.writeAddress() + "/" + table.getId(),
-                Credentials.ADMIN_USER,
-                CLUSTER.getCluster().getCredentials().adminPassword())) {
+        try (Connection connection = connectToRouter(table)) {
             Future<Integer> errorCode = startStatement(connection, "ALTER TABLE items " + change);
             waitForAlterSession(table);
             table.writeRandomRows();
@@ -245,6 +243,13 @@ class AlterStatementIT {
         });
         Thread.ofPlatform().start(task);
         return task;
+    }
+
+    private static Connection connectToRouter(MigratingTable table) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:mysql://" + CLUSTER.getConfig().getRouter(null).writeAddress() + "/" + table.getId(),
+                Credentials.ADMIN_USER,
+                CLUSTER.getCluster().getCredentials().adminPassword());
     }
 
     private static String waitForAlterSession(MigratingTable table) throws SQLException {
