@@ -178,6 +178,20 @@ class GroupCheckIT {
     }
 
     @Test
+    void endsFindingOfExtraRowsOnceTheirTableIsDropped() throws Exception {
+        List<String> nodes = table.listVoterIds();
+        damage.runWithoutBackgroundCheck(
+                () -> nodes.subList(0, 3).forEach(node -> damage.truncateIndexes(node, "items", 0, 0, 1)));
+        assertThat(checkGroup().assertExitCode(1).stdout()).contains("rows that the majority lacks");
+
+        damage.dropTable("items");
+
+        waitUntil("no node is quarantined", () -> !listProblems().contains("quarantined"));
+        waitUntil("every node is compared", () -> checkGroup().exitCode() == 0);
+        assertThat(listProblems()).doesNotContain("majority lacks");
+    }
+
+    @Test
     void replacesExtraRowsAndTheirCheckpointsOnceTheMajorityIsChosen() throws Exception {
         List<String> nodes = table.listVoterIds();
         NodeConfig minority = CLUSTER.getConfig().getNode(nodes.getLast());

@@ -85,13 +85,17 @@ record TableDamage(ClusterFixture cluster) {
         } finally {
             cluster.waitForPrimary(RecoveryFixture.GROUP);
             cluster.runCommand("migration", "cancel", id).assertExitCode(0);
-            // The resumed check can depose the primary.
-            ClusterFixture.waitUntil(
-                    "the table is dropped",
-                    () -> catchThrowable(
-                                    () -> cluster.executeSql(RecoveryFixture.GROUP, "DROP TABLE IF EXISTS shop.slow"))
-                            == null);
+            dropTable("slow");
         }
+    }
+
+    /** Repeats the statement, because the check can depose the primary meanwhile. */
+    void dropTable(String tableName) {
+        ClusterFixture.waitUntil(
+                "the table is dropped",
+                () -> catchThrowable(() ->
+                                cluster.executeSql(RecoveryFixture.GROUP, "DROP TABLE IF EXISTS shop." + tableName))
+                        == null);
     }
 
     private void stopAfterApply(String nodeId) {
