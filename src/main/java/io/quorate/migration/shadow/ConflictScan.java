@@ -39,6 +39,7 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -64,6 +65,7 @@ public final class ConflictScan implements AutoCloseable {
     private final List<UniqueKeys> uniqueKeys;
     private final List<Conflict> conflicts = new ArrayList<>();
     private final Map<String, byte[]> stepResults = new ConcurrentHashMap<>();
+    private final LongAdder scannedRowCount = new LongAdder();
     private Frontier scanned = Frontier.NO_KEYS;
     private volatile boolean isLimitReached;
 
@@ -123,6 +125,11 @@ public final class ConflictScan implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns the rows read so far, which are not all rows if the scan has ended at its {@code limit}. */
+    public long getScannedRowCount() {
+        return scannedRowCount.sum();
     }
 
     /** Deletes the temporary directory. */
@@ -207,6 +214,7 @@ public final class ConflictScan implements AutoCloseable {
                 EntryCursor cursor = KeyspaceView.of(view, getSource(view)).openCursor(range)) {
             while (!isLimitReached && cursor.advance()) {
                 meter.recordEntry(cursor.getValueLength());
+                scannedRowCount.increment();
                 SqlException error = entries.convertRow(cursor);
                 if (error != null) {
                     addConflict(Conflict.forUnfitRow(layout.plan(), cursor.copyValue(), error));

@@ -15,8 +15,13 @@ import io.quorate.migration.cutover.MigrationController;
 import io.quorate.migration.shadow.Conflict;
 import io.quorate.migration.shadow.ConflictScan;
 import io.quorate.migration.shadow.ShadowPlan;
+import io.quorate.schema.Column;
 import io.quorate.schema.RowNumberColumn;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Coercion;
+import io.quorate.schema.value.Numbers;
 import io.quorate.sql.metadata.DefinitionFormatter;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -25,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reports what a migration would do, from the primary's data, and changes nothing. Thread-safe. */
@@ -44,7 +50,7 @@ final class DryRunner {
 
     private record Scan(ScanId id, ConflictScan conflicts, ValueChangeCounter changes) {}
 
-    private record Findings(List<Conflict> conflicts, List<ValueChangeCounter.ColumnCount> changes) {}
+    private record Findings(long rowCount, List<Conflict> conflicts, List<ValueChangeCounter.ColumnCount> changes) {}
 
     private final String group;
     private final MigrationService.LocalResources local;
@@ -85,7 +91,7 @@ final class DryRunner {
         boolean builds = method != MigrationPlan.Method.METADATA;
         Findings findings = builds && refusal.isEmpty()
                 ? scanTable(spec, plan, isClientConnected)
-                : new Findings(List.of(), List.of());
+                : new Findings(0, List.of(), List.of());
         return new DryRunReport(
                 group,
                 plan.source().getQualifiedName(),
@@ -94,8 +100,9 @@ final class DryRunner {
                 estimate.rowCount(),
                 estimate.getRequiredBytes(),
                 estimateTime(plan, estimate).computeSeconds(maxRowsPerSecond),
-                findings.conflicts().stream()
-                        .map(MigrationController::describeConflict)
+                Stream.concat(
+                                findings.conflicts().stream().map(MigrationController::describeConflict),
+                                findNumberingConflict(plan, findings.rowCount()).stream())
                         .toList(),
                 findings.changes().stream()
                         .map(column -> new DryRunReport.ChangedValues(
@@ -105,6 +112,24 @@ final class DryRunner {
                         .toList(),
                 refusal.orElse(null),
                 DefinitionFormatter.formatTable(plan.source(), 1, ZoneOffset.UTC));
+    }
+
+    /** The scan converts each row with a placeholder for its number, so it cannot find that the last number does not fit. */
+    private static Optional<String> findNumberingConflict(MigrationPlan plan, long rowCount) {
+        if (!plan.usesRowNumbers() || rowCount == 0) {
+            return Optional.empty();
+        }
+        Column column = plan.target().columns().get(plan.target().findAutoIncrementPosition());
+        BigInteger lastNumber = new BigInteger(Long.toUnsignedString(plan.autoIncrement()))
+                .max(BigInteger.ONE)
+                .add(BigInteger.valueOf(rowCount - 1));
+        try {
+            Coercion.coerce(Numbers.narrowInteger(lastNumber), column, ZoneOffset.UTC, 0);
+            return Optional.empty();
+        } catch (SqlException _) {
+            return Optional.of("Out of range value for column '%s': the last of %d rows would get the number %s"
+                    .formatted(column.name(), rowCount, lastNumber));
+        }
     }
 
     MigrationApi.Estimate estimateMigration(MigrationSpec spec) {
@@ -131,6 +156,7 @@ final class DryRunner {
                             && local.diskSpace().getAvailableBytes() >= 0);
             isResumable = conflicts.isEmpty() && !isClientConnected.getAsBoolean();
             return new Findings(
+                    scan.conflicts().getScannedRowCount(),
                     conflicts.orElseThrow(
                             () -> createRefusal("its client has disconnected, or the primary's disk is almost full")),
                     scan.changes().listCounts());

@@ -123,6 +123,20 @@ class AlterStatementIT {
                 .contains("would change 2 values of column c", "would change 1 values of column d");
     }
 
+    @ParameterizedTest
+    @CsvSource({"125, 0", "126, 1"})
+    void predictsInDryRunWhetherRowNumbersFit(int firstNumber, int expectedExitCode) throws SQLException {
+        try (Connection connection = createTable("c INT PRIMARY KEY")) {
+            executeSql(connection, "INSERT INTO t VALUES (1), (2), (3)");
+        }
+        String statement = "ALTER TABLE t ADD id TINYINT AUTO_INCREMENT UNIQUE, AUTO_INCREMENT=" + firstNumber;
+
+        for (String mode : List.of("--dry-run", "--wait")) {
+            CLUSTER.runCommand("migration", "start", statement, "--database=scratch", mode)
+                    .assertExitCode(expectedExitCode);
+        }
+    }
+
     /** The expected notes are those of MySQL 8.4. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
