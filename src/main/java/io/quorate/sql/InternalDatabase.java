@@ -22,7 +22,7 @@ public final class InternalDatabase {
         }
     }
 
-    /** Guards migrations and exclusive table locks, which no account needs in the internal database. */
+    /** Guards migrations and table locks, which no account needs in the internal database. */
     public static void checkUserDatabase(String database) {
         if (database.equals(NAME)) {
             throw new SqlException(

@@ -68,6 +68,7 @@ class SecretProtectionIT {
                     "UPDATE %s SET active = 1",
                     "DELETE FROM %s",
                     "SELECT id FROM %s FOR UPDATE",
+                    "LOCK TABLES %s READ",
                     "LOCK TABLES %s WRITE")) {
                 assertSqlError(1044, () -> executeSql(writer, sql.formatted(ROLLOUTS)));
                 assertSqlError(1044, () -> executeSql(admin, sql.formatted(ROLLOUTS)));

@@ -23,9 +23,7 @@ final class TableLock {
 
     static TableLock of(TableSource.Named source, boolean exclusive, PlanningContext planning) {
         TableDefinition table = planning.resolveUserTable(source).getDefinition();
-        if (exclusive) {
-            InternalDatabase.checkUserDatabase(table.database());
-        }
+        InternalDatabase.checkUserDatabase(table.database());
         return new TableLock(table, source.alias(), exclusive);
     }
 
