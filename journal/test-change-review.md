@@ -136,3 +136,30 @@ new test. Changes that only follow a signature or add an assertion are not liste
 | Benchmark: missing rows and failed reads are judged by the process that writes | As strict on one machine. A remote reader's missing row is also excused by a delete that is sent before its report arrives. |
 | `AlterTableTest` expects a rewrite to keep an unchanged index | The product changed. The property test runs both a copied and a kept index. |
 | Differential: an unreadable `SET` result is treated as an unreadable `ENUM` result | As strict; it shares that bound. |
+
+## Later changes before release 0.2.0
+
+Another model read the differences from e017510 in the same way, and each later edit of a test that was added since. It wrote none
+of the changes in this table.
+
+| Change | Verdict |
+|---|---|
+| `GroupCheckIT` expects a minority with extra rows to be quarantined, not only reported | The product changed; the rows still survive, and are now restored to every node. **Weaker** in one way: nothing checked any more that dropping the table ends the finding. Restored as `endsFindingOfExtraRowsOnceTheirTableIsDropped`. |
+| `GroupCheckIT` repeats a switchover, and `TableDamage` a `DROP TABLE` | As strict. Both are setup steps, during which a quarantine can depose the primary. |
+| `RollingUpgradeIT` waits until every node serves the new layout | The test was wrong: it could switch over to a left-out node, which must be refused. The wait is one more assertion. |
+| `ManyRewrittenTablesIT` accepts at most 98 column families instead of exactly 98 | **Weaker**, and its commit gives no reason. Accepted, because the promise is the upper bound and `SharedKeyspaceTest` asserts the exact count. |
+| Simulator: clients use the production commit pipeline | Stricter. An acknowledged write must still be committed, and now a refused one must have no effect and a deposed primary must reply within 1.1 s. The seed count and coverage floors are unchanged. |
+| `MigrationSequencePropertyTest` draws another change instead of one that leaves a hidden key | As strict, since that change was refused before. Hidden keys under random crashes therefore have no property test, only `HiddenKeyIT`. |
+| `AlterTableTest`, `DumpCheckerTest`, `syntax.sql`, `queries.sql`: other examples of unsupported features | The product changed. |
+| `StoredExpressionTest` no longer writes a string with an offset | The product changed: that write is error 1235, which `generated-columns.sql` asserts. |
+| Differential: an `ALTER TABLE` may affect either no rows or MySQL's count, unless it has `ALGORITHM=COPY` | **Looser**, and not counted as an exemption; before, the count had to be 0 whatever MySQL gave. Accepted, because `reportsAffectedRowsOfAlterTableAsMysql` compares the counts of a list of changes. |
+| Differential: a quarter of the tables have no primary key, and keys are dropped; `museum.sql` replaces `blog.sql` | A wider workload, so each seed gives other statements. No bound of `Exemption` changed. The new `SafeUpdatesRun` allows 5% of additional refusals and no additional acceptance. |
+| `EarlyAcknowledgementTest`: two statements answer before the apply | The product changed. The values are the same, and the next read must still wait. |
+| `CutOverDeciderTest` grants grace to a node that needs 50 ms; `GroupProgressTest`, `RemainingTimeEstimatorTest` and `ActiveLoopCountTest` have other constants | The product changed. The expected values are still exact. |
+| `BuildScaleTest` has a timeout of 1,800 s instead of 600 s, and allows 80 files instead of 60 | Accepted: the rewrite has 13 times the rows, there are eight faults instead of six, and there are new bounds. |
+| `ReadGateTest` replaces `FirstReadGateTest`: a returning replica may be 250 ms behind instead of 100 ms, and its wait has no timeout | The product changed. `RestartBacklogIT` is stricter. The defect in `FaultBenchIT` now disables both conditions of the gate, so only the unit test covers the barrier alone. |
+| `RepairLeaseTest` and `RegularExpressionProbesTest` are deleted | `RepairArbiterTest` has the first one's case, and patterns are now compared with MySQL. |
+| `StoredExpressionRun` accepts an error for a printed definition if MySQL gives the same | As strict. |
+| `ImportIT` passes `--json-as-text`; its source's writers repeat after any error without a code | The product changed: by default such documents stop an import. The writers talk only to MySQL. |
+| Load generator: 64 concurrent handshakes for writers and 4 for readers instead of 32 for both; readers of a failed node spread evenly; two remote readers send all reads | The rates, limits and open-loop latencies are unchanged, but the client is easier on a failover. Compare releases only with one generator. |
+| Load generator: `--standby-connections` | **An easier workload**, off by default. The report does not record it, so each figure that uses it must say so. |
