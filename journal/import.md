@@ -56,5 +56,9 @@ Row values and JSON text are therefore decoded here. `ImportIT` passes against M
 The guess that the window limits the rate was wrong. The machine was 12 to 15% idle and waited 8% for the disk, and the apply and
 replication threads used under half a core each. With indexes and verification, the rate is about 200,000 rows/s.
 
+With 6 million rows on another host, the copy ran at 279,000, 231,000 and 322,000 rows/s, so two of three runs missed the target. Their vCPUs
+waited 124, 852 and 116 s for the host, against at most 2 s for the 4 MiB runs above, so the effect of the size is unknown. The source never reached
+the requested 30,000 writes/s, even without redo flushes.
+
 The first version read each changed row on one thread. At 0.3 ms for a disk read that allows about 3,000 changes/s, so 16 threads now
 load the rows first. The gain is calculated, not measured: the benchmark's table fits in memory.
