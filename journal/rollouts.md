@@ -68,7 +68,20 @@ memory pressure, and each primary estimates its build without reading rows.
 
 The first version added a host's running builds to its spare processors. It admitted five groups where three fit, because the second
 round ran before the host's sample included the first round's builds. A build now counts as sampled only after 3 s.
-The constants are reasoned, not tuned: the policy has not been timed against a fixed number on separate machines.
+The constants are reasoned, not tuned.
+
+A large group that starts last runs alone, and small groups that always fit could keep it waiting. Groups therefore start largest first, and a
+host that a group waits for takes later groups only up to the load of one build. Rebuilds under skewed load on separate machines, one run each:
+
+| Fleet | By load, largest first | By load, in file order | 2 at a time | 10 | All |
+|---|---|---|---|---|---|
+| 44 groups of 40,000 rows and 4 of 500,000, on 13 hosts of 8 cores | 7.9 s | 9.6 s | | 10.6 s | 9.2 s |
+| 109 of 30,000 and 11 of 400,000, on 23 such hosts | 14.5 s | | | 21.1 s | 14.9 s |
+| 9 of 200,000 and 3 of 1.2 million, on 5 busy hosts of 4 cores | 83 s | | 108 s | 75 s | |
+
+In the last row, ten at a time left the writes of the busiest large group a full second behind for about 40 s, and admission by load never did.
+In the second row both admission by load and all at once did so for several seconds, and ten at a time did not. Admission does not look at latencies,
+and it ignores a busy minority of a group's hosts even if that includes the primary's.
 
 ## ETA
 
@@ -78,3 +91,24 @@ running ones. A running group has its own ETA, and a queued one its estimate, sc
 Four local groups of 8,000, 8,000, 30,000 and 8,000 rows, two at a time and limited to 1,000 rows/s, took 38 s. From 3 s on, the ETA
 was within 1.5 s. Progress weighted by size read 60% at 45% of the time, because the large group ran alone at the end. Progress is
 therefore the finished share of the same schedule.
+
+Fleet runs showed four defects:
+
+| Defect | Change |
+|---|---|
+| A group counted as 0% between its end and the update that stores it, so progress fell from 85% to 23% | It keeps its progress |
+| Small groups' fixed costs were extrapolated to large ones | The ratio comes from the groups of the most similar size |
+| A group's first ETAs were up to 444 s, with 5 s to go | They count from 25% or after 15 s |
+| A group with a ready majority had no ETA while its primary was still building | It counts as running |
+
+**The targets, 20% or 5 s for the ETA and 10 points for progress, are still missed.** Samples after the first tenth, in the last fleet above:
+
+| Admission | Samples with an ETA within the target | Largest error of progress |
+|---|---|---|
+| By load; the main job, 145 s | 42% | 20 points |
+| By load, 83 s | 23% | 36 points |
+| 2 at a time, 108 s | 37% | 32 points |
+| 10 at a time, 75 s | 24% | 31 points |
+
+The schedule assumes that a group's speed and the concurrency are constant. On shared hosts neither is: a large group ran several times as fast
+once the small ones had ended. A forecast from each host's remaining processor time would model that; it was not built.
