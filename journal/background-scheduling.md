@@ -117,8 +117,8 @@ the stricter one cost 30% of the rate for no valid run.
 
 ## Separate machines
 
-Five 8-core virtual machines at peak load, with 8 million rows rewritten again and again. One setting changed every 5 s, so that
-the hosts' noise falls on all alike. Latencies are medians of one-second figures. Each table is one run; the second had noisier hosts.
+Five 8-core virtual machines at peak load, with 6 to 10 million rows rewritten again and again. One setting changed every 5 s, so that
+the hosts' noise falls on all alike. Latencies are medians of one-second figures.
 
 This kernel prefers running vCPUs to idle ones. With a budget of six workers, the workers of a replica got 1.6 to 2.2 vCPUs and waited
 as long in run queues, while two vCPUs were idle. A trace showed SQL loops waiting up to 4 ms behind each other.
@@ -133,18 +133,22 @@ as long in run queues, while two vCPUs were idle. A trace showed SQL loops waiti
 
 The gain of the first run did not repeat, so no affinity is set.
 
-| The primary's budget | vCPUs of its workers | Write p50, p99 (ms) |
+| The primary's budget; a third run | vCPUs of its workers | Write p50, p99 (ms) |
 |---|---|---|
-| 0.1 | Under 0.3 | 14.3, 40 |
-| 0.6 | 0.59 | 14.0, 39 |
-| 1.2 | 0.93 | 13.7, 38 |
-| 3 | 1.44 | 15.4, 43 |
+| 0.1 | 0.05 | 10.4, 26 |
+| 0.6 | 0.32 | 12.3, 31 |
+| **1.5** | 0.67 | 12.8, 33 |
+| 4 | 0.99 | 13.8, 42 |
 
-**This second table is weak evidence.** The low budgets caused a switchover after the first 30 s of 240, and from then on the rotating
-budget applied to a replica. That switchover left a backlog for 11 s, so a primary now keeps its role unless it would triple the migration's time.
+The second run had shown no such dependence, which was wrong: its low budgets caused a switchover after 30 s of 240, and from then on they
+applied to a replica. That switchover left a backlog for 11 s, so a primary now keeps its role unless it would triple the migration's time.
 
-In one sample a write took 4.7 ms in the primary, while the client's median was 12 ms. The rest is in the user-space tunnel, whose thread used
-70% of a vCPU on both machines, and in the client.
+| SQL event loops; a fourth run | 3 | 4 | 6 | **By load, up to 6** |
+|---|---|---|---|---|
+| Write p50, p99 (ms) | 15.2, 41 | 12.5, 32 | 11.2, 29 | 10.1, 25 |
+
+In one sample a write took 4.7 ms from its arrival in an event loop to its reply, while the client's median was 12 ms. The pacer cannot see the
+rest: the wait for the event loop, the client, and a user-space tunnel whose thread used 70% of a vCPU on both machines.
 
 | Change | Evidence | Gain by itself |
 |---|---|---|
