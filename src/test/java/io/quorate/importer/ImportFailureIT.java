@@ -51,7 +51,7 @@ class ImportFailureIT {
         "DROP DATABASE IF EXISTS app",
         "CREATE DATABASE app",
         "CREATE TABLE app.items (id INT PRIMARY KEY, code INT, day DATE, data LONGBLOB, document JSON, UNIQUE (code))",
-        "INSERT INTO app.items (id, code, document) VALUES (1, 1, JSON_ARRAY(1, REPEAT('x', 99), '2020-01-01', 1e0 / 3, 1.5)), (2, 2, '7'), (3, 3, NULL)",
+        "INSERT INTO app.items (id, code, document) VALUES (1, 1, JSON_ARRAY(1, REPEAT('x', 99), '2020-01-01', 1e0 / 3, 1.5e0)), (2, 2, '7'), (3, 3, NULL)",
         "CREATE TABLE app.keyless (n INT)",
         "INSERT INTO app.keyless VALUES (1), (1), (2)"
     };
@@ -191,6 +191,7 @@ class ImportFailureIT {
             UPDATE app.items SET data = REPEAT('x', 60 << 20) WHERE id = 2 | too large
             SET binlog_transaction_compression = ON; UPDATE app.items SET data = REPEAT('x', 60 << 20) WHERE id = 2 | too large
             UPDATE app.items SET document = JSON_ARRAY(NOW()) | --json-as-text
+            UPDATE app.items SET document = JSON_ARRAY(1.5) | --json-as-text
             SET binlog_row_image = MINIMAL; UPDATE app.items SET code = 9 WHERE id = 2 | binlog_row_image=FULL
             SET binlog_format = STATEMENT; UPDATE app.items SET code = 9 WHERE id = 2 | binlog_format=ROW
             SET binlog_row_value_options = PARTIAL_JSON; UPDATE app.items SET document = JSON_SET(document, '$[0]', 2) | partial update
@@ -213,6 +214,7 @@ class ImportFailureIT {
             document = JSON_ARRAY('a', CURDATE()) | --json-as-text
             document = CAST(x'00' AS JSON) | --json-as-text
             document = JSON_ARRAY(1.50) | --json-as-text
+            document = JSON_OBJECT('a', JSON_ARRAY(JSON_OBJECT('b', 1.5))) | --json-as-text
             day = '0000-00-00' | 0000-00-00 is not a valid date
             data = REPEAT('x', 20 << 20) | too large
             """)

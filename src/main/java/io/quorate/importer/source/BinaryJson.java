@@ -45,7 +45,7 @@ final class BinaryJson {
 
     private final byte[] document;
     private final ByteWriter output = new ByteWriter();
-    private boolean hasTypedString;
+    private boolean hasOpaqueValue;
 
     private BinaryJson(byte[] document) {
         this.document = document;
@@ -59,7 +59,7 @@ final class BinaryJson {
         } else {
             json.appendValue(document[0], json.openReader(1));
         }
-        if (json.hasTypedString && !asText) {
+        if (json.hasOpaqueValue && !asText) {
             throw SourceValues.createJsonTypeError();
         }
         return SourceValues.createJson(json.output.toByteArray(), asText);
@@ -121,7 +121,7 @@ final class BinaryJson {
 
     private void appendOpaque(int fieldType, byte[] bytes) {
         ByteReader input = new ByteReader(bytes);
-        hasTypedString |= fieldType != FIELD_DECIMAL;
+        hasOpaqueValue = true;
         switch (fieldType) {
             case FIELD_DECIMAL ->
                 appendText(BinlogValues.readDecimal(input, input.readByte(), input.readByte())

@@ -22,9 +22,13 @@ final class ResultValues {
     private static final int MINUTES_AND_SECONDS_LENGTH = ":00:00".length();
 
     private static final char TYPED_JSON_MARKER = '!';
-    /** A date, time or binary value is a string only in the text of its document. */
-    private static final String EXACT_JSON =
-            "IF(JSON_SEARCH(%1$s, 'all', '%%') <=> JSON_SEARCH(NULLIF(CAST(%1$s AS CHAR), ''), 'all', '%%') OR LENGTH(%1$s) = 0, %2$s, '%3$c')";
+    /** Gives the marker for a document with a value whose type its text does not show, such as a date or a decimal. */
+    private static final String EXACT_JSON = """
+            IF(JSON_STORAGE_SIZE(%1$s) > @@max_allowed_packet, '', IF((SELECT COUNT(*)
+                FROM JSON_TABLE(JSON_EXTRACT(JSON_ARRAY(%1$s), '$**.*', '$**[*]'), '$[*]' COLUMNS (element JSON PATH '$')) AS json_elements
+                WHERE JSON_TYPE(json_elements.element)
+                  NOT IN ('OBJECT', 'ARRAY', 'STRING', 'INTEGER', 'UNSIGNED INTEGER', 'DOUBLE', 'BOOLEAN', 'NULL')) = 0,
+              %2$s, '%3$c'))""";
 
     private ResultValues() {}
 

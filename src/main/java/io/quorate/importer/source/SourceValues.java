@@ -43,7 +43,7 @@ final class SourceValues {
         return text;
     }
 
-    /** A decimal that has the digits of a double or an integer is exact, and only then is the text normalized. */
+    /** Unless {@code asText} is set, refuses a document that this server would print differently. */
     static Text createJson(byte[] bytes, boolean asText) {
         Text text = createText(ColumnType.JSON, bytes);
         if (!asText
