@@ -103,7 +103,7 @@ backlog, reused column ids after a revert, and a lost initial value.
 ## The check for the second release
 
 A model that wrote none of the code repeated the check on one shared, often overloaded machine. These are all its runs. **None violated a promise**,
-no node crashed, and none was quarantined. Commits after caaaeb3 are not covered.
+no node crashed, and none was quarantined. The next section covers the commits after caaaeb3.
 
 `bench faults` checked P1 to P5, write outcomes, both read guarantees and atomicity:
 
@@ -149,6 +149,44 @@ without some rows. f320780 fixes both. Since then, builds were discarded at a st
 
 These runs include no power loss, full disk, server-side prepared statement or statement near its memory limit. The background check pauses during builds,
 so most comparisons were those of `group check` and backups.
+
+## The last check for the second release
+
+Another model that had written none of the code checked up to d41fc5f. **No recorded history violated a promise.**
+
+Its JDBC client, not in the repository, ran directly and through a router. An offline checker compared every result of a session with a sequential model
+of that session's rows and unique values. It also checked linearizable and monotonic reads, layouts, balances against a ledger without a primary key,
+range locks, and at the end every row of every node. Migrations ran throughout: they replaced and dropped primary keys, and changed indexes,
+`CHECK` constraints and generated columns. The scheduled faults were kills, shutdowns, pauses, switchovers and no space for builds; the first two runs also had
+empty disks. A node that began to stage writes was often killed or offered the primary role. Each power loss hit all five nodes, which also lost their witnesses.
+
+| Commit | Seed | Machines, rows | Scheduled faults | Other faults | Starts of staging | Acknowledged writes | Writes/s: median, highest | Migrations |
+|---|---|---|---|---|---|---|---|---|
+| 3b8312a | 3015630619 | 5, 400,000 | 30 | A power loss | 31 | 726,287 | 2,220, 8,075 | 94 |
+| 24ffbcc, patched to always build with direct I/O | 918273645 | 5, 1 million | 50 | A power loss; a disk at 150 IOPS | 54 | 1,985,591 | 3,178, 10,397 | 149 |
+| e52edbc, small profile | 4409187 | 1, 100,000 | 20 | | 28 | 112,169 | 318, 1,889 | 135 |
+| d41fc5f, 15 minutes | 14907117541 | 5, 1 million | 52 | 3 power losses; 6 partitions, 2 of them one-way and 2 without a majority | 31 | 9,581,996 | 11,726, 23,849 | 470 |
+
+`group check` was `consistent` after three runs, the last with `--sample-indexes`; after the second it reached its timeout of 90 s without a finding. Of 20 backups during
+the faults, 18 were created and verified, one timed out, and one was refused because its check confirmed no node. None was restored.
+
+The harness was wrong twice. It lacked TCP keepalive, so after the first power loss its half-open connections had to be closed by hand. And in the second run it
+reported error 1021 for a migration, which is the documented answer while three nodes have no space.
+
+The checker detected all 14 violations that were seeded into the first history. Without `FOR UPDATE` (24ffbcc, seed 7712340), its balance and range lock checks failed.
+
+A second script left a node out of a cut-over, and then ran writes, further DDL, restarts and attempts to back that node up: 60 rounds on 3b8312a, 80 on 24ffbcc
+and 50 on d41fc5f. All nodes were equal after each. The only newer state that a left-out node showed was the `AUTO_INCREMENT` counter in `SHOW CREATE TABLE`.
+
+| Commit | `bench faults`, all valid | Faults | Acknowledged writes | Completed migrations |
+|---|---|---|---|---|
+| 3b8312a | Seed 2124619162, only `leave_out_replica` | 40 | 1,861,749 | 53 |
+| 3b8312a | Seed 2080996258 | 100 | 2,696,258 | 132 |
+| d41fc5f | Seed 1216945654 | 35 | 929,397 | 44 |
+| d41fc5f | Seed 1708265151, small profile | 70 | 212,263 | 92 |
+
+**Reading the code found one wrong answer**, which the same model fixed in dac79ff. After a promotion, a table without a primary key could give a new row the id of its
+deleted last row. The inserting transaction then missed the deleted row in its snapshot.
 
 ## Not checked
 
