@@ -40,7 +40,8 @@ Row values and JSON text are therefore decoded here. `ImportIT` passes against M
 - Conditions on a prefix key compared the prefix with a whole value. The verification reported it.
 - MySQL returns an empty string for a JSON document above `max_allowed_packet`. Copy and verification read the same empty value and
   agreed; only a later update showed the difference. Since both use one reader, the test compares through another driver.
-- JSON documents first kept only their text, so a date inside one silently became a string. That now needs `--json-as-text`.
+- JSON documents first kept only their text, so a date inside one silently became a string. That now needs `--json-as-text`. Comparing texts
+  missed a decimal such as 1.5, so the source now checks the type of every element. Its cost there is not measured.
 - `SHOW CREATE TABLE` prints `?` for some characters in labels and expressions, so such tables are refused.
 
 ## Measurements

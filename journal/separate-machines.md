@@ -54,3 +54,36 @@ The full hour was not run.
 
 The erased node needed about 65 s to report a build again. The displayed progress of the group fell by about 10 points for a moment
 in some restarts, and its ETA jumped.
+
+## With a cheaper build and a faster failover
+
+Set D has a client for the writes and two for the reads. With only one reader, the tunnel of the writing machine was saturated: write p99
+was 89 ms during a migration of 20 million rows (363,000 rows/s), after a backlog of seconds. Set E replaced D's first primary, which lost
+up to 6% of its time to other tenants. All runs have 20 million rows, and none was valid.
+
+| Set | Servers | Faults | Rows/s | Write p99 before, during (ms) | Worst 10 s (ms) | Note |
+|---|---|---|---|---|---|---|
+| D | 79b5683 | Yes, `--t0 45s` | 309,000 | 27, 405 | 537 | Not verified. The restarted replica was promoted |
+| D | Replicas build ahead of the primary | No | 282,000 | 49, 54 | 82 | Not verified. Replicas took 21 to 37 s, the primary 70 |
+| D | The same | Yes | 401,000 | 27, 40 | 246 | Not verified. Only the window failed |
+| E | About 75be9bd, standby connections | No | About 305,000 | | | Stopped before its report |
+| E | e52edbc, standby connections | No | 408,000 | 32, 41 | 51 | Only the window failed |
+| E | The same | Yes | 385,000 | 22, 70 | 112 | A replica was left out for 53 s |
+
+- **The primary decides the rate.** Its SQL loops take 2.2 vCPUs, the tunnel and the kernel's network threads about 1.5, apply and
+  replication 1, and compactions 0.5. Its workers get 0.7, and more raises the latency (background-scheduling.md).
+- **When the replicas are ready before the primary's death,** the cut-over follows the promotion by 0.3 s, and no build competes with the backlog.
+- **A left-out replica that serves reads recovers slowly.** It had half of the reads and lost a tenth of its time to other tenants. It
+  finished its build 17 s after the cut-over, and merged the staged writes in another 35 s. Refusing reads meanwhile was not tried.
+
+A long copy of 10 million rows in 12 minutes on set D, with 32 faults and no standby connections:
+
+| Condition | Result |
+|---|---|
+| Lost writes, differences between nodes, bad reads | None |
+| Promotions | 7, for 7 kills of the primary |
+| Progress lost by a restart | None |
+| Progress lost by a snapshot | **18 points.** Each transfer of 6 GB took 90 s, in which the group gains 15. Catch-up got more tasks afterwards; not measured. |
+| Files over the table's size | **2.52,** alike on all nodes. The cause is not known. |
+| Worst 10 s of writes, of reads | **603 ms, 685 ms.** The backlog after a failover lasted 3 to 5 s. |
+| Apply lag p99; cut-over gap | 21 ms; 19 ms |
