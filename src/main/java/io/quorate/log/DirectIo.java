@@ -1,5 +1,6 @@
 package io.quorate.log;
 
+import io.quorate.platform.FileAccess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -15,20 +16,9 @@ import java.util.Arrays;
 final class DirectIo {
     static final int BLOCK_BYTES = 4096;
 
-    private static final OpenOption DIRECT_OPTION = findDirectOption();
+    private static final OpenOption DIRECT_OPTION = FileAccess.findDirectOption();
 
     private DirectIo() {}
-
-    /** The JDK exports this option, but a reference to it in source causes a warning that cannot be suppressed. */
-    private static OpenOption findDirectOption() {
-        try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                    .getField("DIRECT")
-                    .get(null);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("the log needs the JDK module jdk.unsupported", e);
-        }
-    }
 
     /** Returns an opener that uses direct I/O where the file system of {@code directory} supports it. */
     static FileOpener wrapOpener(FileOpener opener, Path directory) throws IOException {

@@ -36,7 +36,7 @@ public enum FileAccess {
     }
 
     /** The JDK exports this option, but javac warns at every reference to it, and the warning cannot be suppressed. */
-    private static OpenOption findDirectOption() {
+    public static OpenOption findDirectOption() {
         try {
             return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
                     .getField("DIRECT")

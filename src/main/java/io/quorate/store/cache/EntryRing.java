@@ -7,7 +7,9 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 import java.lang.foreign.MemorySegment;
 
 /**
- * A ring buffer of rows, in which a new entry overwrites the oldest ones. An entry is a header (column family id, key length, row length, space for the row), the key and the row. Its position is the number of bytes that were appended before it.
+ * A ring buffer of rows, in which a new entry overwrites the oldest ones. An entry is a header (column family id, key
+ * length, row length, space for the row), the key and the row. Its position is the number of bytes that were appended
+ * before it.
  *
  * <p>A read that races with an append may return wrong bytes but stays within the buffer, so that the caller can
  * validate it afterwards.
