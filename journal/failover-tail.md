@@ -20,7 +20,7 @@ apart. The replica that was restarted is only 4 to 5.5 s old when the primary di
 | 10 | 40 handshake threads at nice 10; dropped | 2.9 | 335 | 22 |
 | 11 | 4 million rows; 800 writers, with `--standby-connections 800`; promotions in the warm-up | 1.1 | 43 | 33 |
 | 12 | No standby connections; 900 writers; a tenth of the compile thresholds in the writer, dropped | 4.5 | 417 | 33 |
-| 13 | 1,200 writers; Conscrypt as the clients' TLS provider, dropped | 2.5 | 144 | 30 |
+| 13 | 1,200 writers; Conscrypt as the clients' TLS provider (25a9999), dropped | 2.5 | 144 | 30 |
 | 14 | 5 million rows, verified; 900 writers and standby connections; binary search among open tasks | 0.7 | 44 | 28 |
 | 15 | Nodes have uncommon traps again | **1.3** | 33 | 24 |
 
