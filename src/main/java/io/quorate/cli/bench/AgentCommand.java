@@ -27,18 +27,6 @@ import picocli.CommandLine.Parameters;
 abstract class AgentCommand extends ClusterCommand {
     private static final int PORT_OFFSET = 1000;
 
-    private static final AtomicBoolean SCHEDULER_STARTED = new AtomicBoolean();
-
-    /** On a client machine, keeps compilations and handshakes from delaying requests until the process ends. */
-    static void startThreadScheduler() {
-        if (!SCHEDULER_STARTED.getAndSet(true)) {
-            PeriodicTask.start(
-                    "schedule threads",
-                    BackgroundScheduler.ADJUSTMENT_INTERVAL,
-                    new BackgroundScheduler()::adjustThreads);
-        }
-    }
-
     static Address getAgentAddress(ProcessConfig process) {
         return new Address(process.httpAddress().host(), process.httpAddress().port() + PORT_OFFSET);
     }
@@ -101,7 +89,7 @@ abstract class AgentCommand extends ClusterCommand {
 
         @Override
         protected void runCommand() throws InterruptedException {
-            startThreadScheduler();
+            ClientMachine.configureProcess();
             serveAgent(
                     getCluster().getRouter(routerId),
                     routes -> new ReaderService(this::resolveEndpoints, routes),

@@ -82,7 +82,7 @@ abstract class GroupBenchCommand extends WorkloadCommand {
             if (runningGroup == null) {
                 throw OperationException.ofInvalidInput("--supervised needs --cluster");
             }
-            AgentCommand.startThreadScheduler();
+            ClientMachine.configureProcess();
             return SupervisedGroup.recreateGroup(runningGroup, AgentCommand::getAgentAddress);
         }
         return runningGroup != null ? runningGroup : startTemporaryGroup(memoryProfile, throughRouter, false);
