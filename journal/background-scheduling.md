@@ -152,7 +152,7 @@ rest: the wait for the event loop, the client, and a user-space tunnel whose thr
 
 | Change | Evidence | Gain by itself |
 |---|---|---|
-| Flushes and compactions write at most 8 times as fast as apply, and faster as level 0 grows | Without a migration, bursts of compactions took 1.1 to 1.6 vCPUs and raised p99 from 13 to about 22 ms | Not measured |
+| Flushes and compactions write at most 8 times as fast as apply, and faster as level 0 grows | Without a migration, bursts of compactions took 1.1 to 1.6 vCPUs and raised p99 from 13 to about 22 ms | None shown, so commit 471f47f was reverted (separate-machines.md) |
 | The scan for a unique filter sleeps three quarters of the time, and a kept index keeps its filter | It took 0.8 vCPUs on the primary after each cut-over | 0.15 vCPUs while it runs |
 | Replicas on other hosts ignore the write latency below a backlog | A budget of six on all replicas raised read p99 from 10 to between 12 and 21 ms | separate-machines.md |
 | Long builds pause for 2 s every 2 minutes to renew the baselines | By reading: a baseline from the night would hold a build at its floor all day | Only `PacerTest` |

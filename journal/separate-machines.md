@@ -69,7 +69,16 @@ up to 6% of its time to other tenants. All runs have 20 million rows, and none w
 | E | About 75be9bd, standby connections | No | About 305,000 | | | Stopped before its report |
 | E | e52edbc, standby connections | No | 408,000 | 32, 41 | 51 | Only the window failed |
 | E | The same | Yes | 385,000 | 22, 70 | 112 | A replica was left out for 53 s |
+| E | 0.1.0 | No | 415,000 | 16, 20 | 29 | This and the later runs had standby connections, and were not verified |
+| E | 0.1.0 | Yes | 267,000 | 15, 33 | 52 | |
+| E | e52edbc | No | 317,000 | 32, 48 | 70 | |
+| E | e52edbc, with whole index blocks and an unlimited block cache on the primary | No | 403,000 | 22, 30 | 39 | On replicas, neither changed the SQL loops' time |
+| E | 0.1.0 | No | 308,000 | 18, 25 | 33 | |
+| E | e52edbc with unpaced compactions and four SQL loops | No | 484,000 | 18, 26 | 34 | |
 
+- **e52edbc had a higher write p99 than 0.1.0 in every run.** Its primary's SQL loops took 2.2 vCPUs against 1.5 to 1.8, and 0.1.0 defers
+  compactions during a build. The last run closed the gap, but it is one run with two changes. The pacing of compactions had shown no gain and was
+  removed; the loops were kept, because four had been worse than six in a direct comparison. That combination was not run.
 - **The primary decides the rate.** Its SQL loops take 2.2 vCPUs, the tunnel and the kernel's network threads about 1.5, apply and
   replication 1, and compactions 0.5. Its workers get 0.7, and more raises the latency (background-scheduling.md).
 - **When the replicas are ready before the primary's death,** the cut-over follows the promotion by 0.3 s, and no build competes with the backlog.

@@ -49,7 +49,6 @@ import io.quorate.replication.budget.TransferPacer;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.SqlEngine;
-import io.quorate.store.CompactionPacer;
 import io.quorate.store.KeyspaceMover;
 import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
@@ -119,11 +118,6 @@ public final class Node implements AutoCloseable {
         storage = resources.register(
                 new NodeStorage(directory, witnessDirectory, options.memoryProfile(), options.getStoreOptions()));
         store = storage.getStore();
-        if (options.memoryProfile() == MemoryProfile.STANDARD) {
-            resources.register(PeriodicTask.start(
-                    "pace compactions", CompactionPacer.ADJUSTMENT_INTERVAL, store::adjustCompactionRate));
-        }
-
         diskMeter = new DiskMeter(
                 directory.getTablesDirectory(),
                 directory.getLogDirectory(),

@@ -42,7 +42,6 @@ final class Database extends ReferenceCounted {
     private final RocksDB rocksDb;
     private final BatchWriter writer;
     private final Flusher flusher = new Flusher(this);
-    private final CompactionPacer compactionPacer;
     private final RowCache rowCache;
     private final DiskReadDetector diskReadDetector = new DiskReadDetector(new DiskReadMonitor()::pollDiskReads);
     private final KeyspaceRegistry keyspaces = new KeyspaceRegistry(this);
@@ -54,7 +53,6 @@ final class Database extends ReferenceCounted {
         this.options = options;
         this.rocksDb = rocksDb;
         writer = new BatchWriter(rocksDb, options.getWriteOptions());
-        compactionPacer = new CompactionPacer(options::setBackgroundWriteRate, System.nanoTime());
         this.rowCache = rowCache;
     }
 
@@ -139,7 +137,6 @@ final class Database extends ReferenceCounted {
     }
 
     void write(Batch batch) {
-        compactionPacer.recordWrite(batch.getRecords().getSizeBytes());
         // Every existing snapshot precedes nextSequence, and every later one contains the whole batch.
         long nextSequence = rocksDb.getLatestSequenceNumber() + 1;
         writer.writeRecords(batch.getRecords(), () -> cacheRowWrites(batch, nextSequence));
@@ -157,11 +154,7 @@ final class Database extends ReferenceCounted {
     }
 
     void flushThrough(long sequence) {
-        compactionPacer.runUnpaced(() -> flusher.flushThrough(sequence));
-    }
-
-    void adjustCompactionRate() {
-        compactionPacer.adjustRate(keyspaces::findMaxLevel0FileCount, System.nanoTime());
+        flusher.flushThrough(sequence);
     }
 
     /** Reads every file and throws if a block is damaged. */

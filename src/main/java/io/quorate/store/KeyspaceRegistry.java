@@ -104,20 +104,6 @@ final class KeyspaceRegistry {
                 .toList();
     }
 
-    int findMaxLevel0FileCount() {
-        int maxCount = 0;
-        for (Keyspace keyspace : listColumnFamilies()) {
-            if (keyspace.tryRetain()) {
-                try {
-                    maxCount = Math.max(maxCount, keyspace.countLevel0Files());
-                } finally {
-                    keyspace.release();
-                }
-            }
-        }
-        return maxCount;
-    }
-
     boolean hasKeyspaces(List<? extends KeyspaceName> names) {
         return keyspaces.keySet().containsAll(names);
     }

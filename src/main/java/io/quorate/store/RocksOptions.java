@@ -15,7 +15,6 @@ import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -37,14 +36,9 @@ final class RocksOptions implements AutoCloseable {
     /** A memtable filter is allocated in full even for an idle keyspace, so their number is bounded. */
     private static final int MAX_MEMTABLE_FILTER_COUNT = 128;
 
-    /** A paced thread sleeps once in each period, which bounds the time for which it occupies a processor. */
-    private static final long RATE_REFILL_MICROS = 2000;
-
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions =
             new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
-    private final RateLimiter rateLimiter =
-            new RateLimiter(CompactionPacer.UNLIMITED_BYTES_PER_SECOND, RATE_REFILL_MICROS);
     private final Cache cache;
     private final WriteBufferManager writeBufferManager;
     private final SstFileManager fileManager = createFileManager();
@@ -58,7 +52,6 @@ final class RocksOptions implements AutoCloseable {
         databaseOptions = createDatabaseOptions(options)
                 .setMaxOpenFiles(tableFileCount < MIN_FILE_COUNT_FOR_LAZY_OPEN ? -1 : MAX_OPEN_FILE_COUNT)
                 .setWriteBufferManager(writeBufferManager)
-                .setRateLimiter(rateLimiter)
                 .setSstFileManager(fileManager);
         keyspaceOptions = createKeyspaceOptions(options).setTableFormatConfig(createTableConfig());
         // About 8 bits for each row of 200 bytes.
@@ -173,11 +166,6 @@ final class RocksOptions implements AutoCloseable {
         filteredKeyspaceOptions.setMaxCompactionBytes(maxBytes);
     }
 
-    /** Limits the bytes that flushes and compactions write together. */
-    void setBackgroundWriteRate(long bytesPerSecond) {
-        rateLimiter.setBytesPerSecond(bytesPerSecond);
-    }
-
     WriteOptions getWriteOptions() {
         return writeOptions;
     }
@@ -189,7 +177,6 @@ final class RocksOptions implements AutoCloseable {
         databaseOptions.close();
         writeBufferManager.close();
         fileManager.close();
-        rateLimiter.close();
         writeOptions.close();
         bloomFilter.close();
     }

@@ -61,14 +61,6 @@ public final class Store implements AutoCloseable {
         return new Store(storeDirectory, limited, RocksOptions.createCache(limited));
     }
 
-    /** Call it every {@link CompactionPacer#ADJUSTMENT_INTERVAL}, or never for a store without pacing. */
-    public void adjustCompactionRate() {
-        var _ = callDatabase(database -> {
-            database.adjustCompactionRate();
-            return true;
-        });
-    }
-
     public ImportTargets getImportTargets() {
         return importTargets;
     }
