@@ -14,10 +14,12 @@ import io.quorate.store.payload.PayloadKind;
 public enum GroupVersion {
     /** Release 0.1.0. */
     V1(1),
+    /** Commit 6b45cd6, which reports itself as 0.1.0. */
+    V2(2),
     /** Release 0.2.0. */
-    V2(2);
+    V3(3);
 
-    public static final GroupVersion LATEST = V2;
+    public static final GroupVersion LATEST = V3;
 
     private final int number;
 
