@@ -1,0 +1,22 @@
+package io.quorate.testing;
+
+/** Marks the assertion of a test that shows an open bug. The README lists each such bug under "Known issues". */
+public final class ExpectedFailure {
+    private ExpectedFailure() {}
+
+    /**
+     * Passes only if {@code assertion} throws {@link AssertionError}. The caller runs the trigger first and passes just
+     * the assertion of the right value, so that any other failure still fails the test.
+     *
+     * @param bugName the name of the bug's file in {@code journal/}, without the extension
+     */
+    public static void assertStillFails(String bugName, Runnable assertion) {
+        try {
+            assertion.run();
+        } catch (AssertionError e) {
+            System.out.println("EXPECTED FAILURE " + bugName + ": " + e.getMessage());
+            return;
+        }
+        throw new AssertionError("bugName=" + bugName + " no longer shows; assert the value directly");
+    }
+}
