@@ -136,7 +136,9 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     @Override
     public void handleDisconnect(Throwable cause) {
         // No error can follow a partly forwarded response, whose last sequence id is unknown.
-        if (cause instanceof SqlException error && (request == null || !request.isStreaming())) {
+        if (cause instanceof SqlException error
+                && !isAttachmentRefusal(error)
+                && (request == null || !request.isStreaming())) {
             client.closeWithError(hasUnknownOutcome() ? createUnknownOutcomeError(error.getMessage()) : error);
             close();
             return;
@@ -153,6 +155,11 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         group.removeSession(login.connectionId(), this);
         detachFromNode();
         state.releaseMemory();
+    }
+
+    /** A node can stop serving reads or step down while it checks the login or restores the session. */
+    private boolean isAttachmentRefusal(SqlException error) {
+        return attachedRoute == null && error.getCode() == ErrorCode.WRITE_REFUSED;
     }
 
     /** Sends the request, or first takes the next step toward a node that can serve it. */

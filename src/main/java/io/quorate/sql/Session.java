@@ -64,6 +64,15 @@ public interface Session extends AutoCloseable {
     /** Makes the log entry of the next statement's autocommit write or COMMIT carry {@code tag} and the result. */
     void setCommitTag(CommitTag tag);
 
+    /** Returns whether writes may have been committed implicitly since {@link #setCommitTag}. */
+    boolean hasCommittedImplicitly();
+
+    /** Sets whether the client's transaction has ended on another connection, which statements report with error 1213. */
+    void setTransactionLost(boolean lost);
+
+    /** Returns whether the client may still consider a lost transaction open. */
+    boolean hasLostTransaction();
+
     /** Refuses, with error 1290, every later write and DDL statement in an epoch other than {@code epoch}. */
     void requireEpoch(long epoch);
 

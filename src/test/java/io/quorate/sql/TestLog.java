@@ -21,6 +21,7 @@ public final class TestLog implements CommitService {
     private volatile long writableEpoch = 1;
     private volatile boolean majorityReachable = true;
     private volatile CompletableFuture<Boolean> acknowledgedEntriesApplied = CompletableFuture.completedFuture(true);
+    private volatile boolean servingReads = true;
     private boolean paused;
     private boolean draining;
     private int flushCount;
@@ -51,7 +52,7 @@ public final class TestLog implements CommitService {
     }
 
     /** Steps down at a moment when all pending entries are committed. */
-    void endEpoch() {
+    public void endEpoch() {
         writableEpoch = NO_EPOCH;
     }
 
@@ -98,6 +99,11 @@ public final class TestLog implements CommitService {
         currentEpoch = writableEpoch;
     }
 
+    /** Makes a node that is not the primary refuse reads, as one does that has been removed from its group. */
+    public void stopServingReads() {
+        servingReads = false;
+    }
+
     public void loseMajority() {
         majorityReachable = false;
     }
@@ -128,7 +134,11 @@ public final class TestLog implements CommitService {
     }
 
     @Override
-    public void checkReadable() {}
+    public void checkReadable() {
+        if (!servingReads) {
+            throw new SqlException(ErrorCode.WRITE_REFUSED, "serves no reads");
+        }
+    }
 
     @Override
     public synchronized void submit(long epoch, byte[] payload, Callback callback) {

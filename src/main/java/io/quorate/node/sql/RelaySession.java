@@ -58,7 +58,11 @@ final class RelaySession implements ResponseTarget {
     /** The query whose remaining statements the router will request. */
     private byte[] commandPayload = new byte[0];
 
-    private boolean transactionLost;
+    /** Whether this node served reads when the running command began. */
+    private boolean wasReadable;
+
+    /** Whether the running command is a retried statement whose earlier outcome has not been looked up. */
+    private boolean lookupPending;
 
     /** The writable epoch on which the running command relies; a read on the primary relies on it too. */
     private long commandEpoch;
@@ -116,10 +120,7 @@ final class RelaySession implements ResponseTarget {
     void executeRequest(Request request) {
         idleTimer.markBusy();
         if (request.retryAfterIndex() == Request.FIRST_ATTEMPT || attach.epoch() == Attach.READ_ONLY) {
-            executeCommand(
-                    request,
-                    (text, offset, sink) ->
-                            reportLostTransaction(text, offset, sink) || reportAbandonment(request, sink));
+            executeCommand(request, (_, _, sink) -> reportAbandonment(request, sink));
             return;
         }
         // Without the confirmation, a deposed primary could miss a commit of a later epoch.
@@ -129,6 +130,8 @@ final class RelaySession implements ResponseTarget {
                         attach.epoch(),
                         error -> eventLoop.execute(() -> {
                             if (error == null) {
+                                int type = request.command().getType();
+                                lookupPending = type == Command.QUERY || type == Command.STMT_EXECUTE;
                                 executeCommand(
                                         request, (text, offset, sink) -> interceptRetry(request, text, offset, sink));
                             } else {
@@ -161,7 +164,7 @@ final class RelaySession implements ResponseTarget {
 
     @Override
     public boolean hasLostTransaction() {
-        return transactionLost;
+        return session.hasLostTransaction();
     }
 
     @Override
@@ -181,19 +184,21 @@ final class RelaySession implements ResponseTarget {
             commandPayload = new byte[0];
         }
         SqlException error = completion.error();
+        boolean mayDenyEffect = error != null && mayDenyEarlierEffect(error);
+        lookupPending = false;
         if (terminated) {
             releaseAttachment();
-        } else if (error != null && migrationReplayed && !session.hasStartedDdl() && isTransient(error)) {
+        } else if (error != null && mayDenyEffect) {
             // The router reports the outcome as unknown.
             connection.closeWithError(error);
             terminate();
-        } else if (error == null || resultExpired || !isCausedByStepDown(error)) {
+        } else if (error == null || resultExpired || !(isCausedByStepDown(error) || isReadRefusal(error))) {
             sendReply(new RelayMessage.Response(
                     collectUpdate(),
                     completion.nextStatementOffset(),
                     completion.nextSequenceId(),
                     completion.packets()));
-        } else if (error.getCode() == ErrorCode.WRITE_REFUSED) {
+        } else if (error.getCode() == ErrorCode.WRITE_REFUSED && !session.hasCommittedImplicitly()) {
             sendReply(new RelayMessage.Refusal(error.getMessage()));
         } else {
             terminate();
@@ -209,7 +214,7 @@ final class RelaySession implements ResponseTarget {
         processor.restoreState(state.entries());
         changedEntries.clear();
         session.setLastInsertId(state.lastInsertId());
-        transactionLost = state.inTransaction();
+        session.setTransactionLost(state.inTransaction());
     }
 
     private void replacePredecessor(@Nullable RelaySession predecessor) {
@@ -241,12 +246,10 @@ final class RelaySession implements ResponseTarget {
         if (request.command().payload().length > 0) {
             commandPayload = request.command().payload();
         }
-        if (request.command().getType() == Command.RESET_CONNECTION) {
-            transactionLost = false;
-        }
         running = true;
         resultExpired = false;
         migrationReplayed = false;
+        wasReadable = attach.epoch() != Attach.READ_ONLY || isReadable();
         commandEpoch =
                 attach.epoch() == Attach.READ_ONLY ? context.backend().commits().getWritableEpoch() : attach.epoch();
         session.setCommitTag(new CommitTag(attach.sessionId(), request.sequence()));
@@ -260,9 +263,8 @@ final class RelaySession implements ResponseTarget {
 
     private boolean interceptRetry(Request request, byte[] text, int offset, ResultSink sink) {
         migrationReplayed = StatementScanner.mayStartMigration(text, offset);
-        return reportEarlierOutcome(request, sink)
-                || reportLostTransaction(text, offset, sink)
-                || reportAbandonment(request, sink);
+        lookupPending = false;
+        return reportEarlierOutcome(request, sink) || reportAbandonment(request, sink);
     }
 
     /** Answers a retried statement and returns true, unless it is certain that no earlier attempt committed it. */
@@ -271,7 +273,6 @@ final class RelaySession implements ResponseTarget {
         SessionResult result = store.findSessionResult(attach.sessionId());
         resultExpired = result == null && store.getExpiredSessionIndex() > request.retryAfterIndex();
         if (resultExpired) {
-            transactionLost = false;
             failStatement(
                     sink,
                     new SqlException(
@@ -282,26 +283,13 @@ final class RelaySession implements ResponseTarget {
         if (result == null || result.sequence() < request.sequence() - 1) {
             return false;
         }
-        transactionLost = false;
+        session.setTransactionLost(false);
         if (result.sequence() < request.sequence()) {
             // Only the implicit commit that precedes the statement took effect.
             return false;
         }
         sink.completeUpdate(session.recoverResult(result));
         return true;
-    }
-
-    private boolean reportLostTransaction(byte[] text, int offset, ResultSink sink) {
-        boolean fails = transactionLost && !StatementScanner.isRollback(text, offset);
-        transactionLost = false;
-        if (fails) {
-            failStatement(
-                    sink,
-                    new SqlException(
-                            ErrorCode.DEADLOCK,
-                            "The transaction was rolled back because the router lost its node; try restarting transaction"));
-        }
-        return fails;
     }
 
     private boolean reportAbandonment(Request request, ResultSink sink) {
@@ -320,6 +308,31 @@ final class RelaySession implements ResponseTarget {
     private void failStatement(ResultSink sink, SqlException error) {
         session.recordFailure(error);
         sink.failStatement(error);
+    }
+
+    /** Returns whether a response with {@code error} could mislead the client about an earlier attempt. */
+    private boolean mayDenyEarlierEffect(SqlException error) {
+        if (resultExpired) {
+            // No later statement could tell the client whether its transaction has committed.
+            return session.hasLostTransaction();
+        }
+        return (lookupPending || (migrationReplayed && !session.hasStartedDdl())) && isTransient(error);
+    }
+
+    /** Returns whether {@code error} may mean that a read session needs another node, and not that it tried to write. */
+    private boolean isReadRefusal(SqlException error) {
+        return attach.epoch() == Attach.READ_ONLY
+                && error.getCode() == ErrorCode.WRITE_REFUSED
+                && !(wasReadable && isReadable());
+    }
+
+    private boolean isReadable() {
+        try {
+            context.backend().commits().checkReadable();
+            return true;
+        } catch (SqlException _) {
+            return false;
+        }
     }
 
     /** Returns whether an earlier attempt of the statement need not have had {@code error} too. */
@@ -348,7 +361,7 @@ final class RelaySession implements ResponseTarget {
             changedEntries.put(StateRecorder.STATEMENT_STATE_KEY, statementState);
         }
         return new SessionState(
-                transactionLost || session.hasTransactionState(),
+                session.hasLostTransaction() || session.hasTransactionState(),
                 session.holdsNamedLocks() || processor.hasOpenCursors(),
                 session.getLastInsertId(),
                 context.backend().commits().getVisibleIndex(),

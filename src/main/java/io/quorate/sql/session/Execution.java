@@ -135,12 +135,14 @@ final class Execution implements ExecutionContext, StatementContext {
 
     /** Commits the open transaction before this statement, under the sequence number that precedes its own. */
     void commitImplicitly() {
-        if (session.transactions.holdsRowLocks()) {
+        boolean mayHaveWrites = session.transactions.holdsRowLocks();
+        if (mayHaveWrites) {
             control.requireWorker();
         }
         awaitCommit(session.transactions.commit(
                 commitTag == null ? null : new SessionResult(commitTag.sessionId(), commitTag.sequence() - 1, 0, 0),
                 createLockRequester()));
+        session.committedImplicitly |= mayHaveWrites;
     }
 
     LockRequester createLockRequester() {

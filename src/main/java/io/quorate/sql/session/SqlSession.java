@@ -33,10 +33,12 @@ final class SqlSession implements Session {
     final SessionOptions options;
     final SessionState state;
     final SessionTransactions transactions;
+    final LostTransaction lostTransaction = new LostTransaction();
     Diagnostics diagnostics = new Diagnostics();
     long previousRowCount = -1;
     long previousFoundRows;
     boolean ddlStarted;
+    boolean committedImplicitly;
     private final MemoryAccount diagnosticsMemory;
     private volatile @Nullable StatementRunner runner;
     private volatile long lastActivityMillis = System.currentTimeMillis();
@@ -300,6 +302,22 @@ final class SqlSession implements Session {
     @Override
     public void setCommitTag(CommitTag tag) {
         commitTag = tag;
+        committedImplicitly = false;
+    }
+
+    @Override
+    public boolean hasCommittedImplicitly() {
+        return committedImplicitly;
+    }
+
+    @Override
+    public void setTransactionLost(boolean lost) {
+        lostTransaction.setPending(lost);
+    }
+
+    @Override
+    public boolean hasLostTransaction() {
+        return lostTransaction.isPending();
     }
 
     @Override
@@ -403,6 +421,7 @@ final class SqlSession implements Session {
     @Override
     public void reset() {
         releaseResources();
+        lostTransaction.setPending(false);
         state.setSettings(initialSettings);
 
         previousRowCount = 0;

@@ -139,6 +139,12 @@ final class StatementRunner {
                     memory,
                     execution == null ? resolver.apply(this) : execution.invocation,
                     commitTag);
+            SqlException loss = preparation == null ? session.lostTransaction.reportLoss(execution) : null;
+            if (loss != null) {
+                // Unlike after a deadlock, the statement must not run again.
+                endAttempt(loss, true);
+                return Outcome.ofError(loss);
+            }
             if (execution.getStatement() instanceof Statement.SetVariables) {
                 // SET holds all its values until it has evaluated the last.
                 memory.openScope();

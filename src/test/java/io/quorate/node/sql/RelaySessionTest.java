@@ -36,6 +36,7 @@ import io.quorate.mysql.server.ListenerLimits;
 import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.account.Authenticator;
 import io.quorate.node.admin.TrafficMonitor;
+import io.quorate.node.replica.Replica;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.sql.TestEngine;
@@ -43,6 +44,7 @@ import io.quorate.sql.TestLog;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.store.payload.WriteEntryBuilder;
 import io.quorate.testing.ClusterFixture;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +83,7 @@ class RelaySessionTest {
         SqlListener.Backend backend = new SqlListener.Backend(
                 engine.getEngine(),
                 log,
-                null,
+                createServingReplica(),
                 engine.getStore(),
                 accounts,
                 new Pacer(),
@@ -295,6 +297,103 @@ class RelaySessionTest {
         assertThat(executeControlCommand(connection, Command.RESET_CONNECTION) & ServerStatus.IN_TRANSACTION)
                 .isZero();
         assertThat(retryIncrement(connection).getType()).isEqualTo(Responses.OK);
+    }
+
+    /** The mariadb client sends SELECT DATABASE() before USE, and ignores its error. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET n = n + 1",
+                "SELECT n FROM t",
+                "COMMIT",
+                "BEGIN",
+                "SAVEPOINT s",
+                "SET AUTOCOMMIT = 1",
+                "LOCK TABLES t WRITE",
+                "DROP TABLE t"
+            })
+    void reportsLostTransactionAgainToFirstStatementThatDependsOnIt(String statement) throws InterruptedException {
+        StreamClient connection = attachAfterLostTransaction();
+
+        assertThat(findErrorCode(connection, "SELECT DATABASE()")).isEqualTo(ErrorCode.DEADLOCK);
+        for (String independent : List.of(
+                "SHOW WARNINGS",
+                "USE test",
+                "SET NAMES utf8mb4",
+                "SELECT 1",
+                "SELECT 1 FROM information_schema.TABLES")) {
+            assertThat(findErrorCode(connection, independent)).as(independent).isNull();
+        }
+        assertThat(executeControlCommand(connection, Command.PING) & ServerStatus.IN_TRANSACTION)
+                .isNotZero();
+        assertThat(findErrorCode(connection, statement)).isEqualTo(ErrorCode.DEADLOCK);
+
+        assertCounterEquals(0);
+        assertThat(findErrorCode(connection, statement)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rollback", "/* x */ ROLLBACK WORK", "/*!40000 ROLLBACK */"})
+    void discardsLostTransactionAtRollback(String statement) throws InterruptedException {
+        StreamClient connection = attachAfterLostTransaction();
+        assertThat(findErrorCode(connection, "ROLLBACK TO s")).isEqualTo(ErrorCode.DEADLOCK);
+
+        assertThat(findErrorCode(connection, statement)).isNull();
+        assertThat(findErrorCode(connection, "UPDATE t SET n = 1")).isNull();
+    }
+
+    /** A refusal would tell the router that the request had no effect. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN",
+                "LOCK TABLES t WRITE",
+                "FLUSH TABLES WITH READ LOCK",
+                "CREATE TABLE other (id INT PRIMARY KEY)"
+            })
+    void endsStreamWithoutRefusalAfterImplicitCommit(String statement) throws InterruptedException {
+        StreamClient connection = attachSession(1, 1);
+        assertThat(findErrorCode(connection, "BEGIN")).isNull();
+        assertThat(findErrorCode(connection, "UPDATE t SET n = 1")).isNull();
+        log.pauseCommits();
+        sendQuery(connection, statement, Request.FIRST_ATTEMPT);
+        ClusterFixture.waitUntil("the commit is submitted", () -> log.getPendingCount() == 1);
+
+        log.endEpoch();
+        log.resumeCommits();
+
+        assertThat(connection.readPacket()).isNull();
+        log.startNextEpoch();
+        assertCounterEquals(1);
+    }
+
+    @Test
+    void refusesReadSessionOnceNodeServesNoReads() throws InterruptedException {
+        log.stepDown();
+        StreamClient connection = attachSession(1, RelayMessage.Attach.READ_ONLY);
+        assertThat(findErrorCode(connection, "SELECT n FROM t")).isNull();
+        assertThat(findErrorCode(connection, "DELETE FROM t")).isEqualTo(ErrorCode.WRITE_REFUSED);
+
+        log.stopServingReads();
+        sendQuery(connection, "SELECT n FROM t", Request.FIRST_ATTEMPT);
+
+        assertThat(readMessage(connection)).isEqualTo(new Refusal("serves no reads"));
+    }
+
+    /** Returns a replica that answers only {@link Replica#isServingReads}. */
+    private static Replica createServingReplica() {
+        return (Replica) Proxy.newProxyInstance(
+                Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (_, method, _) -> {
+                    assertThat(method.getName()).isEqualTo("isServingReads");
+                    return true;
+                });
+    }
+
+    /** Runs {@code query}, and returns null if it succeeds. */
+    private static ErrorCode findErrorCode(StreamClient connection, String query) throws InterruptedException {
+        Packet first = TestPackets.decodePacket(
+                executeQuery(connection, query, Request.FIRST_ATTEMPT).packets());
+        return first.getType() == Responses.ERROR ? Responses.readError(first).getCode() : null;
     }
 
     private StreamClient attachAfterLostTransaction() throws InterruptedException {
