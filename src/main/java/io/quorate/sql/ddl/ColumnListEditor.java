@@ -45,7 +45,11 @@ final class ColumnListEditor {
                 throw createDropError(drop.name());
             }
         }
-        clauses.listAll(TableClause.ChangeColumn.class).forEach(this::checkNotAfterItself);
+        if (clauses.listAll(TableClause.ColumnEdit.class).size()
+                        + clauses.listAll(TableClause.AddColumn.class).size()
+                == 1) {
+            clauses.listAll(TableClause.ChangeColumn.class).forEach(this::checkNotAfterItself);
+        }
         List<Column> uneditedColumns = new ArrayList<>(columns);
         for (TableClause.ColumnEdit edit : clauses.listAll(TableClause.ColumnEdit.class)) {
             Column column = uneditedColumns.remove(getPosition(uneditedColumns, edit.name()));
@@ -67,11 +71,7 @@ final class ColumnListEditor {
     /** MySQL reports this error before any in the column's default. */
     private void checkNotAfterItself(TableClause.ChangeColumn change) {
         String preceding = change.position() == null ? null : change.position().precedingColumn();
-        if (preceding != null
-                && clauses.listAll(TableClause.ColumnEdit.class).size()
-                                + clauses.listAll(TableClause.AddColumn.class).size()
-                        == 1
-                && preceding.equalsIgnoreCase(change.name())) {
+        if (preceding != null && preceding.equalsIgnoreCase(change.name())) {
             throw createUnknownColumnError(preceding);
         }
     }
@@ -112,6 +112,7 @@ final class ColumnListEditor {
         for (TableClause.ColumnClause clause : clauses.listAll(TableClause.ColumnClause.class)) {
             if (!(clause instanceof TableClause.ChangeColumn change)) {
                 insertColumn(clause.column().buildColumn(nextColumnId++, tableCollation, zone), clause.position());
+                TableValidator.checkColumnCount(columns.size());
             } else if (change.position() != null) {
                 int id = source.columns()
                         .get(source.findColumnPosition(change.name()))

@@ -80,7 +80,9 @@ final class IndexListEditor {
 
     /** Adds the statement's indexes, and returns the primary key and then the others in MySQL's order. */
     List<IndexDefinition> addIndexes() {
-        for (TableClause.AddIndex clause : clauses.listAll(TableClause.AddIndex.class)) {
+        List<TableClause.AddIndex> additions = clauses.listAll(TableClause.AddIndex.class);
+        TableValidator.checkIndexCount(indexes.size() + additions.size());
+        for (TableClause.AddIndex clause : additions) {
             List<IndexPart> parts =
                     clause.columns().stream().map(this::resolvePart).toList();
             String name = requireNonNullElse(

@@ -29,12 +29,19 @@ final class TableValidator {
         if (columns.isEmpty()) {
             throw new SqlException(ErrorCode.TABLE_WITHOUT_COLUMNS, "A table must have at least 1 column");
         }
-        checkLimit(columns.size(), MAX_COLUMN_COUNT, ErrorCode.TOO_MANY_COLUMNS, "Too many columns");
+        checkColumnCount(columns.size());
         checkDistinctNames(columns);
     }
 
+    static void checkColumnCount(int columnCount) {
+        checkLimit(columnCount, MAX_COLUMN_COUNT, ErrorCode.TOO_MANY_COLUMNS, "Too many columns");
+    }
+
+    static void checkIndexCount(int indexCount) {
+        checkLimit(indexCount, MAX_INDEX_COUNT, ErrorCode.TOO_MANY_KEYS, "Too many keys specified");
+    }
+
     static void validateIndexNames(List<IndexDefinition> indexes) {
-        checkLimit(indexes.size(), MAX_INDEX_COUNT, ErrorCode.TOO_MANY_KEYS, "Too many keys specified");
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (IndexDefinition index : indexes) {
             if (!names.add(index.name())) {

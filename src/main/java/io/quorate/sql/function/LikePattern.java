@@ -1,28 +1,20 @@
 package io.quorate.sql.function;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.quorate.schema.Collation;
-import io.quorate.schema.collation.CollationKeys;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.PrimitiveIterator;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A LIKE pattern, which compares one character at a time under a collation. Immutable. */
 public final class LikePattern {
     private static final int ANY_STRING = -1;
     private static final int ANY_CHARACTER = -2;
-    private static final int ASCII_LIMIT = 0x80;
-
-    private static final Map<Collation, int[]> ASCII_CLASSES = new ConcurrentHashMap<>();
+    private static final int STEPS_PER_CHECK = 4096;
+    private static final int STEPS_PER_EVALUATION = 128;
 
     private final int[] elements;
-    private final @Nullable CollationKeys keys;
-    /** For each ASCII character, the lowest one that equals it in the collation. */
-    private final int[] asciiClasses;
+    private final CharacterClasses classes;
 
     /** {@code escape} is a code point, or -1 for none. */
     public LikePattern(String pattern, int escape, Collation collation) {
@@ -37,8 +29,7 @@ public final class LikePattern {
             }
         }
         elements = parsed.build().toArray();
-        keys = collation.isCaseInsensitive() ? CollationKeys.of(collation) : null;
-        asciiClasses = ASCII_CLASSES.computeIfAbsent(collation, LikePattern::classifyAscii);
+        classes = CharacterClasses.of(collation);
     }
 
     /** Returns the characters before the first wildcard. */
@@ -51,12 +42,16 @@ public final class LikePattern {
         return elements.length;
     }
 
-    public boolean matches(String text) {
+    /** Reports the progress of a long match to {@code evaluationRecorder}, which can stop it by throwing. */
+    public boolean matches(String text, IntConsumer evaluationRecorder) {
         int elementIndex = 0;
         int textIndex = 0;
         int retryElementIndex = -1;
         int retryTextIndex = 0;
-        while (textIndex < text.length()) {
+        for (int stepCount = 1; textIndex < text.length(); stepCount++) {
+            if (stepCount % STEPS_PER_CHECK == 0) {
+                evaluationRecorder.accept(STEPS_PER_CHECK / STEPS_PER_EVALUATION);
+            }
             int codePoint = text.codePointAt(textIndex);
             if (elementIndex < elements.length && elements[elementIndex] == ANY_STRING) {
                 retryElementIndex = ++elementIndex;
@@ -79,28 +74,8 @@ public final class LikePattern {
     }
 
     private boolean matchesCharacter(int element, int codePoint) {
-        if (element == codePoint || element == ANY_CHARACTER) {
-            return true;
-        }
-        return (element < ASCII_LIMIT && codePoint < ASCII_LIMIT)
-                ? asciiClasses[element] == asciiClasses[codePoint]
-                : keys != null && areEqual(keys, element, codePoint);
-    }
-
-    private static int[] classifyAscii(Collation collation) {
-        CollationKeys keys = CollationKeys.of(collation);
-        return IntStream.range(0, ASCII_LIMIT)
-                .map(character -> IntStream.rangeClosed(0, character)
-                        .filter(other -> areEqual(keys, other, character))
-                        .findFirst()
-                        .orElseThrow())
-                .toArray();
-    }
-
-    private static boolean areEqual(CollationKeys keys, int first, int second) {
-        return keys.compare(
-                        Character.toString(first).getBytes(UTF_8),
-                        Character.toString(second).getBytes(UTF_8))
-                == 0;
+        return element == codePoint
+                || element == ANY_CHARACTER
+                || classes.getCharacterClass(element) == classes.getCharacterClass(codePoint);
     }
 }

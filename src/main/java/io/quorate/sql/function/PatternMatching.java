@@ -48,7 +48,7 @@ final class PatternMatching {
                         throw createComplexityError();
                     }
                     context.recordWork((int) (maxStepCount / SqlLimits.BYTES_PER_WORK_UNIT));
-                    return pattern.matches(subject);
+                    return pattern.matches(subject, context::recordEvaluations);
                 });
     }
 

@@ -253,7 +253,7 @@ final class ShowExecutor {
                 context.getLexicalMode().noBackslashEscapes() ? -1 : '\\',
                 result.columns().getFirst().type().collation());
         List<@Nullable Object[]> rows = new ArrayList<>(result.rows());
-        rows.removeIf(row -> !matcher.matches(String.valueOf(row[0])));
+        rows.removeIf(row -> !matcher.matches(String.valueOf(row[0]), _ -> {}));
         return new RowSet(result.columns(), rows);
     }
 

@@ -1,0 +1,66 @@
+package io.quorate.sql.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.schema.Collation;
+import io.quorate.schema.collation.CollationKeys;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/**
+ * Numbers the characters so that those that LIKE finds equal under one collation have the same number. The numbers are
+ * computed for a block of code points on its first use. Thread-safe.
+ */
+final class CharacterClasses {
+    private static final int BLOCK_SIZE = 256;
+    private static final Map<Collation, CharacterClasses> INSTANCES = new ConcurrentHashMap<>();
+
+    private final CollationKeys keys;
+    private final boolean isCaseInsensitive;
+    private final AtomicReferenceArray<long[]> blocks =
+            new AtomicReferenceArray<>(Character.MAX_CODE_POINT / BLOCK_SIZE + 1);
+
+    /** The negative numbers of the few keys that are too long to be their own number. */
+    private final Map<ByteBuffer, Long> longKeyClasses = new HashMap<>();
+
+    private CharacterClasses(Collation collation) {
+        keys = CollationKeys.of(collation);
+        isCaseInsensitive = collation.isCaseInsensitive();
+    }
+
+    static CharacterClasses of(Collation collation) {
+        return INSTANCES.computeIfAbsent(collation, CharacterClasses::new);
+    }
+
+    long getCharacterClass(int codePoint) {
+        if (!isCaseInsensitive) {
+            return codePoint;
+        }
+        long[] block = blocks.get(codePoint / BLOCK_SIZE);
+        return (block != null ? block : loadBlock(codePoint / BLOCK_SIZE))[codePoint % BLOCK_SIZE];
+    }
+
+    private synchronized long[] loadBlock(int blockIndex) {
+        long[] block = new long[BLOCK_SIZE];
+        Arrays.setAll(block, offset -> computeClass(blockIndex * BLOCK_SIZE + offset));
+        blocks.set(blockIndex, block);
+        return block;
+    }
+
+    private long computeClass(int codePoint) {
+        byte[] key = keys.getKey(Character.toString(codePoint).getBytes(UTF_8));
+        if (key.length >= Long.BYTES) {
+            return longKeyClasses.computeIfAbsent(ByteBuffer.wrap(key), _ -> -1L - longKeyClasses.size());
+        }
+        // No key starts with 0x00, so keys of different lengths differ as numbers.
+        long number = 0;
+        for (byte keyByte : key) {
+            number = (number << Byte.SIZE) | Byte.toUnsignedInt(keyByte);
+        }
+        return number;
+    }
+}
