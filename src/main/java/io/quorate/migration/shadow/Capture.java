@@ -36,6 +36,7 @@ final class Capture implements CaptureHook {
     private final ConflictSet conflicts;
     private final DigestComparison digests;
     private final WriteVerifier verifier;
+    private final EvaluationBudget evaluationBudget;
     private final RowEntries oldEntries;
     private final RowEntries newEntries;
     private final Map<Keyspace, BulkReader> readers = new HashMap<>();
@@ -67,6 +68,7 @@ final class Capture implements CaptureHook {
                 store, layout, keyspaces, verifier, environment.limits().maxConflicts());
         digests = new DigestComparison(store, layout);
         recorder = new ChangeRecorder(layout, keyspaces, conflicts::addSuspect);
+        evaluationBudget = new EvaluationBudget(layout.plan());
         oldEntries = new RowEntries(layout);
         newEntries = new RowEntries(layout);
         sourceReader = new BulkReader(store, keyspaces.source());
@@ -301,7 +303,13 @@ final class Capture implements CaptureHook {
     /** Returns the entries of {@code image} after adding them to the digests, or null if it is absent or does not fit. */
     private @Nullable RowEntries convertImage(
             int sign, byte[] primaryKey, byte @Nullable [] image, RowEntries entries) {
-        if (image == null || entries.convertRow(primaryKey, image) != null) {
+        if (image == null) {
+            return null;
+        }
+        evaluationBudget.startImage(applier.getCurrentIndex(), image.length);
+        boolean fits = entries.convertRow(primaryKey, image) == null;
+        evaluationBudget.finishImage();
+        if (!fits) {
             return null;
         }
         digests.recordImage(sign, primaryKey, entries, applier.getCurrentIndex());

@@ -1,0 +1,63 @@
+package io.quorate.migration.shadow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.migration.pacing.Pacer;
+import io.quorate.migration.pacing.Throttle;
+import io.quorate.schema.CheckConstraint;
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.StoredExpression;
+import io.quorate.schema.TableDefinition;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EvaluationBudgetTest {
+    private static final IndexDefinition PRIMARY_KEY =
+            new IndexDefinition(IndexDefinition.UNASSIGNED, IndexDefinition.PRIMARY_NAME, true, List.of(0));
+
+    /** Takes about two million steps for a {@code size} of 3,000, which is within the limit of a row. */
+    private static final CheckConstraint CHECK = new CheckConstraint(
+            "c",
+            new StoredExpression(
+                    "(not((repeat(_utf8mb4'e',`size`) like _utf8mb4'%" + "e".repeat(700) + "b')))", List.of(1)),
+            true);
+
+    @Test
+    void discardsBuildInsteadOfEvaluatingEveryRowOfCostlyEntry(@TempDir Path directory) {
+        List<Column> columns =
+                List.of(Column.of(0, "id", ColumnType.INT, false), Column.of(1, "size", ColumnType.INT, true));
+        TableDefinition table = new TableDefinition(
+                0, TestNode.DATABASE, "t", columns, List.of(PRIMARY_KEY), 2, Collation.UTF8MB4_BIN, "");
+        try (BuildScenario scenario = new BuildScenario(
+                directory,
+                new Random(1),
+                table,
+                source -> source.withChecks(List.of(CHECK)).withIndexes(List.of(PRIMARY_KEY.withKeyspaceId(100))),
+                true)) {
+            TestNode node = scenario.node;
+            node.openBuilder(scenario.plan, BuildLimits.createDefault(2), new Throttle(new Pacer(2)), () -> {});
+            scenario.waitUntil(node::confirmReady);
+
+            insertRows(scenario, 0, 10);
+            assertThat(node.confirmReady()).isTrue();
+
+            insertRows(scenario, 10, 5000);
+            assertThat(node.confirmReady()).isFalse();
+        }
+    }
+
+    private static void insertRows(BuildScenario scenario, int firstId, int rowCount) {
+        ModelTable model = new ModelTable(scenario.node.getSource());
+        for (int id = firstId; id < firstId + rowCount; id++) {
+            scenario.writer.addChange(null, model.encodeRow(Map.of(0, String.valueOf(id), 1, "3000")));
+        }
+        scenario.writer.commitChanges();
+    }
+}
