@@ -55,10 +55,34 @@ final class IdGenerator {
     void recordId(Number id, boolean generated) {
         if (Long.compareUnsigned(id.longValue(), nextId) >= 0) {
             nextId = reservations.isEmpty() ? 0 : sequence.getValueAfter(id.longValue());
-            if (!generated) {
-                writes.getAutoIncrementCounter().advancePast(id);
-            }
         }
+        if (!generated) {
+            writes.getAutoIncrementCounter().advancePast(id);
+        }
+    }
+
+    /**
+     * Records that ON DUPLICATE KEY UPDATE assigns {@code id}, so that no later row gets it. Throws error 1869 if the
+     * value is reserved for another row.
+     *
+     * @param generatedId the value generated for the current row, or 0
+     */
+    void recordUpdatedId(long id, long generatedId) {
+        if (reservations.isEmpty() || !isInRange(id, reservations.getLast().firstValue(), endId)) {
+            return;
+        }
+        if (generatedId != 0 && id != generatedId) {
+            throw new SqlException(
+                    ErrorCode.AUTO_INCREMENT_CONFLICT,
+                    "Auto-increment value in UPDATE conflicts with internally generated values");
+        }
+        if (isInRange(id, nextId, endId)) {
+            nextId = sequence.getValueAfter(id);
+        }
+    }
+
+    private static boolean isInRange(long id, long start, long end) {
+        return Long.compareUnsigned(id, start) >= 0 && Long.compareUnsigned(id, end) < 0;
     }
 
     /** Lets the next attempt of the statement generate the same values, so that a wait leaves no gap. */

@@ -31,6 +31,7 @@ final class Insertion {
     private final TableWrites writes;
     private final RowEditor editor;
     private final int counterPosition;
+    private final boolean assignsCounter;
     private final IdGenerator ids;
 
     /** The value generated for the current row, or 0. */
@@ -49,6 +50,7 @@ final class Insertion {
         this.writes = writes;
         editor = new RowEditor(writes, context, plan.ignore());
         counterPosition = table.getAutoIncrementPosition();
+        assignsCounter = plan.onDuplicate().stream().anyMatch(assignment -> assignment.position() == counterPosition);
         ids = new IdGenerator(writes, context.getAutoIncrementSequence(), plan.query() != null, rowCount);
     }
 
@@ -179,6 +181,12 @@ final class Insertion {
             duplicateCount++;
             return true;
         }
+        if (plan.replace()
+                && generatedId != 0
+                && table.getColumnPositions(conflict.indexNumber())[0] == counterPosition) {
+            // The statement did not name the row that already has the generated value.
+            throw editor.createDuplicateError(conflict, row);
+        }
         // The lock on the conflicting key keeps its row from being deleted or moved.
         LockedRow existing =
                 requireNonNull(writes.getLocker().lockRow(conflict.primaryKey(), Statement.Locking.FOR_UPDATE));
@@ -204,7 +212,11 @@ final class Insertion {
     private void updateDuplicate(LockedRow existing, @Nullable Object[] insertedRow) {
         @Nullable Object[] combined = Arrays.copyOf(existing.getValues(), 2 * insertedRow.length);
         System.arraycopy(insertedRow, 0, combined, insertedRow.length, insertedRow.length);
-        RowEditor.Outcome outcome = editor.updateRow(existing, combined, plan.onDuplicate());
+        editor.assignColumns(combined, plan.onDuplicate());
+        if (assignsCounter && combined[counterPosition] instanceof Number id && id.doubleValue() > 0) {
+            ids.recordUpdatedId(id.longValue(), generatedId);
+        }
+        RowEditor.Outcome outcome = editor.writeAssignedRow(existing, combined, plan.onDuplicate());
         if (outcome == RowEditor.Outcome.CHANGED) {
             affectedRowCount += 2;
             duplicateCount++;

@@ -118,6 +118,12 @@ final class RowEditor {
      * @param row a copy of the values of {@code current}, followed by any other values that the assignments read
      */
     Outcome updateRow(LockedRow current, @Nullable Object[] row, List<ColumnAssignment> assignments) {
+        assignColumns(row, assignments);
+        return writeAssignedRow(current, row, assignments);
+    }
+
+    /** The first step of {@link #updateRow}. */
+    void assignColumns(@Nullable Object[] row, List<ColumnAssignment> assignments) {
         for (ColumnAssignment assignment : assignments) {
             int position = assignment.position();
             if (assignment.source() != null) {
@@ -126,6 +132,10 @@ final class RowEditor {
                 row[position] = getDefaultValue(table.getColumn(position), context);
             }
         }
+    }
+
+    /** The second step of {@link #updateRow}. */
+    Outcome writeAssignedRow(LockedRow current, @Nullable Object[] row, List<ColumnAssignment> assignments) {
         @Nullable
         Object[] values = row.length == table.getColumnCount() ? row : Arrays.copyOf(row, table.getColumnCount());
         TableExpressions expressions = table.getExpressions();
@@ -155,16 +165,19 @@ final class RowEditor {
 
     /** Throws error 1062, or adds it as a warning under IGNORE. */
     void reportDuplicate(TableWrites.Conflict conflict, @Nullable Object[] values) {
+        reportRejectedRow(createDuplicateError(conflict, values));
+    }
+
+    SqlException createDuplicateError(TableWrites.Conflict conflict, @Nullable Object[] values) {
         String entry = Arrays.stream(table.getColumnPositions(conflict.indexNumber()))
                 .mapToObj(position -> ValueFormat.describeValue(
                         values[position], table.getColumn(position).type().scale()))
                 .collect(Collectors.joining("-"));
-        SqlException error = new SqlException(
+        return new SqlException(
                 ErrorCode.DUPLICATE_ENTRY,
                 "Duplicate entry '" + entry + "' for key '"
                         + table.getDefinition().name() + "."
                         + table.getIndex(conflict.indexNumber()).name() + "'");
-        reportRejectedRow(error);
     }
 
     /** Returns whether the row satisfies its CHECK constraints. Without IGNORE, a violation is error 3819. */
