@@ -19,7 +19,7 @@ public final class StatementScanner {
     private static final Pattern MIGRATION = Pattern.compile(
             "ALTER\\b|(?:CREATE|DROP)\\b(?!\\s+(?:TABLE|DATABASE|SCHEMA)\\b)", Pattern.CASE_INSENSITIVE);
     private static final Pattern INTRODUCER =
-            Pattern.compile("\\b_(?:binary|latin1|ascii|utf8(?:mb[34])?)\\s*['\"]\\z", Pattern.CASE_INSENSITIVE);
+            Pattern.compile("\\b(?:_(?:binary|latin1|ascii|utf8(?:mb[34])?)\\s*['\"]|N')\\z", Pattern.CASE_INSENSITIVE);
 
     private StatementScanner() {}
 
@@ -72,10 +72,14 @@ public final class StatementScanner {
     /** Converts a latin1 statement to UTF-8. A literal with an introducer, such as _binary, keeps its bytes. */
     public static byte[] convertFromLatin1(byte[] text, boolean backslashEscapes) {
         ByteWriter converted = new ByteWriter(text.length);
+        boolean keepsBytes = false;
         for (int start = 0, end; start < text.length; start = end) {
             end = skipElement(text, start, backslashEscapes);
             Text element = new Text(Arrays.copyOfRange(text, start, end));
-            boolean isUnchanged = element.isAscii() || hasIntroducer(text, start);
+            // An introducer also covers the strings that follow, which a doubled quote or white space separates.
+            boolean isString = text[start] == '\'' || text[start] == '"';
+            keepsBytes = isString ? keepsBytes || hasIntroducer(text, start) : keepsBytes && isWhitespace(text[start]);
+            boolean isUnchanged = keepsBytes || element.isAscii();
             converted.writeBytes(
                     isUnchanged
                             ? element.bytes()

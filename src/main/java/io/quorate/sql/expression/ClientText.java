@@ -7,6 +7,7 @@ import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
@@ -41,8 +42,13 @@ public final class ClientText {
             @Nullable Object value, String columnName, ColumnType type, EvaluationContext context) {
         CharacterSet source =
                 context.getSessionAccess().getConnectionCollation().getCharacterSet();
-        if (source == CharacterSet.UTF8MB4 || !(value instanceof Text text) || !type.hasCollation()) {
+        if (source == CharacterSet.UTF8MB4 || !(value instanceof Text text)) {
             return value;
+        }
+        if (!type.hasCollation()) {
+            // The text of a latin1 client was converted to UTF-8 on arrival.
+            boolean storesBytes = type.kind().isBinary() || type.kind() == TypeKind.BIT;
+            return storesBytes && source == CharacterSet.LATIN1 ? new Binary(source.encodeText(text)) : text;
         }
         if (!isInvalid(text, source)) {
             return source == CharacterSet.BINARY ? new Binary(text.bytes()) : text;

@@ -95,8 +95,7 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
         };
         ResultColumn column = targets.getColumn(position);
         boolean isClientText =
-                (value instanceof Node.Parameter || (value instanceof Node.Literal literal && literal.type() == null))
-                        && column.type().hasCollation();
+                value instanceof Node.Parameter || (value instanceof Node.Literal literal && literal.type() == null);
         return new ColumnAssignment(
                 position,
                 source != null && isClientText

@@ -69,4 +69,11 @@ class StatementScannerTest {
                 StatementScanner.convertFromLatin1("SELECT 'é', _binary 'é' AS é".getBytes(ISO_8859_1), true);
         assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT 'Ã©', _binary 'é' AS Ã©");
     }
+
+    @Test
+    void keepsBytesOfNationalAndContinuedLiterals() {
+        byte[] converted = StatementScanner.convertFromLatin1(
+                "SELECT N'é', _binary'é''é' 'é', 'é' IN'é'".getBytes(ISO_8859_1), true);
+        assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT N'é', _binary'é''é' 'é', 'Ã©' IN'Ã©'");
+    }
 }
