@@ -22,14 +22,16 @@ import org.jspecify.annotations.Nullable;
 public final class Binding {
     /** An expression with its type, evaluator, guard and implicit conversions. */
     private static final int BYTES_PER_NODE = 320;
-    /** Requires the value of {@code source} to be NULL or to have {@code valueClass} and {@code scale}. */
+    /** Requires the value of {@code source} to have {@code valueClass}, which is null for NULL, and {@code scale}. */
     public record TypeGuard(Expression source, @Nullable Class<?> valueClass, int scale) {
         public boolean isSatisfied(EvaluationContext context) {
             return acceptsValue(source.evaluate(context));
         }
 
         private boolean acceptsValue(@Nullable Object value) {
-            return value == null || (value.getClass() == valueClass && Types.getValueScale(value) == scale);
+            return value == null
+                    ? valueClass == null
+                    : value.getClass() == valueClass && Types.getValueScale(value) == scale;
         }
     }
 
@@ -37,6 +39,8 @@ public final class Binding {
     private final List<TypeGuard> guards = new ArrayList<>();
 
     private final Set<Node> foldedTests = Collections.newSetFromMap(new IdentityHashMap<>(1));
+
+    private int volatileCount;
 
     public Binding(EvaluationContext context) {
         this.context = context;
@@ -68,6 +72,17 @@ public final class Binding {
         context.recordEvaluations(count);
     }
 
+    /** Marks {@code expression} as having a side effect, or a value that differs between evaluations on the same row. */
+    public Expression markVolatile(Expression expression) {
+        volatileCount++;
+        return expression.markVolatile();
+    }
+
+    /** Returns the number of calls of {@link #markVolatile} so far. */
+    public int getVolatileCount() {
+        return volatileCount;
+    }
+
     /** Records that MySQL treats {@code test} as a constant. */
     public void addFoldedTest(Node test) {
         foldedTests.add(test);
@@ -94,15 +109,14 @@ public final class Binding {
     /** Binds a user variable that the statement itself can assign, and whose type can therefore change. */
     public Expression bindAssignedVariable(Expression variable) {
         Class<?> valueClass = guards.getLast().valueClass();
-        return variable.mapValue(variable.type(), (value, _) -> {
+        return markVolatile(variable.mapValue(variable.type(), (value, _) -> {
                     if (value.getClass() != valueClass) {
                         throw SqlException.unsupported(
                                 "changing the type of a user variable in the statement that reads it");
                     }
                     return value;
                 })
-                .withCoercibility(variable.coercibility())
-                .markVolatile();
+                .withCoercibility(variable.coercibility()));
     }
 
     public static Expression createConstant(

@@ -26,10 +26,7 @@ final class ClockFunctions {
                 1,
                 call -> bindClock(call, TypeKind.DATETIME, EvaluationContext::getStartTime));
         registry.define(
-                "SYSDATE",
-                0,
-                1,
-                call -> bindClock(call, TypeKind.DATETIME, _ -> Instant.now()).markVolatile());
+                "SYSDATE", 0, 1, call -> call.markVolatile(bindClock(call, TypeKind.DATETIME, _ -> Instant.now())));
         registry.define(
                 "CURDATE,CURRENT_DATE,UTC_DATE",
                 0,

@@ -87,8 +87,8 @@ final class EncodingFunctions {
         registry.define(
                 "UUID",
                 0,
-                call -> call.bindStringFunction(_ -> Uuids.generateUuid().toString())
-                        .markVolatile());
+                call -> call.markVolatile(
+                        call.bindStringFunction(_ -> Uuids.generateUuid().toString())));
         registry.define(
                 "UUID_TO_BIN",
                 1,

@@ -120,9 +120,9 @@ public final class ExpressionBinder {
         };
     }
 
-    private static Expression bindAssignment(String name, Expression source) {
+    private Expression bindAssignment(String name, Expression source) {
 
-        return source.markVolatile().withEvaluator((row, context) -> {
+        return binding.markVolatile(source).withEvaluator((row, context) -> {
             Object value = source.evaluate(row, context);
             context.getSessionAccess().setUserVariable(name, value);
             return value;

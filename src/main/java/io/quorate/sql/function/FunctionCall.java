@@ -46,6 +46,11 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
         return syntax.name();
     }
 
+    /** See {@link Binding#markVolatile}. */
+    Expression markVolatile(Expression result) {
+        return binding.markVolatile(result);
+    }
+
     Expression getArgument(int index) {
         return arguments.get(index);
     }

@@ -157,9 +157,8 @@ final class NumericFunctions {
         if (!call.arguments().isEmpty()) {
             throw SqlException.unsupported("RAND with a seed");
         }
-        return call.createResult(
-                        ColumnType.DOUBLE, (_, _) -> ThreadLocalRandom.current().nextDouble())
-                .markVolatile();
+        return call.markVolatile(call.createResult(
+                ColumnType.DOUBLE, (_, _) -> ThreadLocalRandom.current().nextDouble()));
     }
 
     private static ColumnType findAbsoluteType(ColumnType type) {

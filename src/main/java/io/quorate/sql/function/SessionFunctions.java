@@ -55,8 +55,8 @@ final class SessionFunctions {
         registry.define(
                 "SLEEP",
                 1,
-                call -> call.bindFunction(ColumnType.BIGINT, SessionFunctions::sleep, ArgumentType.DOUBLE)
-                        .markVolatile());
+                call -> call.markVolatile(
+                        call.bindFunction(ColumnType.BIGINT, SessionFunctions::sleep, ArgumentType.DOUBLE)));
         registerLockFunctions(registry);
     }
 
@@ -101,12 +101,11 @@ final class SessionFunctions {
         registry.define(
                 name,
                 argumentCount,
-                call -> call.bindFunction(
-                                ColumnType.BIGINT,
-                                arguments -> body.apply(arguments.context().getSessionAccess(), arguments),
-                                ArgumentType.STRING,
-                                ArgumentType.DOUBLE)
-                        .markVolatile());
+                call -> call.markVolatile(call.bindFunction(
+                        ColumnType.BIGINT,
+                        arguments -> body.apply(arguments.context().getSessionAccess(), arguments),
+                        ArgumentType.STRING,
+                        ArgumentType.DOUBLE)));
     }
 
     private static Expression bindLastInsertId(FunctionCall call) {
@@ -116,14 +115,13 @@ final class SessionFunctions {
                     (_, context) ->
                             Numbers.fromUnsigned(context.getSessionAccess().getLastInsertId()));
         }
-        return call.bindFunction(
-                        ColumnType.BIGINT_UNSIGNED,
-                        arguments -> {
-                            arguments.context().getSessionAccess().setLastInsertId(arguments.getBits(0));
-                            return Numbers.fromUnsigned(arguments.getBits(0));
-                        },
-                        ArgumentType.INTEGER)
-                .markVolatile();
+        return call.markVolatile(call.bindFunction(
+                ColumnType.BIGINT_UNSIGNED,
+                arguments -> {
+                    arguments.context().getSessionAccess().setLastInsertId(arguments.getBits(0));
+                    return Numbers.fromUnsigned(arguments.getBits(0));
+                },
+                ArgumentType.INTEGER));
     }
 
     private static Object sleep(Arguments arguments) {

@@ -1,5 +1,7 @@
 package io.quorate.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
@@ -24,7 +26,10 @@ record Relation(List<Scope.Entry> entries, RowSource rows) {
         return switch (source) {
             case null -> new Relation(List.of(), (_, consumer) -> consumer.test(new Object[0]));
             case TableSource.Named table -> planSystemTable(table, planning);
-            case TableSource.Derived derived -> planDerivedTable(derived, planning, outerScope);
+            case TableSource.Derived derived ->
+                outerScope == null
+                        ? planDerivedTable(derived, planning, null)
+                        : planSubqueryTable(derived, planning, outerScope);
             case TableSource.Join join -> planJoin(join, planning, outerScope);
         };
     }
@@ -42,6 +47,23 @@ record Relation(List<Scope.Entry> entries, RowSource rows) {
         return new Relation(
                 Scope.listEntries(database, table.alias(), columns),
                 RowSource.fromList(context -> context.readSystemTable(database, table.name())));
+    }
+
+    /** As in MySQL, an uncorrelated table keeps its rows however often its subquery runs. */
+    @SuppressWarnings("unchecked")
+    private static Relation planSubqueryTable(TableSource.Derived derived, PlanningContext planning, Scope outerScope) {
+        int previousReferenceCount = outerScope.getCorrelatedReferenceCount();
+        Relation table = planDerivedTable(derived, planning, outerScope);
+        if (outerScope.getCorrelatedReferenceCount() != previousReferenceCount) {
+            return table;
+        }
+        Expression rows = Expression.deriveFrom(
+                        List.of(),
+                        ColumnType.NULL,
+                        (_, context) -> table.rows.collectRows((ExecutionContext) context, Long.MAX_VALUE))
+                .cacheIfConstant();
+        return new Relation(table.entries, RowSource.fromList(context ->
+                (List<@Nullable Object[]>) requireNonNull(rows.evaluate(context))));
     }
 
     private static Relation planDerivedTable(

@@ -3,19 +3,21 @@ package io.quorate.sql.plan;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Comparison;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.KeySet;
 import io.quorate.sql.function.ExpressionBinder;
+import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Binds scalar, EXISTS and IN subqueries. An uncorrelated one runs once in an execution. */
+/** Binds scalar, EXISTS and IN subqueries. One that is neither correlated nor volatile runs once in an execution. */
 final class Subqueries {
     private Subqueries() {}
 
@@ -26,8 +28,11 @@ final class Subqueries {
             default -> ((Node.ScalarSubquery) node).query();
         };
         int previousReferenceCount = scope.getCorrelatedReferenceCount();
+        Binding binding = scope.getPlanning().binding();
+        int previousVolatileCount = binding.getVolatileCount();
         QueryPlan plan = QueryPlanner.planNestedQuery(query, scope.getPlanning(), scope);
-        boolean constant = scope.getCorrelatedReferenceCount() == previousReferenceCount;
+        boolean constant = scope.getCorrelatedReferenceCount() == previousReferenceCount
+                && binding.getVolatileCount() == previousVolatileCount;
         if (node instanceof Node.Exists) {
             return createExpression(
                     ColumnType.BIGINT, constant, plan.rows(), 1, rows -> Conversions.fromBoolean(!rows.isEmpty()));
@@ -69,7 +74,12 @@ final class Subqueries {
                     ExecutionContext context = (ExecutionContext) evaluation;
                     context.getOuterRows().add(row);
                     try {
-                        return reducer.apply(source.collectRows(context, maxRowCount));
+                        List<@Nullable Object[]> rows = source.collectRows(context, maxRowCount);
+                        if (!constant) {
+                            rows.forEach(collected ->
+                                    context.getMemory().addBytes(-MemoryAccount.estimateRowBytes(collected)));
+                        }
+                        return reducer.apply(rows);
                     } finally {
                         context.getOuterRows().removeLast();
                     }

@@ -1,0 +1,39 @@
+package io.quorate.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.schema.value.Text;
+import org.junit.jupiter.api.Test;
+
+class ParameterTest extends EngineTestBase {
+    @Test
+    void keepsColumnForNullAfterExecutionWithOtherType() {
+        first.executeAll(
+                "CREATE TABLE p (id INT PRIMARY KEY, b BIGINT, f FLOAT)",
+                "INSERT INTO p VALUES (1, 0, 0), (2, 1234567890123456789, 1234567.5)");
+        String update = "UPDATE p SET b = COALESCE(?, b), f = IFNULL(?, f) WHERE id = ?";
+
+        assertThat(first.execute(first.prepare(update), 5.0, Text.of("1.5"), 1L))
+                .isEqualTo("ok 1");
+        assertThat(second.execute(second.prepare(update), null, null, 2L)).isEqualTo("ok 0");
+
+        assertThat(first.execute("SELECT b, f + 0e0 FROM p ORDER BY id"))
+                .isEqualTo("5|1.5; 1234567890123456789|1234567.5");
+    }
+
+    /** The protocol layer has already converted the bytes 0x89 and 0xFF to these characters. */
+    @Test
+    void storesLatin1BytesInBinaryColumns() {
+        first.executeAll(
+                "SET NAMES latin1",
+                "CREATE TABLE p (id INT PRIMARY KEY, v VARBINARY(2), b BLOB, bits BIT(16))",
+                "INSERT INTO p VALUES (1, '‰ÿ', '‰ÿ', '‰ÿ'), (2, '‰ÿ', '‰ÿ', '‰ÿ'), (3, '', '', '')",
+                "UPDATE p SET v = '‰ÿ', b = '‰ÿ', bits = '‰ÿ' WHERE id = 3");
+        Text value = Text.of("‰ÿ");
+        assertThat(first.execute(first.prepare("INSERT INTO p VALUES (4, ?, ?, ?)"), value, value, value))
+                .isEqualTo("ok 1");
+
+        assertThat(first.execute("SELECT HEX(v), HEX(b), bits + 0, COUNT(*) FROM p WHERE v = '‰ÿ' GROUP BY 1, 2, 3"))
+                .isEqualTo("89FF|89FF|35327|4");
+    }
+}
