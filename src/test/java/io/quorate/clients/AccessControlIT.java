@@ -120,6 +120,18 @@ class AccessControlIT {
     }
 
     @Test
+    void refusesLoginOnNodeWhoseAccountsMayBeOutdated() {
+        String replica = CLUSTER.listReplicas("g1").getFirst();
+        CLUSTER.getConfig()
+                .getGroup("g1")
+                .nodes()
+                .forEach(node -> CLUSTER.getProcess(node.id()).kill());
+        CLUSTER.startProcess(replica);
+
+        assertSqlError(1290, () -> CLUSTER.connectToNode(replica).close());
+    }
+
+    @Test
     void refusesInvalidAccountChanges(@TempDir Path directory) throws IOException {
         Path shortPassword = Files.writeString(directory.resolve("password"), "short");
         CLUSTER.runCommand("user", "add", "other", "--password-file=" + shortPassword)

@@ -1,5 +1,6 @@
 package io.quorate.node.sql;
 
+import io.quorate.cluster.security.Credentials;
 import io.quorate.mysql.Capabilities;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.PasswordProof;
@@ -9,6 +10,7 @@ import io.quorate.node.account.Authenticator;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.sql.CommitService;
 import io.quorate.sql.Role;
 import io.quorate.sql.Session;
 import io.quorate.sql.SessionOptions;
@@ -33,6 +35,7 @@ record ListenerContext(
             PasswordProof proof,
             boolean isNewSession,
             Consumer<Authenticator.Acceptance> continuation) {
+        requireCurrentAccounts(login);
         CompletableFuture<Optional<Authenticator.Acceptance>> outcome;
         try {
             outcome = isNewSession ? authenticator.checkLogin(login, proof) : authenticator.recheckLogin(login, proof);
@@ -40,14 +43,21 @@ record ListenerContext(
             statistics.countDeniedLogin();
             throw e;
         }
-        connection.continueCommand(
-                outcome,
-                acceptance -> continuation.accept(
-                        acceptance.orElseThrow(() -> backend.replica().isServingReads()
-                                ? denyLogin(login)
-                                : new SqlException(
-                                        ErrorCode.WRITE_REFUSED,
-                                        "This node cannot check the login until it has caught up with its group"))));
+        connection.continueCommand(outcome, acceptance -> {
+            requireCurrentAccounts(login);
+            continuation.accept(acceptance.orElseThrow(() -> denyLogin(login)));
+        });
+    }
+
+    /**
+     * Throws error 1290 on a node that serves no reads, whose accounts may lack a new password or a removal. The internal
+     * account comes from the credentials, not from the log.
+     */
+    private void requireCurrentAccounts(Login login) {
+        if (!login.user().equals(Credentials.INTERNAL_USER)
+                && backend.commits().getWritableEpoch() == CommitService.NO_EPOCH) {
+            backend.commits().checkReadable();
+        }
     }
 
     SqlException denyLogin(Login login) {
