@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -31,6 +32,18 @@ public record GroupResults<R>(SequencedMap<String, R> results, SequencedMap<Stri
         SequencedMap<String, OperationException> remaining = new LinkedHashMap<>(failures);
         remaining.values().removeIf(failure -> failure.getKind() == kind);
         return new GroupResults<>(results, remaining);
+    }
+
+    /** Lists the groups that failed, and then each distinct failure, with its own groups if there are several. */
+    public String describeFailures() {
+        Map<String, StringJoiner> groupsByMessage = new LinkedHashMap<>();
+        failures.forEach((group, failure) -> groupsByMessage
+                .computeIfAbsent(failure.getMessage(), _ -> new StringJoiner(","))
+                .add(group));
+        StringJoiner description = new StringJoiner("; ", String.join(",", failures.keySet()) + ": ", "");
+        groupsByMessage.forEach((message, groups) ->
+                description.add(groupsByMessage.size() == 1 ? message : "in " + groups + ": " + message));
+        return description.toString();
     }
 
     /** Throws the first failure, if there is one and no group has a result. */

@@ -33,6 +33,13 @@ class GroupResultsTest {
         assertThatThrownBy(refusals::throwIfAllFailed).hasMessage("g9");
     }
 
+    @Test
+    void describesEachFailureWithItsOwnGroups() {
+        assertThat(callGroups(Map.of("g9", Kind.NOT_FOUND, "g1", Kind.UNREACHABLE))
+                        .describeFailures())
+                .isEqualTo("g9,g1: in g9: g9; in g1: g1");
+    }
+
     private static GroupResults<String> callGroups(Map<String, Kind> failureKinds) {
         List<GroupConfig> groups = Stream.of("g9", "g10", "g1")
                 .map(name -> new GroupConfig(name, List.of()))

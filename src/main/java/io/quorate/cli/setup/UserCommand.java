@@ -54,14 +54,7 @@ public final class UserCommand {
             if (!outcomes.failures().isEmpty()) {
                 throw new OperationException(
                         outcomes.getCommonFailureKind(),
-                        "cannot change user %s in groups %s: %s"
-                                .formatted(
-                                        user,
-                                        String.join(",", outcomes.failures().keySet()),
-                                        outcomes.failures()
-                                                .firstEntry()
-                                                .getValue()
-                                                .getMessage()));
+                        "cannot change user %s in groups %s".formatted(user, outcomes.describeFailures()));
             }
         }
     }
@@ -142,10 +135,8 @@ public final class UserCommand {
         protected void runCommand() {
             GroupResults<Empty> outcomes = callPrimaries(AccountApi.REMOVE, new AccountApi.AccountName(user));
             // A repeated command finds the account only in the groups that the first one missed.
-            checkFailures(
-                    outcomes.results().isEmpty()
-                            ? outcomes
-                            : outcomes.withoutFailures(OperationException.Kind.NOT_FOUND));
+            GroupResults<Empty> relevant = outcomes.withoutFailures(OperationException.Kind.NOT_FOUND);
+            checkFailures(relevant.results().isEmpty() && relevant.failures().isEmpty() ? outcomes : relevant);
             printResult(Map.of("user", user), "removed user " + user);
         }
     }
