@@ -15,6 +15,7 @@ import io.quorate.cluster.status.CoordinatorStatus;
 import io.quorate.coordinator.dashboard.Dashboard;
 import io.quorate.coordinator.rollout.RolloutService;
 import io.quorate.coordinator.rollout.SqlRolloutStore;
+import io.quorate.coordinator.rollout.TableResolver;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -33,14 +34,15 @@ public final class Coordinator implements AutoCloseable {
     private final List<PeriodicTask> tasks;
 
     /** Starts the coordinator {@code config}. */
-    public Coordinator(ClusterConfig cluster, Credentials credentials, CoordinatorConfig config) {
+    public Coordinator(
+            ClusterConfig cluster, Credentials credentials, CoordinatorConfig config, TableResolver tableResolver) {
         client = new ClusterClient(credentials);
         tls = TlsContexts.open(credentials, config.id());
         ClusterFileWatcher clusterFile = new ClusterFileWatcher(cluster);
         FleetMonitor monitor = new FleetMonitor(clusterFile, client);
         store = new SqlRolloutStore(clusterFile, client, credentials);
-        RolloutService rollouts =
-                new RolloutService(store, new PrimaryGateway(monitor, client.getAdminClient()), InstantSource.system());
+        RolloutService rollouts = new RolloutService(
+                store, new PrimaryGateway(monitor, client.getAdminClient()), tableResolver, InstantSource.system());
         RolloutMonitor rolloutMonitor = new RolloutMonitor(monitor, rollouts);
         PrimaryBalancer balancer = new PrimaryBalancer(config.id(), monitor, client.getAdminClient());
 

@@ -64,6 +64,17 @@ public sealed interface MigrationEntry {
 
     record Rollback(String id, int attempt, Instant time, ErrorCode code, String reason) implements MigrationEntry {}
 
+    /** Raises the revision below which the requests of rollout {@code id} are rejected. Needs group version 3. */
+    record Fence(String id, long revision) implements MigrationEntry {}
+
+    /** Applies {@code entry} unless a {@link Fence} of rollout {@code id} exceeds {@code revision}. Needs group version 3. */
+    record Fenced(String id, long revision, MigrationEntry entry) implements MigrationEntry {
+        @Override
+        public boolean includesCutOver() {
+            return entry.includesCutOver();
+        }
+    }
+
     /** Decodes a payload after its header. */
     static MigrationEntry decode(ByteReader body) {
         return MigrationEntryCodec.decodeEntry(body);
@@ -79,6 +90,7 @@ public sealed interface MigrationEntry {
             case Submit submit -> Optional.ofNullable(submit.plan());
             case Prepare prepare -> Optional.of(prepare.plan());
             case Start start -> Optional.of(start.plan());
+            case Fenced fenced -> fenced.entry().findPlan();
             default -> Optional.empty();
         };
     }

@@ -36,11 +36,18 @@ final class MigrationEntryCodec {
     private static final int EXTENDED = 9;
 
     private static final int NUMBERING_CHECKPOINT = 10;
+    private static final int FENCE = 11;
+    private static final int FENCED = 12;
 
     private MigrationEntryCodec() {}
 
     static byte[] encodeEntry(MigrationEntry entry) {
         ByteWriter writer = PayloadKind.MIGRATION.startPayload();
+        writeEntry(entry, writer);
+        return writer.toByteArray();
+    }
+
+    private static void writeEntry(MigrationEntry entry, ByteWriter writer) {
         boolean extended =
                 entry.findPlan().filter(MigrationCodec::needsExtendedForm).isPresent()
                         || (entry instanceof CutOver cutOver && cutOver.copiedRowCount() != 0);
@@ -92,8 +99,16 @@ final class MigrationEntryCodec {
                 writer.writeVarInt(rollback.code().getNumber());
                 writer.writeString(rollback.reason());
             }
+            case MigrationEntry.Fence fence -> {
+                writeHeader(FENCE, fence.id(), writer);
+                writer.writeVarLong(fence.revision());
+            }
+            case MigrationEntry.Fenced fenced -> {
+                writeHeader(FENCED, fenced.id(), writer);
+                writer.writeVarLong(fenced.revision());
+                writeEntry(fenced.entry(), writer);
+            }
         }
-        return writer.toByteArray();
     }
 
     private static void writeHeader(int tag, String id, ByteWriter writer) {
@@ -145,6 +160,8 @@ final class MigrationEntryCodec {
                         readTime(body),
                         ErrorCode.fromNumber(body.readVarInt()),
                         body.readString());
+            case FENCE -> new MigrationEntry.Fence(body.readString(), body.readVarLong());
+            case FENCED -> new MigrationEntry.Fenced(body.readString(), body.readVarLong(), decodeEntry(body));
             default -> throw new StoreException("unknown migration entry " + tag + "; upgrade this node");
         };
     }

@@ -16,7 +16,13 @@ public interface MigrationEnvironment {
     /** Stores the position of the row numbering until the migration is saved in another stage than queued. */
     void saveNumberingKey(String id, byte[] nextKey);
 
+    /** Deletes the migration and its rollout revision. */
     void deleteMigration(String id);
+
+    /** Returns the highest revision of rollout {@code id} that was saved, or 0. Call it before changing anything. */
+    long loadRolloutRevision(String id);
+
+    void saveRolloutRevision(String id, long revision);
 
     void openBuild(Migration migration, Stage.Running stage);
 

@@ -49,6 +49,17 @@ public final class MigrationStateMachine {
             case Control control -> applyControl(control);
             case Retry retry -> applyRetry(index, retry);
             case Rollback rollback -> applyRollback(index, rollback);
+            case MigrationEntry.Fence(String id, long revision) -> {
+                if (revision > environment.loadRolloutRevision(id)) {
+                    environment.saveRolloutRevision(id, revision);
+                }
+            }
+            case MigrationEntry.Fenced(String id, long revision, MigrationEntry fenced) -> {
+                if (revision < environment.loadRolloutRevision(id)) {
+                    throw createRefusal("change", id, "rollout revision=" + revision + " is outdated");
+                }
+                return applyEntry(index, fenced);
+            }
             case CutOver cutOver -> {
                 return applyCutOver(index, cutOver);
             }

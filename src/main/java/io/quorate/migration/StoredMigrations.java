@@ -3,6 +3,7 @@ package io.quorate.migration;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.schema.ByteReader;
+import io.quorate.schema.ByteWriter;
 import io.quorate.store.Applier;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.Batch;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredMigrations implements EntryHandler, MigrationEnvironment {
     private static final String KEY_PREFIX = "migration/";
     private static final String NUMBERING_KEY_PREFIX = "numbering/";
+    private static final String ROLLOUT_KEY_PREFIX = "rollout-revision/";
 
     private final Store store;
     private final Applier applier;
@@ -69,6 +71,12 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     /** Returns the encoded primary key at which a queued migration continues to number rows, or null for the first. */
     public byte @Nullable [] findNumberingKey(String id) {
         return store.readMetadata(NUMBERING_KEY_PREFIX + id);
+    }
+
+    /** Returns the revision of the highest written {@link MigrationEntry.Fence} of {@code id}, or 0. Thread-safe. */
+    public long readRolloutRevision(String id) {
+        byte[] record = store.readMetadata(ROLLOUT_KEY_PREFIX + id);
+        return record == null ? 0 : new ByteReader(record).readVarLong();
     }
 
     @Override
@@ -139,6 +147,21 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     @Override
     public void deleteMigration(String id) {
         applier.getBatch().deleteMetadata(KEY_PREFIX + id);
+        applier.getBatch().deleteMetadata(ROLLOUT_KEY_PREFIX + id);
+    }
+
+    /** Writing the batch also makes every entry before a fence visible before the fence is. */
+    @Override
+    public long loadRolloutRevision(String id) {
+        applier.writeBatch();
+        return readRolloutRevision(id);
+    }
+
+    @Override
+    public void saveRolloutRevision(String id, long revision) {
+        ByteWriter record = new ByteWriter();
+        record.writeVarLong(revision);
+        applier.getBatch().putMetadata(ROLLOUT_KEY_PREFIX + id, record.toByteArray());
     }
 
     @Override

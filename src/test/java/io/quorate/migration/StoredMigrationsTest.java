@@ -79,6 +79,20 @@ class StoredMigrationsTest implements ApplyExecutor {
     }
 
     @Test
+    void rejectsEntriesBelowRolloutFenceAfterReload() {
+        Submit submit = new Submit(createSpec("m1"), Controls.DEFAULT, TIME, createPlan(false));
+        applyEntry(new MigrationEntry.Fence("m1", 3));
+        applyEntry(new MigrationEntry.Fence("m1", 2));
+        stored.loadState();
+
+        assertRejected(applyEntry(new MigrationEntry.Fenced("m1", 2, submit)), ErrorCode.INVALID_ARGUMENTS);
+        assertThat(stored.getMigrations().listAll()).isEmpty();
+        applyEntry(new MigrationEntry.Fenced("m1", 3, submit));
+        assertThat(getStage("m1")).isInstanceOf(Stage.Completed.class);
+        assertThat(stored.readRolloutRevision("m1")).isEqualTo(3);
+    }
+
+    @Test
     void blocksAtCutOverUntilTheThrottledBuildHasFinished() {
         List<String> expectedRows = fixture.readRows();
         TableDefinition source = fixture.getTable();

@@ -105,7 +105,8 @@ abstract class ControlCommand extends ShowCommand {
                     Action.REVERT,
                     0,
                     0,
-                    new MigrationApi.RevertOptions(maxRowsPerSecond, postponeCutOver));
+                    new MigrationApi.RevertOptions(maxRowsPerSecond, postponeCutOver),
+                    0);
         }
 
         @Override

@@ -14,8 +14,10 @@ import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.ProcessApi;
 import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationReport;
+import io.quorate.cluster.admin.migration.MigrationRequest;
 import io.quorate.cluster.admin.migration.RolloutApi;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +34,9 @@ final class MigrationClient {
     /** The time after which a coordinator that does not answer is skipped. */
     private static final Duration COORDINATOR_PROBE_TIMEOUT = Duration.ofSeconds(3);
 
+    /** Short, because a control of a rollout also succeeds for a group that does not answer. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
     private final ClusterConfig cluster;
     private final ClusterClient client;
     private final Duration timeout;
@@ -41,6 +46,12 @@ final class MigrationClient {
      * The groups of an id known to be a rollout do not show its overall state, so only a coordinator may answer for it.
      */
     private boolean rollout;
+
+    /** Whether the last report may lack selected groups that run the migration or have yet to start it. */
+    private boolean partial;
+
+    /** Whether the last query of the rollouts failed. */
+    private boolean coordinatorUnavailable;
 
     MigrationClient(ClusterConfig cluster, ClusterClient client, Duration timeout, Consumer<String> warningPrinter) {
         this.cluster = cluster;
@@ -72,19 +83,92 @@ final class MigrationClient {
         }
     }
 
+    /** Returns the rollout with the id of the one-group migration in {@code request}, and refuses if the two differ. */
+    Optional<MigrationReport> findRepeatedRollout(RolloutApi.StartRequest request) {
+        MigrationRequest migration = request.migration();
+        return findRollout(migration.id()).map(whole -> {
+            if (whole.groups().stream()
+                    .noneMatch(group -> request.groups().contains(group.group())
+                            && group.statement()
+                                    .strip()
+                                    .equals(migration.statement().strip())
+                            && group.database().equals(migration.database()))) {
+                throw OperationException.ofRefusal(
+                        "cannot start migration %s: the id belongs to a rollout with another statement or other groups; choose another id"
+                                .formatted(migration.id()));
+            }
+            return restrictReport(
+                    whole, List.of(cluster.getGroup(request.groups().getFirst())));
+        });
+    }
+
     /** Returns migration {@code id} in those of {@code groups} that have it. */
     MigrationReport showMigration(String id, List<GroupConfig> groups) {
+        partial = false;
+        boolean knownRollout = rollout;
         Optional<MigrationReport> whole = findRollout(id);
-        if (whole.isPresent()) {
+        if (whole.isPresent() && (knownRollout || !selectsSeparateMigration(whole.get(), groups))) {
             return restrictReport(whole.get(), groups);
         }
-        MigrationReport report =
-                combineGroups(id, queryGroups(groups, MigrationApi.SHOW, new MigrationApi.ShowRequest(id)));
-        return report.groups().size() == 1
-                ? report
-                : report.withWaitReason(
-                        report.state(),
-                        "no coordinator answers for this rollout, so groups that have not started it or do not answer are missing");
+        rollout = false;
+        GroupResults<GroupMigration> replies = queryGroups(groups, MigrationApi.SHOW, new MigrationApi.ShowRequest(id));
+        MigrationReport report = combineGroups(id, List.copyOf(replies.results().values()));
+        boolean lacksReply = !replies.failures().isEmpty()
+                && (!isEveryGroup(groups) || report.groups().size() > 1);
+        partial = lacksReply || (report.groups().size() < groups.size() && mayBeRollout(report));
+        return partial ? report.markPartial() : report;
+    }
+
+    /** Returns the groups of {@code selection} that later reports must cover, given the last {@code report}. */
+    List<GroupConfig> narrowSelection(MigrationReport report, List<GroupConfig> selection) {
+        return partial
+                ? selection
+                : report.groups().stream()
+                        .map(group -> cluster.getGroup(group.group()))
+                        .toList();
+    }
+
+    private boolean mayBeRollout(MigrationReport report) {
+        return report.groups().stream()
+                .anyMatch(
+                        coordinatorUnavailable ? GroupMigration::mayBelongToRollout : GroupMigration::belongsToRollout);
+    }
+
+    private boolean isEveryGroup(List<GroupConfig> groups) {
+        return groups.size() == cluster.groups().size();
+    }
+
+    /**
+     * Returns whether {@code groups} select a migration that only shares the id of {@code whole}, as one does that was started
+     * before the rollout or while no coordinator answered. Refuses a selection of both.
+     */
+    private boolean selectsSeparateMigration(MigrationReport whole, List<GroupConfig> groups) {
+        if (isEveryGroup(groups)) {
+            return false;
+        }
+        Set<String> startedGroups = whole.groups().stream()
+                .filter(group -> group.state() != State.QUEUED && group.state() != State.ROLLED_BACK)
+                .map(GroupMigration::group)
+                .collect(Collectors.toSet());
+        List<GroupConfig> candidates = groups.stream()
+                .filter(group -> !startedGroups.contains(group.name()))
+                .toList();
+        List<String> separateGroups = GroupResults.callGroups(
+                        candidates,
+                        group -> client.callPrimary(
+                                group, MigrationApi.SHOW, new MigrationApi.ShowRequest(whole.id()), PROBE_TIMEOUT))
+                .results()
+                .values()
+                .stream()
+                .filter(migration -> !whole.includesMigration(migration))
+                .map(GroupMigration::group)
+                .toList();
+        if (!separateGroups.isEmpty() && separateGroups.size() < groups.size()) {
+            throw OperationException.ofRefusal(
+                    "migration %s in groups=%s is not part of the rollout with that id; select those groups alone"
+                            .formatted(whole.id(), separateGroups));
+        }
+        return !separateGroups.isEmpty();
     }
 
     private static MigrationReport restrictReport(MigrationReport report, List<GroupConfig> groups) {
@@ -108,16 +192,16 @@ final class MigrationClient {
         List<String> names = showMigration(control.id(), groups).groups().stream()
                 .map(GroupMigration::group)
                 .toList();
-        boolean allGroups = groups.size() == cluster.groups().size();
         if (rollout) {
             return restrictReport(
                     callCoordinator(
-                            RolloutApi.CONTROL, new RolloutApi.ControlRequest(control, allGroups ? List.of() : names)),
+                            RolloutApi.CONTROL,
+                            new RolloutApi.ControlRequest(control, isEveryGroup(groups) ? List.of() : names)),
                     groups);
         }
-        if (names.size() > 1) {
+        if (partial || names.size() > 1) {
             throw OperationException.ofRefusal(
-                    "migration %s is in groups %s, and no coordinator answers for it; start a coordinator, or select one group with --groups"
+                    "migration %s was found in groups=%s, and no coordinator answers for its rollout; start a coordinator, or select one group with --groups"
                             .formatted(control.id(), names));
         }
         return MigrationReport.fromGroups(List.of(
@@ -134,11 +218,15 @@ final class MigrationClient {
         List<MigrationReport> rollouts = queryCoordinator(RolloutApi.LIST, Empty.INSTANCE)
                 .map(RolloutApi.RolloutList::rollouts)
                 .orElse(List.of());
-        List<GroupMigration> migrations = queryGroups(groups, MigrationApi.LIST, Empty.INSTANCE).stream()
-                .flatMap(list -> list.migrations().stream())
-                .toList();
+        List<GroupMigration> migrations =
+                queryGroups(groups, MigrationApi.LIST, Empty.INSTANCE).results().values().stream()
+                        .flatMap(list -> list.migrations().stream())
+                        .toList();
         return MigrationReport.mergeReports(rollouts, migrations).stream()
                 .filter(report -> report.groups().stream().anyMatch(group -> names.contains(group.group())))
+                .map(report -> coordinatorUnavailable && report.groups().size() < groups.size() && mayBeRollout(report)
+                        ? report.markPartial()
+                        : report)
                 .toList();
     }
 
@@ -163,23 +251,24 @@ final class MigrationClient {
     }
 
     /** Skips the groups that lack the result. A group that fails is a warning, or an error if no group has a result. */
-    private <Q, R> List<R> queryGroups(List<GroupConfig> groups, Endpoint<Q, R> endpoint, Q request) {
+    private <Q, R> GroupResults<R> queryGroups(List<GroupConfig> groups, Endpoint<Q, R> endpoint, Q request) {
         GroupResults<R> outcomes = GroupResults.callGroups(
                         groups, group -> client.callPrimary(group, endpoint, request, timeout))
                 .withoutFailures(Kind.NOT_FOUND);
         outcomes.throwIfAllFailed();
         outcomes.failures().values().forEach(failure -> printWarning(failure.getMessage()));
-        return List.copyOf(outcomes.results().values());
+        return outcomes;
     }
 
     private <Q, R> Optional<R> queryCoordinator(Endpoint<Q, R> endpoint, Q request) {
         if (cluster.groups().size() == 1 || cluster.coordinators().isEmpty()) {
             return Optional.empty();
         }
-        return findResult(
-                () -> callCoordinator(endpoint, request),
-                failure -> printWarning(
-                        "rollout state is unavailable, so only the groups are asked: " + failure.getMessage()));
+        coordinatorUnavailable = false;
+        return findResult(() -> callCoordinator(endpoint, request), failure -> {
+            coordinatorUnavailable = true;
+            printWarning("rollout state is unavailable, so only the groups are asked: " + failure.getMessage());
+        });
     }
 
     private <Q, R> R callCoordinator(Endpoint<Q, R> endpoint, Q request) {

@@ -7,10 +7,12 @@ import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.migration.DryRunReport;
-import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A command that prints one migration, optionally after waiting for its end. */
@@ -42,13 +44,13 @@ abstract class ReportingCommand extends ClusterCommand {
         }
     }
 
-    final void reportMigration(MigrationClient client, MigrationReport initial) {
-        MigrationReport report = wait ? waitForMigration(client, initial) : initial;
+    final void reportMigration(MigrationClient client, MigrationReport initial, List<GroupConfig> selection) {
+        MigrationReport report = wait ? waitForMigration(client, initial, selection) : initial;
         printResult(report, MigrationText.formatReport(report));
-        if (wait && report.state() == State.ROLLED_BACK) {
-            printDiagnostic("quorate: migration %s rolled back: %s".formatted(report.id(), report.error()));
+        if (wait && report.isFinishedOrAwaitingOperator() && report.hasRollback()) {
+            printDiagnostic("quorate: migration %s rolled back: %s".formatted(report.id(), describeRollback(report)));
             setFailure(Kind.FAILED);
-        } else if (wait && !isFinishedOrAwaitingCompletion(report)) {
+        } else if (wait && !report.isFinishedOrAwaitingOperator()) {
             printDiagnostic(
                     "quorate: --timeout expired and migration %s continues; run 'quorate migration show %1$s --wait'"
                             .formatted(report.id()));
@@ -56,17 +58,25 @@ abstract class ReportingCommand extends ClusterCommand {
         }
     }
 
-    private MigrationReport waitForMigration(MigrationClient client, MigrationReport initial) {
-        List<GroupConfig> groups = initial.groups().stream()
-                .map(group -> getCluster().getGroup(group.group()))
-                .toList();
+    private static @Nullable String describeRollback(MigrationReport report) {
+        return Optional.ofNullable(report.error())
+                .or(() -> report.groups().stream()
+                        .filter(GroupMigration::isHalted)
+                        .findFirst()
+                        .map(GroupMigration::waitReason))
+                .orElse(null);
+    }
+
+    private MigrationReport waitForMigration(
+            MigrationClient client, MigrationReport initial, List<GroupConfig> selection) {
+        List<GroupConfig> groups = client.narrowSelection(initial, selection);
         Deadline deadline = startOptionalDeadline();
         MigrationReport report = initial;
         long startNanos = System.nanoTime();
         long reportNanos = startNanos;
         boolean outdated = false;
         try (ProgressPrinter progress = new ProgressPrinter(getErr(), isTerminal())) {
-            while (!isFinishedOrAwaitingCompletion(report) && !deadline.isExpired()) {
+            while (!report.isFinishedOrAwaitingOperator() && !deadline.isExpired()) {
                 progress.printProgress(
                         outdated
                                 ? MigrationText.formatOutdatedLine(
@@ -91,11 +101,5 @@ abstract class ReportingCommand extends ClusterCommand {
             }
         }
         return report;
-    }
-
-    private static boolean isFinishedOrAwaitingCompletion(MigrationReport report) {
-        return report.state().isFinished()
-                || report.groups().stream()
-                        .allMatch(group -> group.state().isFinished() || group.isAwaitingCompletion());
     }
 }

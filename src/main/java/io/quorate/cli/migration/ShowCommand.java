@@ -29,7 +29,7 @@ class ShowCommand extends ReportingCommand {
     }
 
     void handleMigration(MigrationClient client, String migrationId, List<GroupConfig> groups) {
-        reportMigration(client, sendRequest(client, migrationId, groups));
+        reportMigration(client, sendRequest(client, migrationId, groups), groups);
     }
 
     MigrationReport sendRequest(MigrationClient client, String migrationId, List<GroupConfig> groups) {

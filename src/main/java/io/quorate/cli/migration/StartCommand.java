@@ -11,6 +11,7 @@ import io.quorate.cluster.admin.migration.RolloutApi;
 import io.quorate.cluster.security.Credentials;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,7 +39,7 @@ final class StartCommand extends ReportingCommand {
             names = "--id",
             paramLabel = "ID",
             description = "The migration id (default: generated). Repeating the command with the same id is safe.")
-    private String id = "m" + Credentials.generateSecret().substring(0, 10);
+    private @Nullable String id;
 
     @Option(
             names = "--dry-run",
@@ -86,18 +87,27 @@ final class StartCommand extends ReportingCommand {
             reportDryRun(groups, MigrationApi.DRY_RUN, request.migration());
         } else {
             MigrationClient client = createMigrationClient();
-            MigrationReport report = client.startMigration(request);
+            Optional<MigrationReport> repeated =
+                    id != null && groups.size() == 1 ? client.findRepeatedRollout(request) : Optional.empty();
+            MigrationReport report = repeated.orElseGet(() -> client.startMigration(request));
             if (report.state() == GroupMigration.State.ROLLED_BACK) {
                 setFailure(OperationException.Kind.FAILED);
             }
-            reportMigration(client, report);
+            reportMigration(client, report, groups);
         }
     }
 
     private RolloutApi.StartRequest createRequest(List<GroupConfig> groups) {
+        String migrationId = Objects.requireNonNullElseGet(
+                id, () -> "m" + Credentials.generateSecret().substring(0, 10));
         try {
             MigrationRequest migration = new MigrationRequest(
-                    Names.validateName(id), database, statement, postponeCutOver, maxRowsPerSecond, onConflict);
+                    Names.validateName(migrationId),
+                    database,
+                    statement,
+                    postponeCutOver,
+                    maxRowsPerSecond,
+                    onConflict);
             return new RolloutApi.StartRequest(
                     migration,
                     groups.stream().map(GroupConfig::name).toList(),

@@ -5,6 +5,12 @@ import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.coordinator.Coordinator;
+import io.quorate.schema.SqlException;
+import io.quorate.sql.ddl.AlterTable;
+import io.quorate.sql.ddl.DdlParser;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -30,7 +36,19 @@ public final class CoordinatorCommand {
 
         @Override
         protected AutoCloseable startServer(ClusterConfig cluster, Credentials credentials, CoordinatorConfig process) {
-            return new Coordinator(cluster, credentials, process);
+            return new Coordinator(cluster, credentials, process, CoordinatorCommand::resolveTables);
+        }
+    }
+
+    private static Set<String> resolveTables(String database, String statement) {
+        try {
+            AlterTable alter = DdlParser.parseAlterTable(statement.strip(), database);
+            return Stream.of(alter.table(), alter.getTargetName())
+                    .map(table -> table.database() + "." + table.name())
+                    .collect(Collectors.toSet());
+        } catch (SqlException _) {
+            // Each group refuses the statement, with the same error.
+            return Set.of();
         }
     }
 }

@@ -1,29 +1,37 @@
 package io.quorate.coordinator.rollout;
 
 import io.quorate.cluster.admin.migration.GroupMigration;
-import io.quorate.cluster.admin.migration.GroupMigration.State;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Decides which pending groups of a rollout may start. */
 record AdmissionPolicy(Rollout rollout, RolloutObservations observations, GroupGateway gateway, Instant now) {
-    /** Returns the rollout's tasks with as many groups admitted as the limits allow. */
-    List<GroupTask> admitGroups(HostBudget budget) {
+    /** Returns the rollout's tasks with as many groups admitted as the limits allow, except for {@code queuedGroups}. */
+    List<GroupTask> admitGroups(HostBudget budget, Set<String> queuedGroups) {
         long freeSlotCount = countFreeSlots();
+        boolean needsCanary = countMissingCanaries() > 0;
+        Set<String> startableGroups = rollout.listStartableGroups();
         Map<String, GroupTask> admitted = new HashMap<>();
-        for (GroupTask task : listTasksInStartOrder(countMissingCanaries() > 0 ? Long.MAX_VALUE : 0)) {
-            if (admitted.size() < freeSlotCount
-                    && task.isPending()
-                    && !task.controls().paused()) {
+        for (GroupTask task : listTasksInStartOrder(needsCanary ? Long.MAX_VALUE : 0)) {
+            if (admitted.size() >= freeSlotCount
+                    || !startableGroups.contains(task.group())
+                    || task.controls().paused()) {
+                continue;
+            }
+            if (!queuedGroups.contains(task.group())) {
                 gateway.findPrimaryStatus(task.group())
                         .filter(_ -> reserveHosts(task, budget))
                         .ifPresent(primary -> admitted.put(task.group(), task.admit(primary)));
+            } else if (needsCanary && gateway.hasPrimary(task.group())) {
+                // No other group replaces a canary that only waits for its turn.
+                freeSlotCount--;
             }
         }
         return rollout.tasks().stream()
@@ -85,9 +93,7 @@ record AdmissionPolicy(Rollout rollout, RolloutObservations observations, GroupG
         String limit = rollout.admitsByLoad()
                 ? "waits for spare processors and disks on its hosts"
                 : "max_concurrent_groups=" + rollout.maxConcurrentGroups();
-        return rollout.findHaltingGroup()
-                .map(group -> "not started, because group " + group + " rolled back")
-                .orElseGet(() -> countMissingCanaries() > 0 ? "canary=" + rollout.canaryCount() : limit);
+        return countMissingCanaries() > 0 ? "canary=" + rollout.canaryCount() : limit;
     }
 
     private boolean reserveHosts(GroupTask task, HostBudget budget) {
@@ -98,21 +104,18 @@ record AdmissionPolicy(Rollout rollout, RolloutObservations observations, GroupG
     }
 
     private long countFreeSlots() {
-        if (rollout.findHaltingGroup().isPresent()) {
-            return 0;
-        }
         long limit = rollout.admitsByLoad() ? rollout.tasks().size() : rollout.maxConcurrentGroups();
         long missingCanaryCount = countMissingCanaries();
         return (missingCanaryCount > 0 ? Math.min(missingCanaryCount, limit) : limit)
                 - rollout.tasks().stream().filter(this::isHoldingSlot).count();
     }
 
-    /** A canary has succeeded once it has cut over, or is ready with its cut-over postponed. */
+    /** A canary has succeeded once it has cut over without a revert, or is ready with its cut-over postponed. */
     long countMissingCanaries() {
         return rollout.canaryCount()
                 - rollout.tasks().stream()
                         .filter(task ->
-                                task.hasEnded(State.COMPLETED) || isObserved(task, Observation::isAwaitingCompletion))
+                                task.isCompletedWithoutRevert() || isObserved(task, Observation::isAwaitingCompletion))
                         .count();
     }
 

@@ -9,79 +9,128 @@ import io.quorate.cluster.admin.migration.MigrationApi.Action;
 import io.quorate.cluster.admin.migration.MigrationRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one admitted group the requests that make its migration match its task.
  *
- * <p>Every request is idempotent or is tied to the task's attempt, so duplicates from another coordinator cannot start
- * a migration twice or cancel a later attempt. A late pause or throttle is corrected in the next round.
+ * <p>It first raises the group's {@link MigrationApi#FENCE fence} to the task's revision, so that the group rejects the
+ * requests of every coordinator that has read an earlier one. Requests are also idempotent or tied to the task's attempt.
  */
-record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task) {
+record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, RolloutOrder order) {
     sealed interface Result {}
 
     record Observed(GroupMigration migration) implements Result {}
 
-    /** The group refused to start this attempt, and would refuse again. */
+    /** The group has not started this attempt, and no request for it can succeed later. */
     record Rejected(String reason) implements Result {}
 
     record Unavailable(String reason) implements Result {}
 
-    /** The task is paused, and the group has not started this attempt. */
-    record Deferred() implements Result {}
+    /** The group has not started this attempt, because the task is paused or has {@code waitReason}. */
+    record Deferred(@Nullable String waitReason) implements Result {}
+
+    /**
+     * The group has a later revision than the task. Either the read of the rollout is outdated, and its update will fail, or
+     * the stored revision must be raised, as after a restore of the coordinator group.
+     */
+    record Outdated(long groupRevision) implements Result {}
 
     Result reconcileGroup() {
-        GroupMigration migration;
+        long revision = task.controls().revision();
         try {
-            migration = ensureAttemptStarted();
-        } catch (OperationException e) {
-            boolean permanent =
-                    e.getKind() == Kind.REFUSED || e.getKind() == Kind.INVALID || e.getKind() == Kind.NOT_FOUND;
-            return permanent ? new Rejected(e.getMessage()) : new Unavailable(e.getMessage());
-        }
-        if (migration == null) {
-            return new Deferred();
-        }
-        try {
-            for (Action action : listMissingControls(migration)) {
-                migration = sendControl(rollout.getId(), action, migration.attempt());
+            GroupMigration migration = findMigration();
+            if (migration == null || Objects.requireNonNullElse(migration.rolloutRevision(), revision) != revision) {
+                long groupRevision = raiseFence(revision);
+                if (groupRevision > revision) {
+                    return new Outdated(groupRevision);
+                }
+                migration = findMigration();
             }
+            return reconcileMigration(migration);
         } catch (OperationException e) {
-            // A refusal means that the migration has just ended, which the next round observes.
-            if (e.getKind() != Kind.REFUSED) {
-                return new Unavailable(e.getMessage());
-            }
+            return new Unavailable(e.getMessage());
         }
-        return new Observed(migration);
     }
 
-    /** Returns null instead of starting a paused task, because a metadata-only change would cut over at once. */
-    private @Nullable GroupMigration ensureAttemptStarted() {
-        boolean deferred = task.controls().paused() && !task.controls().cancelled();
-        GroupMigration migration;
+    private Result reconcileMigration(@Nullable GroupMigration found) {
+        Result result;
         try {
-            migration =
-                    gateway.callPrimary(task.group(), MigrationApi.SHOW, new MigrationApi.ShowRequest(rollout.getId()));
+            result = ensureAttemptStarted(found);
+        } catch (OperationException e) {
+            if (e.getKind() != Kind.REFUSED && e.getKind() != Kind.INVALID && e.getKind() != Kind.NOT_FOUND) {
+                throw e;
+            }
+            // Another coordinator's copy of the request may succeed until the fence is raised.
+            long groupRevision = raiseFence(task.controls().revision() + 1);
+            return getAttempt(findMigration()) == getAttempt(found)
+                    ? new Rejected(e.getMessage())
+                    : new Outdated(Math.max(groupRevision, task.controls().revision()));
+        }
+        return result instanceof Observed(GroupMigration migration) ? new Observed(sendControls(migration)) : result;
+    }
+
+    private Result ensureAttemptStarted(@Nullable GroupMigration found) {
+        if (found == null) {
+            return findDeferral().orElseGet(() -> new Observed(startMigration()));
+        }
+        MigrationRequest expected = rollout.migration();
+        boolean sameRequest = found.hasStatement(expected.statement())
+                && (rollout.revertedId() != null || found.database().equals(expected.database()));
+        // The group decides whether its migration with this id is the same one, and refuses if it is not.
+        GroupMigration migration = sameRequest ? found : startMigration();
+        if (migration.state() != State.ROLLED_BACK || migration.attempt() >= task.attempt()) {
+            return new Observed(migration);
+        }
+        // A retry cannot be postponed, so it could cut over before its cancellation.
+        return task.controls().cancelled()
+                ? new Rejected("cancelled before its start")
+                : findDeferral().orElseGet(() -> new Observed(sendControl(Action.RETRY, migration.attempt())));
+    }
+
+    /** A paused task is not started, because a metadata-only change would cut over at once. */
+    private Optional<Result> findDeferral() {
+        if (task.controls().cancelled()) {
+            return Optional.empty();
+        }
+        return task.controls().paused()
+                ? Optional.of(new Deferred(null))
+                : order.findWaitReason(task.group()).map(Deferred::new);
+    }
+
+    private @Nullable GroupMigration findMigration() {
+        try {
+            return gateway.callPrimary(task.group(), MigrationApi.SHOW, new MigrationApi.ShowRequest(rollout.getId()));
         } catch (OperationException e) {
             if (e.getKind() != Kind.NOT_FOUND) {
                 throw e;
             }
-            return deferred ? null : startMigration();
+            return null;
         }
-        MigrationRequest expected = rollout.migration();
-        if (rollout.revertedId() == null
-                && !(migration.statement().equals(expected.statement())
-                        && migration.database().equals(expected.database()))) {
-            // The group decides whether its migration with this id is the same one, and refuses if it is not.
-            migration = startMigration();
-        }
-        if (migration.state() != State.ROLLED_BACK || migration.attempt() >= task.attempt()) {
-            return migration;
-        }
-        return deferred ? null : sendControl(rollout.getId(), Action.RETRY, migration.attempt());
     }
 
-    /** A cancelled task is started too, postponed: the group's record of it makes a delayed start request harmless. */
+    private static int getAttempt(@Nullable GroupMigration migration) {
+        return migration == null ? 0 : migration.attempt();
+    }
+
+    /** Returns the group's revision, or 0 if the group has no fences. */
+    private long raiseFence(long revision) {
+        try {
+            return gateway.callPrimary(
+                            task.group(), MigrationApi.FENCE, new MigrationApi.Fence(rollout.getId(), revision))
+                    .revision();
+        } catch (OperationException e) {
+            // A primary of an earlier release does not know the path.
+            if (e.getKind() != Kind.INVALID) {
+                throw e;
+            }
+            return 0;
+        }
+    }
+
+    /** A cancelled task is started too, postponed: a group without fences needs the record to ignore a delayed start. */
     private GroupMigration startMigration() {
         GroupTask.Controls controls = task.controls();
         boolean postponed = controls.postponeCutOver() || controls.cancelled();
@@ -94,7 +143,8 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task) {
                             Action.REVERT,
                             0,
                             0,
-                            new MigrationApi.RevertOptions(controls.maxRowsPerSecond(), postponed)));
+                            new MigrationApi.RevertOptions(controls.maxRowsPerSecond(), postponed),
+                            controls.revision()));
         }
         MigrationRequest request = rollout.migration();
         return gateway.callPrimary(
@@ -106,7 +156,23 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task) {
                         request.statement(),
                         postponed,
                         controls.maxRowsPerSecond(),
-                        request.onConflict()));
+                        request.onConflict(),
+                        controls.revision()));
+    }
+
+    private GroupMigration sendControls(GroupMigration observed) {
+        GroupMigration migration = observed;
+        try {
+            for (Action action : listMissingControls(observed)) {
+                migration = sendControl(action, migration.attempt());
+            }
+        } catch (OperationException e) {
+            // A refusal means that the migration has just ended, which the next round observes.
+            if (e.getKind() != Kind.REFUSED) {
+                throw e;
+            }
+        }
+        return migration;
     }
 
     private List<Action> listMissingControls(GroupMigration migration) {
@@ -130,10 +196,16 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task) {
         return actions;
     }
 
-    private GroupMigration sendControl(String id, Action action, int expectedAttempt) {
+    private GroupMigration sendControl(Action action, int expectedAttempt) {
         return gateway.callPrimary(
                 task.group(),
                 MigrationApi.CONTROL,
-                new MigrationApi.ControlRequest(id, action, task.controls().maxRowsPerSecond(), expectedAttempt));
+                new MigrationApi.ControlRequest(
+                        rollout.getId(),
+                        action,
+                        task.controls().maxRowsPerSecond(),
+                        expectedAttempt,
+                        null,
+                        task.controls().revision()));
     }
 }

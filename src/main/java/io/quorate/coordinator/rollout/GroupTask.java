@@ -29,22 +29,48 @@ record GroupTask(
      * The operator's settings. Coordinators resend them until the group reports the same.
      *
      * @param restored whether a restore caused the pause
+     * @param revision increases with each change, so that the group can reject the requests of an earlier one
      */
     record Controls(
-            boolean paused, boolean restored, long maxRowsPerSecond, boolean postponeCutOver, boolean cancelled) {
+            boolean paused,
+            boolean restored,
+            long maxRowsPerSecond,
+            boolean postponeCutOver,
+            boolean cancelled,
+            long revision) {
+        /** Supplies the revision that a coordinator of an earlier release does not store. */
+        Controls {
+            revision = Math.max(1, revision);
+        }
+
         static Controls create(long maxRowsPerSecond, boolean postponeCutOver) {
-            return new Controls(false, false, maxRowsPerSecond, postponeCutOver, false);
+            return new Controls(false, false, maxRowsPerSecond, postponeCutOver, false, 1);
         }
 
         Controls applyControl(MigrationApi.ControlRequest request) {
-            return switch (request.action()) {
-                case PAUSE -> new Controls(true, restored, maxRowsPerSecond, postponeCutOver, cancelled);
-                case RESUME -> new Controls(false, false, maxRowsPerSecond, postponeCutOver, cancelled);
-                case THROTTLE -> new Controls(paused, restored, request.maxRowsPerSecond(), postponeCutOver, cancelled);
-                case COMPLETE -> new Controls(paused, restored, maxRowsPerSecond, false, cancelled);
-                case CANCEL, REVERT -> new Controls(paused, restored, maxRowsPerSecond, postponeCutOver, true);
-                case RETRY -> create(maxRowsPerSecond, postponeCutOver);
-            };
+            return replaceWith(
+                    switch (request.action()) {
+                        case PAUSE ->
+                            new Controls(true, restored, maxRowsPerSecond, postponeCutOver, cancelled, revision);
+                        case RESUME ->
+                            new Controls(false, false, maxRowsPerSecond, postponeCutOver, cancelled, revision);
+                        case THROTTLE ->
+                            new Controls(
+                                    paused, restored, request.maxRowsPerSecond(), postponeCutOver, cancelled, revision);
+                        case COMPLETE -> new Controls(paused, restored, maxRowsPerSecond, false, cancelled, revision);
+                        case CANCEL, REVERT ->
+                            new Controls(paused, restored, maxRowsPerSecond, postponeCutOver, true, revision);
+                        case RETRY -> create(maxRowsPerSecond, postponeCutOver);
+                    });
+        }
+
+        /** Returns {@code settings} with this revision if they are the same, and otherwise with the next one. */
+        Controls replaceWith(Controls settings) {
+            return equals(settings.withRevision(revision)) ? this : settings.withRevision(revision + 1);
+        }
+
+        Controls withRevision(long newRevision) {
+            return new Controls(paused, restored, maxRowsPerSecond, postponeCutOver, cancelled, newRevision);
         }
     }
 
@@ -97,9 +123,17 @@ record GroupTask(
         return outcome != null && outcome.state() == state;
     }
 
+    boolean isHalting() {
+        return admitted && hasEnded(State.ROLLED_BACK);
+    }
+
     /** Returns whether the group has cut over and has not reverted that. */
     boolean isInEffect() {
         return outcome != null && outcome.state() == State.COMPLETED && outcome.revertState() != RevertState.COMPLETED;
+    }
+
+    boolean isCompletedWithoutRevert() {
+        return outcome != null && isInEffect() && outcome.revertState() != RevertState.STARTED;
     }
 
     GroupTask admit(NodeStatus primary) {
@@ -110,9 +144,19 @@ record GroupTask(
         return new GroupTask(group, admitted, attempt, controls, newOutcome, restoreId);
     }
 
+    GroupTask withRevision(long revision) {
+        return new GroupTask(group, admitted, attempt, controls.withRevision(revision), outcome, restoreId);
+    }
+
     /** Ends the task without the group having started this attempt. */
     GroupTask abandon(String reason, Instant now) {
-        return withOutcome(Outcome.createUnstarted(attempt - 1, reason, now));
+        return withOutcome(Outcome.createUnstarted(attempt - 1, reason, now)).withRevision(controls.revision() + 1);
+    }
+
+    /** Ends a pending task as the operator's cancellation does. */
+    GroupTask cancel(String reason, Instant now) {
+        return applyControl(new MigrationApi.ControlRequest("", MigrationApi.Action.CANCEL, 0), now)
+                .abandon(reason, now);
     }
 
     /** Returns the task that follows the group's own record, which may differ from the stored outcome. */
@@ -125,7 +169,8 @@ record GroupTask(
                 false,
                 migration.maxRowsPerSecond(),
                 migration.postponeCutOver(),
-                false);
+                false,
+                controls.revision() + 1);
         return new GroupTask(group, true, migration.attempt(), current, null, restoreId);
     }
 
@@ -142,8 +187,8 @@ record GroupTask(
 
     /** A restored state may lack later decisions of the operator, who must therefore resume the task. */
     GroupTask pauseAfterRestore() {
-        Controls paused =
-                new Controls(true, true, controls.maxRowsPerSecond(), controls.postponeCutOver(), controls.cancelled());
+        Controls paused = controls.replaceWith(new Controls(
+                true, true, controls.maxRowsPerSecond(), controls.postponeCutOver(), controls.cancelled(), 0));
         return outcome == null ? new GroupTask(group, admitted, attempt, paused, null, restoreId) : this;
     }
 

@@ -5,14 +5,15 @@ import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationRequest;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Compares the stored outcome of a task with its group's own record. They differ after a restore of the group, and after
- * a revert or retry that this rollout did not make.
+ * a start, revert or retry that this rollout did not make.
  */
-record OutcomeVerifier(GroupGateway gateway, String rolloutId) {
+record OutcomeVerifier(GroupGateway gateway, Rollout rollout) {
     /** Returns {@code task} as its group has it, or nothing if the group does not answer. */
     Optional<GroupTask> verifyOutcome(GroupTask task, GroupTask.Outcome outcome, NodeStatus primary) {
         try {
@@ -24,12 +25,16 @@ record OutcomeVerifier(GroupGateway gateway, String rolloutId) {
     }
 
     private GroupTask compareWithGroup(GroupTask task, GroupTask.Outcome outcome, boolean restored) {
-        if (outcome.lastAttempt() == 0) {
-            return task;
-        }
         try {
             GroupMigration migration =
-                    gateway.callPrimary(task.group(), MigrationApi.SHOW, new MigrationApi.ShowRequest(rolloutId));
+                    gateway.callPrimary(task.group(), MigrationApi.SHOW, new MigrationApi.ShowRequest(rollout.getId()));
+            MigrationRequest expected = rollout.migration();
+            if (outcome.lastAttempt() == 0
+                    && !(migration.hasStatement(expected.statement())
+                            && migration.database().equals(expected.database()))) {
+                // The id belongs to another migration of the group.
+                return task;
+            }
             // The stored error may be that of a refused retry, which the group has no record of.
             boolean sameRollback = migration.state() == GroupMigration.State.ROLLED_BACK
                     && outcome.state() == migration.state()
@@ -39,7 +44,7 @@ record OutcomeVerifier(GroupGateway gateway, String rolloutId) {
             if (e.getKind() != OperationException.Kind.NOT_FOUND) {
                 throw e;
             }
-            return restored && !hasRemovedRecord(task.group(), outcome)
+            return restored && outcome.lastAttempt() > 0 && !hasRemovedRecord(task.group(), outcome)
                     ? task.withOutcome(GroupTask.Outcome.createUnstarted(
                             0, "the group was restored to a state before this migration", outcome.startedAt()))
                     : task;

@@ -5,9 +5,12 @@ import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationRequest;
 import io.quorate.cluster.admin.migration.RolloutApi;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision increases with each update; an update succeeds only on the revision that it was computed from
  * @param revertedId the migration that this rollout reverts, if it is an inverse rollout
+ * @param createdAt the position in the {@link RolloutOrder}, unless {@code unordered}
  * @param storeRestoreId the restore id of the coordinator group when this revision was stored
  * @param dismissed whether the operator has accepted the current layouts
+ * @param retriedGroups the groups that were retried after the last rollback, and start although the rollout is halted
  */
 public record Rollout(
         long revision,
@@ -27,9 +32,16 @@ public record Rollout(
         int maxConcurrentGroups,
         boolean admitsByLoad,
         Instant createdAt,
+        boolean unordered,
         @Nullable String storeRestoreId,
         boolean dismissed,
+        List<String> retriedGroups,
         List<GroupTask> tasks) {
+    /** Supplies the value that a coordinator of an earlier release does not store. */
+    public Rollout {
+        retriedGroups = Objects.requireNonNullElse(retriedGroups, List.of());
+    }
+
     static Rollout create(RolloutApi.StartRequest request, Instant now) {
         MigrationRequest migration = request.migration();
         GroupTask.Controls controls =
@@ -46,8 +58,10 @@ public record Rollout(
                 request.maxConcurrentGroups(),
                 request.admitsByLoad(),
                 now,
+                true,
                 null,
                 false,
+                List.of(),
                 tasks);
     }
 
@@ -57,7 +71,7 @@ public record Rollout(
         MigrationRequest inverse = new MigrationRequest(
                 MigrationApi.getRevertId(getId()),
                 migration.database(),
-                "revert of: " + migration.statement(),
+                MigrationApi.REVERT_STATEMENT_PREFIX + migration.statement(),
                 postponed,
                 options.selectRate(migration.maxRowsPerSecond()),
                 migration.onConflict());
@@ -69,7 +83,18 @@ public record Rollout(
                                 options.selectRate(task.controls().maxRowsPerSecond()), postponed)))
                 .toList();
         return new Rollout(
-                1, inverse, getId(), canaryCount, maxConcurrentGroups, admitsByLoad, now, null, false, inverseTasks);
+                1,
+                inverse,
+                getId(),
+                canaryCount,
+                maxConcurrentGroups,
+                admitsByLoad,
+                now,
+                true,
+                null,
+                false,
+                List.of(),
+                inverseTasks);
     }
 
     String getId() {
@@ -84,7 +109,53 @@ public record Rollout(
                         .map(GroupTask::group)
                         .toList()
                         .equals(listGroups(GroupTask::isInEffect));
-        return copyWith(revision + 1, storeRestoreId, dismissed && unchanged, newTasks);
+        Rollout next = copyWith(revision + 1, storeRestoreId, dismissed && unchanged, newTasks);
+        return listGroups(GroupTask::isHalting).containsAll(next.listGroups(GroupTask::isHalting))
+                ? next
+                : next.withSchedule(createdAt, unordered, List.of());
+    }
+
+    /** Returns the next revision, in which {@code control} is applied to the tasks of {@code selection}. */
+    Rollout applyControl(MigrationApi.ControlRequest control, Predicate<GroupTask> selection, Instant now) {
+        Rollout next = withTasks(tasks.stream()
+                .map(task -> selection.test(task) ? task.applyControl(control, now) : task)
+                .toList());
+        if (control.action() != MigrationApi.Action.RETRY) {
+            return next;
+        }
+        List<String> retried = listGroups(task ->
+                retriedGroups.contains(task.group()) || (selection.test(task) && task.hasEnded(State.ROLLED_BACK)));
+        return next.withSchedule(createdAt, unordered || isRetryNewSubmission(), retried);
+    }
+
+    /** Returns whether a retry may follow the later rollouts of the table, because this one has changed no group. */
+    boolean isRetryNewSubmission() {
+        return !isActive() && !hasCompletedGroup();
+    }
+
+    /** Returns the next revision, which is created after each of the other rollouts in {@code newest}. */
+    Rollout orderAfter(List<Rollout> newest) {
+        Instant time = newest.stream()
+                .filter(other -> !other.getId().equals(getId()))
+                .map(other -> other.createdAt().plusMillis(1))
+                .reduce(createdAt, BinaryOperator.maxBy(Comparator.naturalOrder()));
+        return withTasks(tasks).withSchedule(time, false, retriedGroups);
+    }
+
+    private Rollout withSchedule(Instant newCreatedAt, boolean newUnordered, List<String> newRetriedGroups) {
+        return new Rollout(
+                revision,
+                migration,
+                revertedId,
+                canaryCount,
+                maxConcurrentGroups,
+                admitsByLoad,
+                newCreatedAt,
+                newUnordered,
+                storeRestoreId,
+                dismissed,
+                newRetriedGroups,
+                tasks);
     }
 
     /** Returns the next revision. */
@@ -118,8 +189,10 @@ public record Rollout(
                 maxConcurrentGroups,
                 admitsByLoad,
                 createdAt,
+                unordered,
                 restoreId,
                 newDismissed,
+                retriedGroups,
                 newTasks);
     }
 
@@ -127,16 +200,25 @@ public record Rollout(
         return tasks.stream().filter(condition).map(GroupTask::group).toList();
     }
 
-    /** Returns an admitted group that rolled back. While there is one, no other group is admitted. */
+    /** Returns an admitted group that rolled back. While there is one, only {@link #retriedGroups} are admitted. */
     Optional<String> findHaltingGroup() {
-        return listGroups(task -> task.admitted() && task.hasEnded(State.ROLLED_BACK)).stream()
-                .findFirst();
+        return listGroups(GroupTask::isHalting).stream().findFirst();
+    }
+
+    /** Returns the pending groups that no rollback holds back. */
+    Set<String> listStartableGroups() {
+        boolean halted = findHaltingGroup().isPresent();
+        return Set.copyOf(listGroups(task -> task.isPending() && (!halted || retriedGroups.contains(task.group()))));
     }
 
     /** Returns whether coordinators have work to do. */
     boolean isActive() {
         return tasks.stream().anyMatch(GroupTask::isInProgress)
-                || (findHaltingGroup().isEmpty() && tasks.stream().anyMatch(GroupTask::isPending));
+                || !listStartableGroups().isEmpty();
+    }
+
+    boolean hasCompletedGroup() {
+        return tasks.stream().anyMatch(task -> task.hasEnded(State.COMPLETED));
     }
 
     boolean hasMixedLayouts() {

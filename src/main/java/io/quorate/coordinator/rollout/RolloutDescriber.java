@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the replicated state of a rollout with a coordinator's observations into its report. */
@@ -20,11 +21,16 @@ final class RolloutDescriber {
     private final AdmissionPolicy policy;
     private final Rollout rollout;
     private final String limitDescription;
+    private final Set<String> startableGroups;
+    private final Optional<String> haltReason;
 
     private RolloutDescriber(AdmissionPolicy policy) {
         this.policy = policy;
         rollout = policy.rollout();
         limitDescription = policy.describeLimit();
+        startableGroups = rollout.listStartableGroups();
+        haltReason =
+                rollout.findHaltingGroup().map(group -> GroupMigration.HALT_REASON_PREFIX + group + " rolled back");
     }
 
     static MigrationReport describeRollout(AdmissionPolicy policy) {
@@ -87,13 +93,20 @@ final class RolloutDescriber {
                     : stored.markOutdated(stored.state(), "last known state; the group has no primary");
         }
         String pauseReason = task.controls().restored() ? RESTORE_PAUSE : null;
+        String orderReason = policy.observations().waitReasons.get(task.group());
         if (task.isPending()) {
+            if (haltReason.isPresent() && !startableGroups.contains(task.group())) {
+                return createReport(task, State.QUEUED, haltReason.get());
+            }
             if (!hasPrimary) {
                 return createReport(task, State.BLOCKED, "the group has no primary");
             }
             return task.controls().paused()
                     ? createReport(task, State.PAUSED, pauseReason)
-                    : createReport(task, State.QUEUED, limitDescription);
+                    : createReport(task, State.QUEUED, Objects.requireNonNullElse(orderReason, limitDescription));
+        }
+        if (orderReason != null && !task.controls().paused()) {
+            return createReport(task, State.QUEUED, orderReason);
         }
         Observation observation = policy.observations().migrations.get(task.group());
         GroupMigration observed = observation == null ? null : observation.migration();
@@ -146,6 +159,7 @@ final class RolloutDescriber {
                 List.of(),
                 outcome.leftOutNodes(),
                 outcome.revertState(),
-                Layout.determineLayout(request.id(), rollout.revertedId() != null, task.isInEffect()));
+                Layout.determineLayout(request.id(), rollout.revertedId() != null, task.isInEffect()),
+                task.controls().revision());
     }
 }

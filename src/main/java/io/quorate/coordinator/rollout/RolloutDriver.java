@@ -27,6 +27,7 @@ final class RolloutDriver {
 
     private final RolloutStore store;
     private final GroupGateway gateway;
+    private final TableResolver tableResolver;
     private final InstantSource clock;
     /** Keyed by rollout id. */
     private final LoadingCache<String, RolloutObservations> observations =
@@ -35,7 +36,8 @@ final class RolloutDriver {
     /** The unsettled rollouts of the last round, whose builds share the hosts. */
     private volatile List<Rollout> concurrentRollouts = List.of();
 
-    RolloutDriver(RolloutStore store, GroupGateway gateway, InstantSource clock) {
+    RolloutDriver(RolloutStore store, GroupGateway gateway, TableResolver tableResolver, InstantSource clock) {
+        this.tableResolver = tableResolver;
         this.store = store;
         this.gateway = gateway;
         this.clock = clock;
@@ -49,7 +51,7 @@ final class RolloutDriver {
 
     /** Runs one round, and a second one to start the groups that it admitted. Returns the resulting state. */
     Rollout advanceRollout(Rollout stored) {
-        Rollout rollout = verifyOutcomes(stored, false);
+        Rollout rollout = RolloutOrder.assignPosition(store, verifyOutcomes(stored, false));
         Rollout updated = rollout.isActive() ? runRound(rollout) : rollout;
         return updated.revision() == rollout.revision() ? rollout : runRound(updated);
     }
@@ -71,8 +73,7 @@ final class RolloutDriver {
                             && LayoutVersion.fromStatus(primary).equals(versions.get(task.group())))) {
                 return task;
             }
-            Optional<GroupTask> current =
-                    new OutcomeVerifier(gateway, rollout.getId()).verifyOutcome(task, outcome, primary);
+            Optional<GroupTask> current = new OutcomeVerifier(gateway, rollout).verifyOutcome(task, outcome, primary);
             current.ifPresent(_ -> newVersions.put(task.group(), LayoutVersion.fromStatus(primary)));
             return current.orElse(task);
         }));
@@ -97,28 +98,46 @@ final class RolloutDriver {
         return RolloutDescriber.describeRollout(createPolicy(rollout));
     }
 
+    RolloutOrder createOrder(Rollout rollout) {
+        return new RolloutOrder(store, tableResolver, rollout);
+    }
+
     private Rollout runRound(Rollout rollout) {
+        RolloutOrder order = createOrder(rollout);
+        Set<String> startableGroups = rollout.listStartableGroups();
+        Map<String, String> waitReasons = new ConcurrentHashMap<>();
         RolloutObservations observed = observations.get(rollout.getId());
         observed.migrations.keySet().retainAll(Set.copyOf(rollout.listGroups(GroupTask::isInProgress)));
         AdmissionPolicy policy = createPolicy(rollout.withTasks(Parallel.mapAll(rollout.tasks(), task -> {
             if (task.outcome() == null && !observed.estimates.containsKey(task.group())) {
                 fetchEstimate(rollout, task.group(), observed);
             }
-            return task.isInProgress()
-                    ? reconcileTask(
-                            rollout,
-                            gateway.findPrimaryStatus(task.group())
-                                    .map(task::handleGroupRestore)
-                                    .orElse(task),
-                            observed.migrations)
-                    : task;
+            if (startableGroups.contains(task.group())) {
+                order.findWaitReason(task.group()).ifPresent(reason -> waitReasons.put(task.group(), reason));
+                return order.findOvertakeReason(task.group())
+                        .map(reason -> task.cancel(reason, clock.instant()))
+                        .orElse(task);
+            }
+            if (!task.isInProgress()) {
+                return task;
+            }
+            GroupTask current = gateway.findPrimaryStatus(task.group())
+                    .map(task::handleGroupRestore)
+                    .orElse(task);
+            GroupReconciler.Result result = new GroupReconciler(gateway, rollout, current, order).reconcileGroup();
+            if (result instanceof GroupReconciler.Deferred(String reason) && reason != null) {
+                waitReasons.put(task.group(), reason);
+            }
+            return applyResult(current, result, observed.migrations);
         })));
+        observed.waitReasons.putAll(waitReasons);
+        observed.waitReasons.keySet().retainAll(waitReasons.keySet());
         HostBudget budget = new HostBudget();
         policy.addRunningGroups(budget);
         concurrentRollouts.stream()
                 .filter(other -> !other.getId().equals(rollout.getId()))
                 .forEach(other -> createPolicy(other).addRunningGroups(budget));
-        Rollout updated = rollout.withTasks(policy.admitGroups(budget));
+        Rollout updated = rollout.withTasks(policy.admitGroups(budget, waitReasons.keySet()));
         return !updated.tasks().equals(rollout.tasks()) && store.compareAndSet(updated) ? updated : rollout;
     }
 
@@ -138,15 +157,16 @@ final class RolloutDriver {
         }
     }
 
-    private GroupTask reconcileTask(Rollout rollout, GroupTask task, Map<String, Observation> observed) {
-        return switch (new GroupReconciler(gateway, rollout, task).reconcileGroup()) {
+    private GroupTask applyResult(GroupTask task, GroupReconciler.Result result, Map<String, Observation> observed) {
+        return switch (result) {
             case GroupReconciler.Observed(GroupMigration migration) -> {
                 observed.put(task.group(), new Observation(migration, clock.instant(), null));
                 yield migration.state().isFinished()
                         ? task.withOutcome(GroupTask.Outcome.fromMigration(migration))
                         : task;
             }
-            case GroupReconciler.Deferred() -> {
+            case GroupReconciler.Outdated(long groupRevision) -> task.withRevision(groupRevision + 1);
+            case GroupReconciler.Deferred _ -> {
                 observed.remove(task.group());
                 yield task;
             }

@@ -24,6 +24,9 @@ final class RolloutObservations {
     /** The version at which each outcome was last compared with its group. */
     final Map<String, LayoutVersion> verifiedVersions = new ConcurrentHashMap<>();
 
+    /** The {@link RolloutOrder#findWaitReason} of each group that an earlier rollout holds back. */
+    final Map<String, String> waitReasons = new ConcurrentHashMap<>();
+
     Optional<MigrationApi.Estimate> findEstimate(String group) {
         return estimates.getOrDefault(group, Optional.empty());
     }

@@ -1,6 +1,5 @@
 package io.quorate.coordinator.rollout;
 
-import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
@@ -20,11 +19,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The operations on rollouts. Each is durable before any group is asked to act on it. Thread-safe. */
 public final class RolloutService {
@@ -32,15 +31,17 @@ public final class RolloutService {
     private static final int MAX_LISTED_ROLLOUT_COUNT = 100;
 
     private final RolloutStore store;
+    private final GroupGateway gateway;
     private final RolloutDriver driver;
     private final InstantSource clock;
     private final Map<String, Rollout> knownRollouts = new ConcurrentHashMap<>();
     private volatile Instant readAt;
 
-    public RolloutService(RolloutStore store, GroupGateway gateway, InstantSource clock) {
+    public RolloutService(RolloutStore store, GroupGateway gateway, TableResolver tableResolver, InstantSource clock) {
+        this.gateway = gateway;
         this.store = store;
         this.clock = clock;
-        driver = new RolloutDriver(store, gateway, clock);
+        driver = new RolloutDriver(store, gateway, tableResolver, clock);
         readAt = clock.instant();
     }
 
@@ -160,36 +161,24 @@ public final class RolloutService {
                 task -> request.groups().isEmpty() || request.groups().contains(task.group());
         Rollout current = getVerifiedRollout(control.id());
         requireIncludedGroups(current, request.groups());
-        validateControl(current, control.action(), selection);
-        if (control.action() == Action.RETRY) {
-            requireNotReverted(current);
-        }
-        Rollout updated = updateTasks(
-                current,
-                rollout -> rollout.tasks().stream()
-                        .map(task -> selection.test(task) ? task.applyControl(control, clock.instant()) : task)
-                        .toList());
+        Consumer<Rollout> validator =
+                rollout -> new ControlValidator(store, gateway, driver.createOrder(rollout), rollout, selection)
+                        .validateControl(control.action());
+        validator.accept(current);
+        Rollout updated = updateTasks(current, rollout -> {
+            if (control.action() == Action.REVERT && rollout.revision() != current.revision()) {
+                // A coordinator may have admitted a group since the validation.
+                validator.accept(rollout);
+            }
+            return rollout.applyControl(control, selection, clock.instant());
+        });
         if (control.action() == Action.REVERT) {
-            // Checked again, because a coordinator may have admitted a group just before the update.
-            validateControl(updated, Action.REVERT, selection);
             updated = startInverse(updated.createInverse(
                     selection.and(task -> task.hasEnded(State.COMPLETED)),
                     control.getRevertOptions(),
                     clock.instant()));
         }
         return publishRollout(driver.advanceRollout(updated));
-    }
-
-    /** The reverted groups count as completed, so a retry would complete the rollout with two layouts. */
-    private void requireNotReverted(Rollout rollout) {
-        store.findRollout(MigrationApi.getRevertId(rollout.getId()))
-                .filter(inverse -> rollout.getId().equals(inverse.revertedId()))
-                .filter(inverse -> !inverse.tasks().stream().allMatch(task -> task.hasEnded(State.ROLLED_BACK)))
-                .ifPresent(inverse -> {
-                    throw OperationException.ofRefusal(
-                            "cannot retry rollout %s: it was reverted in groups=%s; start the change again with a new id"
-                                    .formatted(rollout.getId(), inverse.listGroups(_ -> true)));
-                });
     }
 
     private static void requireIncludedGroups(Rollout rollout, List<String> groups) {
@@ -203,44 +192,6 @@ public final class RolloutService {
         }
     }
 
-    private static void validateControl(Rollout rollout, Action action, Predicate<GroupTask> selection) {
-        List<GroupTask> tasks = rollout.tasks().stream().filter(selection).toList();
-        String refusal = switch (action) {
-            case PAUSE, RESUME, THROTTLE ->
-                tasks.stream().allMatch(task -> task.outcome() != null) ? "it has ended in every selected group" : null;
-            case CANCEL ->
-                tasks.stream().allMatch(task -> task.hasEnded(State.COMPLETED))
-                        ? "every selected group has cut over; use revert"
-                        : null;
-            case COMPLETE ->
-                tasks.stream().allMatch(task -> task.hasEnded(State.ROLLED_BACK))
-                        ? "every selected group has rolled back; use retry"
-                        : null;
-            case RETRY ->
-                tasks.stream().noneMatch(task -> task.hasEnded(State.ROLLED_BACK))
-                        ? "no selected group has rolled back"
-                        : null;
-            case REVERT -> findRevertRefusal(tasks);
-        };
-        if (refusal != null) {
-            throw OperationException.ofRefusal(
-                    "cannot %s rollout %s: %s".formatted(Names.formatConstant(action), rollout.getId(), refusal));
-        }
-    }
-
-    private static @Nullable String findRevertRefusal(List<GroupTask> tasks) {
-        List<String> inProgress = tasks.stream()
-                .filter(GroupTask::isInProgress)
-                .map(GroupTask::group)
-                .toList();
-        if (!inProgress.isEmpty()) {
-            return "it is still in progress in groups " + inProgress + "; cancel it first";
-        }
-        return tasks.stream().noneMatch(task -> task.hasEnded(State.COMPLETED))
-                ? "no selected group has the new layout"
-                : null;
-    }
-
     /** Stores {@code inverse}, or adds its groups to the rollout that an earlier partial revert created. */
     private Rollout startInverse(Rollout inverse) {
         Rollout existing = createIfAbsent(inverse);
@@ -250,10 +201,10 @@ public final class RolloutService {
         }
         return updateTasks(existing, rollout -> {
             List<String> included = rollout.listGroups(_ -> true);
-            return Stream.concat(
+            return rollout.withTasks(Stream.concat(
                             rollout.tasks().stream(),
                             inverse.tasks().stream().filter(task -> !included.contains(task.group())))
-                    .toList();
+                    .toList());
         });
     }
 
@@ -263,9 +214,9 @@ public final class RolloutService {
     }
 
     /** Repeats the idempotent {@code update} on the newest revision until it is stored or changes nothing. */
-    private Rollout updateTasks(Rollout initial, Function<Rollout, List<GroupTask>> update) {
+    private Rollout updateTasks(Rollout initial, UnaryOperator<Rollout> update) {
         for (Rollout rollout = initial; ; rollout = getRollout(initial.getId())) {
-            Rollout updated = rollout.withTasks(update.apply(rollout));
+            Rollout updated = update.apply(rollout);
             if (updated.tasks().equals(rollout.tasks())) {
                 return rollout;
             }

@@ -1,5 +1,6 @@
 package io.quorate.coordinator.rollout;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -12,6 +13,9 @@ public interface RolloutStore {
 
     /** Returns at most {@code limit} rollouts, newest first. */
     List<Rollout> listNewestRollouts(int limit);
+
+    /** Returns the rollouts that were created in the millisecond of {@code time} or later. */
+    List<Rollout> listRolloutsSince(Instant time);
 
     /**
      * Stores {@code rollout} if the stored revision is the previous one, or absent for revision 1; returns whether it

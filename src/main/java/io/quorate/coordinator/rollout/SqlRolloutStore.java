@@ -19,6 +19,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -92,6 +93,11 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
         return selectRollouts("ORDER BY created_at_millis DESC LIMIT ?", limit);
     }
 
+    @Override
+    public List<Rollout> listRolloutsSince(Instant time) {
+        return selectRollouts("WHERE created_at_millis >= ?", time.toEpochMilli());
+    }
+
     /**
      * After a lost reply, the repeated statement finds its own revision and returns false; callers then read the row
      * again.
@@ -108,9 +114,10 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
                     ? insertRollout(connection, rollout, document)
                     : executeUpdate(
                             connection,
-                            "UPDATE quorate_coordinator.rollouts SET revision = ?, active = ?, document = ? WHERE id = ? AND revision = ?",
+                            "UPDATE quorate_coordinator.rollouts SET revision = ?, active = ?, created_at_millis = ?, document = ? WHERE id = ? AND revision = ?",
                             rollout.revision(),
                             encodeActivity(rollout),
+                            rollout.createdAt().toEpochMilli(),
                             document,
                             rollout.getId(),
                             rollout.revision() - 1);

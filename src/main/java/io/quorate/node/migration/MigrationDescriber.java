@@ -37,13 +37,16 @@ final class MigrationDescriber {
     private final ReportExchange reports;
     private final MigrationDrivers drivers;
     private final MigrationPlanner planner;
+    private final RolloutFences fences;
 
     MigrationDescriber(
             String group,
             Supplier<Migrations> migrations,
             ReportExchange reports,
             MigrationDrivers drivers,
-            MigrationPlanner planner) {
+            MigrationPlanner planner,
+            RolloutFences fences) {
+        this.fences = fences;
         this.planner = planner;
         this.group = group;
         this.migrations = migrations;
@@ -97,7 +100,8 @@ final class MigrationDescriber {
                 Layout.determineLayout(
                         spec.id(),
                         spec.revertedId() != null,
-                        stage instanceof Stage.Completed && revertState != RevertState.COMPLETED));
+                        stage instanceof Stage.Completed && revertState != RevertState.COMPLETED),
+                fences.findRevision(spec.id()));
     }
 
     private RevertState determineRevertState(Migration migration) {

@@ -17,6 +17,7 @@ import io.quorate.sql.CommitService;
 import java.time.Instant;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** Serves {@link MigrationApi} on the primary. The handlers block their HTTP worker thread. */
@@ -29,6 +30,7 @@ final class MigrationEndpoints {
     private final EntryCommitter committer;
     private final MigrationSubmitter submitter;
     private final MigrationDescriber describer;
+    private final RolloutFences fences;
 
     MigrationEndpoints(
             CommitService commitService,
@@ -36,17 +38,28 @@ final class MigrationEndpoints {
             MigrationPlanner planner,
             EntryCommitter committer,
             MigrationSubmitter submitter,
-            MigrationDescriber describer) {
+            MigrationDescriber describer,
+            RolloutFences fences) {
         this.commitService = commitService;
         this.migrations = migrations;
         this.planner = planner;
         this.committer = committer;
         this.submitter = submitter;
         this.describer = describer;
+        this.fences = fences;
     }
 
     void registerEndpoints(HttpRoutes routes, DryRunner dryRunner) {
-        routes.addEndpoint(MigrationApi.START, request -> runOnPrimary(epoch -> startMigration(epoch, request)));
+        routes.addEndpoint(
+                MigrationApi.START,
+                request -> runOnPrimary(epoch -> fences.runFenced(
+                        request.id(), request.rolloutRevision(), fence -> startMigration(epoch, request, fence))));
+        routes.addEndpoint(
+                MigrationApi.FENCE,
+                request -> runOnPrimary(epoch -> {
+                    checkId(request.id());
+                    return fences.raiseFence(epoch, request);
+                }));
         routes.addEndpoint(MigrationApi.CONTROL, request -> runOnPrimary(epoch -> controlMigration(epoch, request)));
         routes.addLongEndpoint(
                 MigrationApi.DRY_RUN,
@@ -69,14 +82,16 @@ final class MigrationEndpoints {
                 MigrationApi.LIST, _ -> runOnPrimary(_ -> new MigrationApi.MigrationList(describer.describeAll())));
     }
 
-    private GroupMigration startMigration(long epoch, MigrationRequest request) {
+    private GroupMigration startMigration(long epoch, MigrationRequest request, UnaryOperator<MigrationEntry> fence) {
         checkId(request.id());
         checkRate(request.maxRowsPerSecond());
         MigrationSpec existing =
                 migrations.get().findById(request.id()).map(Migration::spec).orElse(null);
         if (existing == null) {
             Controls controls = new Controls(false, request.maxRowsPerSecond(), request.postponeCutOver());
-            submitter.submitMigration(epoch, createSpec(request), controls).join();
+            submitter
+                    .submitMigration(epoch, createSpec(request), controls, fence)
+                    .join();
         } else if (!existing.statement().equals(request.statement().strip())
                 || !existing.defaultDatabase().equals(request.database())) {
             throw OperationException.ofRefusal(
@@ -93,6 +108,12 @@ final class MigrationEndpoints {
     }
 
     GroupMigration controlMigration(long epoch, ControlRequest request) {
+        String id =
+                request.action() == MigrationApi.Action.REVERT ? MigrationApi.getRevertId(request.id()) : request.id();
+        return fences.runFenced(id, request.rolloutRevision(), fence -> applyControl(epoch, request, fence));
+    }
+
+    private GroupMigration applyControl(long epoch, ControlRequest request, UnaryOperator<MigrationEntry> fence) {
         checkRate(request.maxRowsPerSecond());
         String id = request.id();
         Migration migration = getMigration(id);
@@ -104,25 +125,29 @@ final class MigrationEndpoints {
                 commitControl(
                         epoch,
                         id,
+                        fence,
                         new MigrationEntry.Control(
                                 id, Controls.Action.valueOf(request.action().name()), request.maxRowsPerSecond()));
             case CANCEL ->
                 commitControl(
                         epoch,
                         id,
+                        fence,
                         new MigrationEntry.Rollback(
                                 id,
                                 migration.attempt(),
                                 Instant.now(),
                                 ErrorCode.QUERY_INTERRUPTED,
                                 "Migration " + id + " was cancelled by an operator"));
-            case RETRY -> commitControl(epoch, id, new MigrationEntry.Retry(id, migration.attempt(), Instant.now()));
-            case REVERT -> revertMigration(epoch, request);
+            case RETRY ->
+                commitControl(epoch, id, fence, new MigrationEntry.Retry(id, migration.attempt(), Instant.now()));
+            case REVERT -> revertMigration(epoch, request, fence);
         };
     }
 
-    private GroupMigration commitControl(long epoch, String id, MigrationEntry entry) {
-        committer.commitPayload(epoch, entry.encode()).join();
+    private GroupMigration commitControl(
+            long epoch, String id, UnaryOperator<MigrationEntry> fence, MigrationEntry entry) {
+        committer.commitPayload(epoch, fence.apply(entry).encode()).join();
         return showMigration(id);
     }
 
@@ -138,7 +163,7 @@ final class MigrationEndpoints {
         return new Controls(false, maxRowsPerSecond, options.selectPostponement(original.wasPostponed()));
     }
 
-    private GroupMigration revertMigration(long epoch, ControlRequest request) {
+    private GroupMigration revertMigration(long epoch, ControlRequest request, UnaryOperator<MigrationEntry> fence) {
         MigrationSpec spec = createInverse(request.id());
         checkId(spec.id());
         if (migrations
@@ -149,7 +174,7 @@ final class MigrationEndpoints {
             // A revert that has to queue is not planned at its submission, but an impossible one is refused now.
             planner.planChange(spec, Instant.now());
             submitter
-                    .submitMigration(epoch, spec, createRevertControls(request))
+                    .submitMigration(epoch, spec, createRevertControls(request), fence)
                     .join();
         }
         return showMigration(spec.id());

@@ -94,8 +94,11 @@ public final class MigrationService implements AutoCloseable {
                 builds,
                 engine,
                 scheduler::requestStep));
-        MigrationDescriber describer = new MigrationDescriber(group.name(), migrations, reports, drivers, planner);
-        endpoints = new MigrationEndpoints(group.commitService(), migrations, planner, committer, submitter, describer);
+        RolloutFences fences = new RolloutFences(local.store(), storedMigrations, committer);
+        MigrationDescriber describer =
+                new MigrationDescriber(group.name(), migrations, reports, drivers, planner, fences);
+        endpoints = new MigrationEndpoints(
+                group.commitService(), migrations, planner, committer, submitter, describer, fences);
         importMigrations = new ImportMigrations(migrations, planner, submitter, endpoints);
         alerts = new MigrationAlerts(
                 group.name(),

@@ -8,6 +8,7 @@ import io.quorate.migration.Migrations;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Submits new migrations on the primary. Thread-safe. */
@@ -27,6 +28,12 @@ final class MigrationSubmitter {
      * thread, so that an invalid change throws {@code SqlException} and leaves no record.
      */
     CompletableFuture<@Nullable Void> submitMigration(long epoch, MigrationSpec spec, Controls controls) {
+        return submitMigration(epoch, spec, controls, UnaryOperator.identity());
+    }
+
+    /** {@code fence} wraps the entry; see {@link RolloutFences#runFenced}. */
+    CompletableFuture<@Nullable Void> submitMigration(
+            long epoch, MigrationSpec spec, Controls controls, UnaryOperator<MigrationEntry> fence) {
         planner.checkDatabase(spec.database(), spec);
         Instant now = Instant.now();
         boolean mustQueue = migrations.get().findQueueHead(spec.tableId()).isPresent();
@@ -34,7 +41,7 @@ final class MigrationSubmitter {
         // Without a plan the migration stays queued until its driver starts it.
         MigrationEntry.Submit entry =
                 new MigrationEntry.Submit(spec, controls, now, plan == null || plan.usesRowNumbers() ? null : plan);
-        byte[] payload = entry.encode();
+        byte[] payload = fence.apply(entry).encode();
         return plan != null && entry.includesCutOver()
                 ? committer.runCutOver(
                         plan, drained -> drained.thenCompose(_ -> committer.commitPayload(epoch, payload)))

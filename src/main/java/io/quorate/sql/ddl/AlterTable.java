@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An ALTER TABLE, CREATE INDEX or DROP INDEX statement. */
 public record AlterTable(TableName table, TableClauses clauses) implements DdlStatement {
+    /** Returns the name that the table has after the statement. */
+    public TableName getTargetName() {
+        return clauses.resolveName(table);
+    }
+
     /**
      * Applies the statement to {@code source}. The result depends only on the arguments.
      *

@@ -11,11 +11,13 @@ import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationRequest;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -25,10 +27,14 @@ public final class FakeGroups implements GroupGateway {
     final Set<String> withUnreadyPrimary = ConcurrentHashMap.newKeySet();
     final Set<String> refusingStarts = ConcurrentHashMap.newKeySet();
 
+    final Set<String> refusingReverts = ConcurrentHashMap.newKeySet();
+    final List<MigrationRequest> refusedStarts = new CopyOnWriteArrayList<>();
+
     final Map<String, MigrationApi.Estimate> estimates = new ConcurrentHashMap<>();
     public final Map<String, Double> etaSeconds = new ConcurrentHashMap<>();
     volatile UnaryOperator<GroupViewBuilder> configureView = UnaryOperator.identity();
-    private final Map<List<String>, FakeMigration> migrations = new HashMap<>();
+    private final Map<List<String>, FakeMigration> migrations = new LinkedHashMap<>();
+    private final Map<List<String>, Long> revisions = new HashMap<>();
 
     @Override
     public Optional<GroupView> findGroup(String group) {
@@ -42,7 +48,14 @@ public final class FakeGroups implements GroupGateway {
         if (!hasPrimary(group)) {
             throw new OperationException(Kind.UNREACHABLE, "no primary");
         }
-        if (request instanceof MigrationApi.EstimateRequest) {
+        if (request instanceof MigrationApi.Fence(String id, long revision)) {
+            return endpoint.responseType()
+                    .cast(new MigrationApi.Fence(id, revisions.merge(List.of(group, id), revision, Math::max)));
+        }
+        if (request instanceof MigrationApi.EstimateRequest estimate) {
+            if (estimate.revertedId() != null && refusingReverts.contains(group)) {
+                throw OperationException.ofRefusal("it dropped a column");
+            }
             return endpoint.responseType().cast(estimates.getOrDefault(group, new MigrationApi.Estimate(1_000, 7.5)));
         }
         if (endpoint.equals(MigrationApi.LIST)) {
@@ -70,6 +83,14 @@ public final class FakeGroups implements GroupGateway {
                 .toList();
     }
 
+    /** Returns the id and the attempt of each migration that {@code group} has started, in the order of their first starts. */
+    synchronized List<String> listAttempts(String group) {
+        return migrations.values().stream()
+                .filter(migration -> migration.group.equals(group))
+                .map(migration -> migration.request.id() + "#" + migration.attempt)
+                .toList();
+    }
+
     public synchronized void finishBackfills(String... groups) {
         listRunning(groups).forEach(migration -> migration.backfilled = true);
     }
@@ -85,10 +106,18 @@ public final class FakeGroups implements GroupGateway {
     }
 
     private FakeMigration startMigration(String group, MigrationRequest request) {
+        checkRevision(group, request.id(), request.rolloutRevision());
         if (refusingStarts.contains(group)) {
+            refusedStarts.add(request);
             throw OperationException.ofRefusal("not enough disk space");
         }
         return migrations.computeIfAbsent(List.of(group, request.id()), _ -> new FakeMigration(group, request));
+    }
+
+    private void checkRevision(String group, String id, long revision) {
+        if (revision != 0 && revision < revisions.getOrDefault(List.of(group, id), 0L)) {
+            throw OperationException.ofFailure("outdated request");
+        }
     }
 
     private FakeMigration getMigration(String group, String id) {
@@ -128,6 +157,9 @@ public final class FakeGroups implements GroupGateway {
             if (control.expectedAttempt() != 0 && control.expectedAttempt() != attempt) {
                 return this;
             }
+            if (control.action() != MigrationApi.Action.REVERT) {
+                checkRevision(group, control.id(), control.rolloutRevision());
+            }
             switch (control.action()) {
                 case PAUSE -> paused = true;
                 case RESUME -> paused = false;
@@ -145,10 +177,11 @@ public final class FakeGroups implements GroupGateway {
                             new MigrationRequest(
                                     MigrationApi.getRevertId(request.id()),
                                     request.database(),
-                                    "inverse",
+                                    "REVERT MIGRATION " + request.id(),
                                     control.getRevertOptions().selectPostponement(false),
                                     control.getRevertOptions().selectRate(0),
-                                    request.onConflict()));
+                                    request.onConflict(),
+                                    control.rolloutRevision()));
                 }
             }
             return this;
@@ -176,13 +209,14 @@ public final class FakeGroups implements GroupGateway {
                     List.of(),
                     List.of(),
                     getRevertState(),
-                    null);
+                    null,
+                    revisions.getOrDefault(List.of(group, request.id()), 0L));
         }
 
         private GroupMigration.RevertState getRevertState() {
             FakeMigration revert = migrations.get(List.of(group, MigrationApi.getRevertId(request.id())));
             if (revert == null) {
-                return getState() == State.COMPLETED
+                return getState() == State.COMPLETED && !refusingReverts.contains(group)
                         ? GroupMigration.RevertState.POSSIBLE
                         : GroupMigration.RevertState.IMPOSSIBLE;
             }

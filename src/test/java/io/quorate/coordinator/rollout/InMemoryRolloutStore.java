@@ -1,6 +1,8 @@
 package io.quorate.coordinator.rollout;
 
 import io.quorate.cluster.admin.Json;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +26,17 @@ final class InMemoryRolloutStore implements RolloutStore {
 
     @Override
     public synchronized List<Rollout> listNewestRollouts(int limit) {
-        return rollouts.reversed().values().stream().limit(limit).toList();
+        return rollouts.reversed().values().stream()
+                .sorted(Comparator.comparing(Rollout::createdAt).reversed())
+                .limit(limit)
+                .toList();
+    }
+
+    @Override
+    public synchronized List<Rollout> listRolloutsSince(Instant time) {
+        return rollouts.values().stream()
+                .filter(rollout -> rollout.createdAt().toEpochMilli() >= time.toEpochMilli())
+                .toList();
     }
 
     @Override

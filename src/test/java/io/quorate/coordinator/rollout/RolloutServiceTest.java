@@ -14,7 +14,9 @@ import io.quorate.cluster.admin.migration.RolloutApi;
 import io.quorate.cluster.status.Problem;
 import io.quorate.platform.HostLoad;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RolloutServiceTest {
     private static final List<String> GROUPS = List.of("g1", "g2", "g3", "g4", "g5");
+    private static final TableResolver TABLE_RESOLVER = (_, statement) ->
+            Arrays.stream(statement.split(" ")).skip(2).limit(1).collect(Collectors.toSet());
 
     private final InMemoryRolloutStore store = new InMemoryRolloutStore();
     private final FakeGroups groups = new FakeGroups();
@@ -89,7 +93,7 @@ class RolloutServiceTest {
         assertState(State.ROLLED_BACK);
         applyControl(Action.RETRY);
 
-        new RolloutDriver(store, groups, () -> now).advanceRollout(outdated);
+        new RolloutDriver(store, groups, TABLE_RESOLVER, () -> now).advanceRollout(outdated);
 
         assertRunningGroups("g1");
     }
@@ -379,7 +383,7 @@ class RolloutServiceTest {
     void keepsProgressOfGroupWhoseEndIsNotYetStored() {
         startRollout(0, 5, false);
         Rollout stored = store.findRollout("m1").orElseThrow();
-        RolloutDriver driver = new RolloutDriver(new InMemoryRolloutStore(), groups, () -> now);
+        RolloutDriver driver = new RolloutDriver(new InMemoryRolloutStore(), groups, TABLE_RESOLVER, () -> now);
         groups.finishBackfills(GROUPS.toArray(String[]::new));
 
         // The update fails, because this driver's store lacks the revision.
@@ -389,13 +393,262 @@ class RolloutServiceTest {
         assertThat(report.progress()).isEqualTo(1);
     }
 
+    @Test
+    void runsRolloutsOfOneTableInSubmissionOrderDespiteEarlierClock() {
+        startRollout(1, 5, false);
+        now = now.minusSeconds(3_600);
+
+        MigrationReport second = startOtherRollout("a-second", "t");
+
+        assertThat(second.groups()).extracting(GroupMigration::waitReason).containsOnly("queued behind rollout m1");
+        finishAllRollouts();
+        GROUPS.forEach(group -> assertThat(groups.listAttempts(group)).containsExactly("m1#1", "a-second#1"));
+    }
+
+    @Test
+    void runsRolloutsOfDifferentTablesTogether() {
+        startRollout(1, 5, false);
+
+        assertThat(startOtherRollout("second", "u").countGroups(State.RUNNING)).isEqualTo(5);
+    }
+
+    @Test
+    void holdsLaterRolloutUntilHaltedOneIsRetried() {
+        haltAfterFirstGroup();
+
+        MigrationReport second = startOtherRollout("second", "t");
+
+        assertRunningGroups("g1");
+        assertThat(second.groups().get(1).waitReason()).contains("behind rollout m1, which is halted");
+        applyControl(Action.RETRY);
+        finishAllRollouts();
+        assertThat(groups.listAttempts("g2")).containsExactly("m1#2", "second#1");
+        assertThat(groups.listAttempts("g5")).containsExactly("m1#1", "second#1");
+    }
+
+    @Test
+    void refusesRetryAndRevertAfterLaterRolloutHasStarted() {
+        haltAfterFirstGroup();
+        service.dismissRollout("m1");
+        startOtherRollout("second", "t");
+
+        assertThatThrownBy(() -> applyControl(Action.REVERT))
+                .hasMessageContaining("rollout second of the table is unfinished");
+        finishAllRollouts();
+        assertThatThrownBy(() -> applyControl(Action.RETRY))
+                .hasMessageContaining("rollout second of the table has started in group g2");
+    }
+
+    @Test
+    void cancelsPendingGroupsThatLaterRolloutHasChanged() {
+        haltAfterFirstGroup();
+        service.dismissRollout("m1");
+        service.startRollout(
+                new RolloutApi.StartRequest(createRequest("second", "t"), List.of("g4", "g5"), 0, 5, false));
+
+        applyControl(Action.RETRY);
+        finishAllRollouts();
+
+        assertThat(groups.listAttempts("g3")).containsExactly("m1#1");
+        assertThat(groups.listAttempts("g5")).containsExactly("second#1");
+        assertThat(service.showRollout("m1").groups().getLast().error()).contains("later rollout second");
+    }
+
+    @Test
+    void queuesRetryOfRolloutThatChangedNoGroupBehindLaterOne() {
+        startRollout(1, 5, false);
+        groups.failBackfills("g1");
+        assertState(State.ROLLED_BACK);
+        assertThat(startOtherRollout("second", "t").countGroups(State.RUNNING)).isEqualTo(5);
+
+        MigrationReport retried = applyControl(Action.RETRY);
+
+        assertThat(retried.groups())
+                .extracting(GroupMigration::waitReason)
+                .containsOnly("queued behind rollout second");
+        finishAllRollouts();
+        assertState(State.COMPLETED);
+    }
+
+    @Test
+    void ignoresCoordinatorThatResumesWithReadFromBeforePause() {
+        startRollout(0, 1, false);
+        Rollout outdated = store.findRollout("m1").orElseThrow();
+        applyControl(Action.PAUSE);
+
+        new RolloutDriver(store, groups, TABLE_RESOLVER, () -> now).advanceRollout(outdated);
+
+        assertThat(groups.listGroups(State.PAUSED)).containsExactly("g1");
+    }
+
+    @Test
+    void controlsGroupWhoseRevisionIsAheadOfRestoredRollout() {
+        startRollout(0, 1, false);
+        groups.callPrimary("g1", MigrationApi.FENCE, new MigrationApi.Fence("m1", 50));
+
+        applyControl(Action.PAUSE);
+
+        assertThat(groups.listGroups(State.PAUSED)).containsExactly("g1");
+    }
+
+    @Test
+    void fencesDelayedCopyOfRefusedStart() {
+        groups.refusingStarts.add("g1");
+        startRollout(1, 5, false);
+        groups.refusingStarts.clear();
+
+        assertThatThrownBy(() -> groups.callPrimary("g1", MigrationApi.START, groups.refusedStarts.getFirst()))
+                .hasMessageContaining("outdated");
+        assertRunningGroups();
+    }
+
+    @Test
+    void reportsDirectStartInGroupThatRefusedRollout() {
+        groups.refusingStarts.add("g1");
+        startRollout(1, 5, false);
+        groups.refusingStarts.clear();
+
+        groups.callPrimary("g1", MigrationApi.START, createRequest("m1", "t"));
+
+        assertThat(service.showRollout("m1").groups().getFirst().state()).isEqualTo(State.RUNNING);
+    }
+
+    @Test
+    void startsNoAttemptForRetryThatWasCancelled() {
+        haltAfterFirstGroup();
+        applyControl(Action.RETRY);
+        groups.failBackfills("g2");
+        assertState(State.ROLLED_BACK);
+        Rollout halted = store.findRollout("m1").orElseThrow();
+        Rollout retried = halted.applyControl(new MigrationApi.ControlRequest("m1", Action.RETRY, 0), _ -> true, now);
+        store.compareAndSet(halted.withTasks(retried.tasks().stream()
+                .map(task -> task.group().equals("g2")
+                        ? task.admit(groups.findPrimaryStatus("g2").orElseThrow())
+                        : task)
+                .toList()));
+
+        applyControl(Action.CANCEL);
+
+        assertState(State.ROLLED_BACK);
+        assertThat(groups.listAttempts("g2")).containsExactly("m1#2");
+    }
+
+    @Test
+    void countsRevertedCanaryAsMissing() {
+        startRollout(1, 5, false);
+        groups.finishBackfills("g1");
+        groups.callPrimary("g1", MigrationApi.CONTROL, new MigrationApi.ControlRequest("m1", Action.REVERT, 0));
+        groups.finishBackfills("g1");
+
+        assertRunningGroups("g2");
+    }
+
+    @Test
+    void refusesImpossibleRevertWithoutChangingRollout() {
+        groups.refusingReverts.add("g1");
+        haltAfterFirstGroup();
+        List<GroupTask> expected = store.findRollout("m1").orElseThrow().tasks();
+
+        assertThatThrownBy(() -> applyControl(Action.REVERT)).hasMessageContaining("in group g1: it dropped a column");
+
+        assertThat(store.findRollout("m1").orElseThrow().tasks()).isEqualTo(expected);
+        assertThat(store.findRollout("m1-revert")).isEmpty();
+    }
+
+    @Test
+    void retriesRolloutWhoseRevertChangedNoGroup() {
+        startRollout(0, 1, false);
+        for (String group : List.of("g1", "g2")) {
+            groups.finishBackfills(group);
+            service.advanceRollouts();
+        }
+        groups.failBackfills("g3");
+        assertState(State.ROLLED_BACK);
+        applyControl(Action.REVERT);
+        groups.failBackfills("g1");
+        assertRunningGroups();
+
+        applyControl(Action.RETRY);
+
+        assertRunningGroups("g3");
+    }
+
+    @Test
+    void startsOnlyRetriedGroupWhileAnotherIsRolledBack() {
+        startRollout(0, 2, false);
+        groups.failBackfills("g1", "g2");
+        assertState(State.ROLLED_BACK);
+
+        applyControl(Action.RETRY, "g1");
+
+        assertRunningGroups("g1");
+        groups.finishBackfills("g1");
+        assertRunningGroups();
+        assertState(State.ROLLED_BACK);
+    }
+
+    @Test
+    void haltsRetriedGroupsAfterAnotherRollback() {
+        startRollout(0, 2, false);
+        groups.failBackfills("g1", "g2");
+        assertState(State.ROLLED_BACK);
+        groups.withoutMajority.add("g2");
+        applyControl(Action.RETRY);
+        groups.failBackfills("g1", "g3");
+        service.advanceRollouts();
+
+        groups.withoutMajority.clear();
+
+        assertRunningGroups();
+    }
+
+    @Test
+    void awaitsOperatorWithReadyRolledBackAndPendingGroups() {
+        startRollout(0, 2, true);
+        groups.finishBackfills("g1");
+        groups.failBackfills("g2");
+        service.advanceRollouts();
+
+        MigrationReport report = service.showRollout("m1");
+
+        assertThat(report.isFinishedOrAwaitingOperator()).isTrue();
+        assertThat(report.hasRollback()).isTrue();
+        assertThat(MigrationReport.fromGroups(report.groups().subList(2, 5)).isFinishedOrAwaitingOperator())
+                .isTrue();
+    }
+
+    /** Leaves m1 completed in g1, rolled back in g2 and pending in the other groups. */
+    private void haltAfterFirstGroup() {
+        startRollout(0, 1, false);
+        groups.finishBackfills("g1");
+        assertRunningGroups("g2");
+        groups.failBackfills("g2");
+        assertState(State.ROLLED_BACK);
+    }
+
+    private void finishAllRollouts() {
+        for (int round = 0; round < 20; round++) {
+            groups.finishBackfills(GROUPS.toArray(String[]::new));
+            service.advanceRollouts();
+        }
+    }
+
+    private MigrationReport startOtherRollout(String id, String table) {
+        return service.startRollout(new RolloutApi.StartRequest(createRequest(id, table), GROUPS, 0, 5, false));
+    }
+
+    private static MigrationRequest createRequest(String id, String table) {
+        return new MigrationRequest(
+                id, "shop", "ALTER TABLE " + table + " ADD c INT", false, 0, MigrationRequest.OnConflict.ROLLBACK);
+    }
+
     private MigrationReport startRolloutByLoad() {
         return service.startRollout(
                 new RolloutApi.StartRequest(createRequest("ALTER TABLE t ADD c INT", false), GROUPS, 0, 1, true));
     }
 
     private RolloutService startCoordinator() {
-        return new RolloutService(store, groups, () -> now);
+        return new RolloutService(store, groups, TABLE_RESOLVER, () -> now);
     }
 
     private static MigrationRequest createRequest(String statement, boolean postponeCutOver) {

@@ -167,6 +167,16 @@ final class SimulatedStore implements MigrationEnvironment, SimulatedPipeline.Ap
     public void deleteMigration(String id) {}
 
     @Override
+    public long loadRolloutRevision(String id) {
+        throw new AssertionError("simulated migrations belong to no rollout");
+    }
+
+    @Override
+    public void saveRolloutRevision(String id, long revision) {
+        throw new AssertionError("simulated migrations belong to no rollout");
+    }
+
+    @Override
     public void openBuild(Migration migration, Stage.Running stage) {
         resumeBuild(stage.buildId());
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param conflicts descriptions of rows that do not fit the new layout
  * @param leftOutNodes the nodes that were not ready at the cut-over
  * @param layout the group's current layout
+ * @param rolloutRevision see {@link MigrationApi#FENCE}; 0 if it is part of no rollout, and null before group version 3
  */
 public record GroupMigration(
         String id,
@@ -38,7 +39,11 @@ public record GroupMigration(
         List<NodeProgress> nodes,
         List<String> leftOutNodes,
         RevertState revertState,
-        Layout layout) {
+        Layout layout,
+        @Nullable Long rolloutRevision) {
+    /** Starts the wait reason of a group that its rollout does not start, because another group rolled back. */
+    public static final String HALT_REASON_PREFIX = "not started, because group ";
+
     /** Supplies the values that a node of release 0.1.0 does not report. */
     public GroupMigration {
         leftOutNodes = Objects.requireNonNullElse(leftOutNodes, List.of());
@@ -69,7 +74,29 @@ public record GroupMigration(
                 List.of(),
                 leftOutNodes,
                 revertState,
-                Layout.UNKNOWN);
+                Layout.UNKNOWN,
+                rolloutRevision);
+    }
+
+    /** Returns whether this migration runs the statement of a rollout with the same id. */
+    public boolean hasStatement(String rolloutStatement) {
+        return statement.equals(rolloutStatement.strip())
+                || (rolloutStatement.startsWith(MigrationApi.REVERT_STATEMENT_PREFIX)
+                        && statement.startsWith("REVERT MIGRATION "));
+    }
+
+    /** Returns whether the migration belongs to a rollout, or the group cannot tell. */
+    public boolean mayBelongToRollout() {
+        return rolloutRevision == null || belongsToRollout();
+    }
+
+    public boolean belongsToRollout() {
+        return rolloutRevision != null && rolloutRevision > 0;
+    }
+
+    /** Returns whether the group does not start until the operator retries another one. */
+    public boolean isHalted() {
+        return state == State.QUEUED && waitReason != null && waitReason.startsWith(HALT_REASON_PREFIX);
     }
 
     public boolean hasRevert() {

@@ -32,6 +32,15 @@ public final class MigrationApi {
     public static final Endpoint<EstimateRequest, Estimate> ESTIMATE =
             Endpoint.ofQuery("migration/estimate", EstimateRequest.class, Estimate.class);
 
+    /**
+     * Makes the group reject the requests of a rollout that have a lower revision, and returns the highest revision that
+     * it has received. Before group version 3 it has no effect and returns 0.
+     */
+    public static final Endpoint<Fence, Fence> FENCE = Endpoint.ofCommand("migration/fence", Fence.class, Fence.class);
+
+    /** Precedes the original statement in the statement of an inverse rollout. */
+    public static final String REVERT_STATEMENT_PREFIX = "revert of: ";
+
     /** A group with this many migrations removes the oldest finished one for each new one. */
     public static final int MAX_RETAINED_MIGRATION_COUNT = 1_000;
 
@@ -58,6 +67,9 @@ public final class MigrationApi {
 
     public record ShowRequest(String id) {}
 
+    /** {@code revision} increases with each change of what rollout {@code id} requires of the group. */
+    public record Fence(String id, long revision) {}
+
     /** Oldest first. */
     public record MigrationList(List<GroupMigration> migrations) {}
 
@@ -67,19 +79,21 @@ public final class MigrationApi {
      * @param maxRowsPerSecond applies to {@code THROTTLE} only; 0 removes the limit
      * @param expectedAttempt if not 0, the request has no effect on any other attempt
      * @param revertOptions applies to {@code REVERT} only
+     * @param rolloutRevision see {@link #FENCE}; 0 if the request is not a rollout's
      */
     public record ControlRequest(
             String id,
             Action action,
             long maxRowsPerSecond,
             int expectedAttempt,
-            @Nullable RevertOptions revertOptions) {
+            @Nullable RevertOptions revertOptions,
+            long rolloutRevision) {
         public ControlRequest(String id, Action action, long maxRowsPerSecond) {
             this(id, action, maxRowsPerSecond, 0);
         }
 
         public ControlRequest(String id, Action action, long maxRowsPerSecond, int expectedAttempt) {
-            this(id, action, maxRowsPerSecond, expectedAttempt, null);
+            this(id, action, maxRowsPerSecond, expectedAttempt, null, 0);
         }
 
         public RevertOptions getRevertOptions() {

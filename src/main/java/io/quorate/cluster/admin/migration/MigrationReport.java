@@ -6,9 +6,9 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,9 +73,12 @@ public record MigrationReport(
 
     /** Returns {@code rollouts} and one report for each of the other {@code migrations}, oldest first. */
     public static List<MigrationReport> mergeReports(List<MigrationReport> rollouts, List<GroupMigration> migrations) {
-        Set<String> rolloutIds = rollouts.stream().map(MigrationReport::id).collect(Collectors.toSet());
+        Map<String, MigrationReport> rolloutsById = rollouts.stream()
+                .collect(Collectors.toMap(MigrationReport::id, rollout -> rollout, (first, _) -> first));
         Stream<MigrationReport> others = migrations.stream()
-                .filter(migration -> !rolloutIds.contains(migration.id()))
+                .filter(migration -> Optional.ofNullable(rolloutsById.get(migration.id()))
+                        .filter(rollout -> rollout.includesMigration(migration))
+                        .isEmpty())
                 .collect(Collectors.groupingBy(migration -> List.of(migration.id(), migration.statement())))
                 .values()
                 .stream()
@@ -83,6 +86,34 @@ public record MigrationReport(
         return Stream.concat(rollouts.stream(), others)
                 .sorted(Comparator.comparing(MigrationReport::startedAt))
                 .toList();
+    }
+
+    /** Returns whether {@code migration}, which has this rollout's id, is part of it. */
+    public boolean includesMigration(GroupMigration migration) {
+        return groups.stream()
+                .anyMatch(
+                        group -> group.group().equals(migration.group()) && migration.hasStatement(group.statement()));
+    }
+
+    /** Returns this report for a rollout that may have more groups, so that its success is not known. */
+    public MigrationReport markPartial() {
+        return withWaitReason(
+                state == State.COMPLETED || state == State.READY ? State.BLOCKED : state,
+                "no coordinator answers for this rollout, so groups that have not started it or do not answer are missing");
+    }
+
+    /** Returns whether the migration has ended, or only a command of the operator can advance it. */
+    public boolean isFinishedOrAwaitingOperator() {
+        return state.isFinished()
+                || ((state == State.READY || hasRollback())
+                        && groups.stream()
+                                .allMatch(group -> group.state().isFinished()
+                                        || group.isAwaitingCompletion()
+                                        || group.isHalted()));
+    }
+
+    public boolean hasRollback() {
+        return groups.stream().anyMatch(group -> group.state() == State.ROLLED_BACK || group.isHalted());
     }
 
     private static State combineStates(List<State> states) {

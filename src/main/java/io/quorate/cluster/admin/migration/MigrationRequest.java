@@ -4,6 +4,7 @@ package io.quorate.cluster.admin.migration;
  * A schema change to run. The client always chooses {@code id}, so that it can repeat the request after a lost reply.
  *
  * @param maxRowsPerSecond the backfill rate limit on each node, or 0 for none
+ * @param rolloutRevision see {@link MigrationApi#FENCE}; 0 if the request is not a rollout's
  */
 public record MigrationRequest(
         String id,
@@ -11,7 +12,18 @@ public record MigrationRequest(
         String statement,
         boolean postponeCutOver,
         long maxRowsPerSecond,
-        OnConflict onConflict) {
+        OnConflict onConflict,
+        long rolloutRevision) {
+    public MigrationRequest(
+            String id,
+            String database,
+            String statement,
+            boolean postponeCutOver,
+            long maxRowsPerSecond,
+            OnConflict onConflict) {
+        this(id, database, statement, postponeCutOver, maxRowsPerSecond, onConflict, 0);
+    }
+
     /** What happens when a row does not fit the new layout. */
     public enum OnConflict {
         ROLLBACK,

@@ -1,0 +1,101 @@
+package io.quorate.coordinator.rollout;
+
+import io.quorate.cluster.Names;
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.OperationException.Kind;
+import io.quorate.cluster.admin.migration.GroupMigration.RevertState;
+import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationApi.Action;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Refuses a control that does not apply to the tasks of {@code selection}. */
+record ControlValidator(
+        RolloutStore store, GroupGateway gateway, RolloutOrder order, Rollout rollout, Predicate<GroupTask> selection) {
+    void validateControl(Action action) {
+        findRefusal(action).ifPresent(refusal -> {
+            throw OperationException.ofRefusal(
+                    "cannot %s rollout %s: %s".formatted(Names.formatConstant(action), rollout.getId(), refusal));
+        });
+    }
+
+    private Optional<String> findRefusal(Action action) {
+        return switch (action) {
+            case PAUSE, RESUME, THROTTLE ->
+                refuseIfAll(task -> task.outcome() != null, "it has ended in every selected group");
+            case CANCEL ->
+                refuseIfAll(task -> task.hasEnded(State.COMPLETED), "every selected group has cut over; use revert");
+            case COMPLETE ->
+                refuseIfAll(
+                        task -> task.hasEnded(State.ROLLED_BACK), "every selected group has rolled back; use retry");
+            case RETRY ->
+                refuseIfAll(task -> !task.hasEnded(State.ROLLED_BACK), "no selected group has rolled back")
+                        .or(this::findStartedRevert)
+                        .or(this::findOvertakeReason);
+            case REVERT -> findRevertRefusal();
+        };
+    }
+
+    /** The reverted groups count as completed, so a retry would complete the rollout with two layouts. */
+    private Optional<String> findStartedRevert() {
+        return store.findRollout(MigrationApi.getRevertId(rollout.getId()))
+                .filter(inverse -> rollout.getId().equals(inverse.revertedId()))
+                .filter(inverse -> inverse.isActive() || inverse.hasCompletedGroup())
+                .map(inverse -> "it was reverted in groups=%s; start the change again with a new id"
+                        .formatted(inverse.listGroups(task -> !task.hasEnded(State.ROLLED_BACK))));
+    }
+
+    private Optional<String> findOvertakeReason() {
+        return rollout.isRetryNewSubmission()
+                ? Optional.empty()
+                : findFirst(State.ROLLED_BACK, task -> order.findOvertakeReason(task.group()));
+    }
+
+    private Optional<String> findRevertRefusal() {
+        List<String> inProgress = rollout.listGroups(selection.and(GroupTask::isInProgress));
+        if (!inProgress.isEmpty()) {
+            return Optional.of("it is still in progress in groups " + inProgress + "; cancel it first");
+        }
+        return refuseIfAll(task -> !task.hasEnded(State.COMPLETED), "no selected group has the new layout")
+                .or(() -> findFirst(State.COMPLETED, this::findGroupRevertRefusal))
+                .or(() -> findFirst(
+                        State.COMPLETED,
+                        task -> order.findUnfinishedSuccessor(task.group())
+                                .map(id ->
+                                        "the later rollout %s of the table is unfinished in group %s; cancel it first"
+                                                .formatted(id, task.group()))));
+    }
+
+    /** The estimate of an impossible revert fails with the reason. */
+    private Optional<String> findGroupRevertRefusal(GroupTask task) {
+        if (task.outcome() == null || task.outcome().revertState() != RevertState.IMPOSSIBLE) {
+            return Optional.empty();
+        }
+        try {
+            gateway.callPrimary(
+                    task.group(),
+                    MigrationApi.ESTIMATE,
+                    new MigrationApi.EstimateRequest(rollout.migration(), rollout.getId()));
+            return Optional.empty();
+        } catch (OperationException e) {
+            // A primary of release 0.1.0 does not know the path, and reports no revert state.
+            return e.getKind() == Kind.INVALID
+                    ? Optional.empty()
+                    : Optional.of("it cannot be reverted in group %s: %s".formatted(task.group(), e.getMessage()));
+        }
+    }
+
+    private Optional<String> refuseIfAll(Predicate<GroupTask> condition, String refusal) {
+        return rollout.tasks().stream().filter(selection).allMatch(condition) ? Optional.of(refusal) : Optional.empty();
+    }
+
+    private Optional<String> findFirst(State outcome, Function<GroupTask, Optional<String>> check) {
+        return rollout.tasks().stream()
+                .filter(selection.and(task -> task.hasEnded(outcome)))
+                .flatMap(task -> check.apply(task).stream())
+                .findFirst();
+    }
+}

@@ -1,0 +1,51 @@
+package io.quorate.node.migration;
+
+import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.migration.MigrationEntry;
+import io.quorate.migration.StoredMigrations;
+import io.quorate.store.GroupVersion;
+import io.quorate.store.Store;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Rejects the requests that a coordinator has computed from an outdated read of its rollout. Thread-safe. */
+record RolloutFences(Store store, StoredMigrations migrations, EntryCommitter committer) {
+    /** Returns 0 if {@code id} belongs to no rollout, and null if the group version has no fences. */
+    @Nullable
+    Long findRevision(String id) {
+        return isSupported() ? migrations.readRolloutRevision(id) : null;
+    }
+
+    /** Implements {@link MigrationApi#FENCE}. */
+    MigrationApi.Fence raiseFence(long epoch, MigrationApi.Fence fence) {
+        if (isSupported() && migrations.readRolloutRevision(fence.id()) < fence.revision()) {
+            committer
+                    .commitPayload(epoch, new MigrationEntry.Fence(fence.id(), fence.revision()).encode())
+                    .join();
+        }
+        return new MigrationApi.Fence(fence.id(), migrations.readRolloutRevision(fence.id()));
+    }
+
+    /** Gives {@code request} the function that fences its entry. A {@code revision} of 0 means no rollout. */
+    <T> T runFenced(String id, long revision, Function<UnaryOperator<MigrationEntry>, T> request) {
+        if (revision == 0 || !isSupported()) {
+            return request.apply(UnaryOperator.identity());
+        }
+        try {
+            return request.apply(entry -> new MigrationEntry.Fenced(id, revision, entry));
+        } catch (RuntimeException e) {
+            long current = migrations.readRolloutRevision(id);
+            // A coordinator would record a refusal as the outcome of the migration.
+            throw current > revision
+                    ? OperationException.ofFailure("outdated request of rollout %s: revision=%d, expected at least %d"
+                            .formatted(id, revision, current))
+                    : e;
+        }
+    }
+
+    private boolean isSupported() {
+        return store.getGroupVersion().isAtLeast(GroupVersion.V3);
+    }
+}
