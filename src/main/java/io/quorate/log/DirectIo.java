@@ -3,11 +3,14 @@ package io.quorate.log;
 import io.quorate.platform.FileAccess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Block I/O that bypasses the page cache. It costs less CPU for each fsync, leaves the cache to the tables, and never
@@ -16,6 +19,8 @@ import java.util.Arrays;
 final class DirectIo {
     static final int BLOCK_BYTES = 4096;
 
+    private static final Logger LOG = LoggerFactory.getLogger(DirectIo.class);
+    private static final byte UNREADABLE_BYTE = -1;
     private static final OpenOption DIRECT_OPTION = FileAccess.findDirectOption();
 
     private DirectIo() {}
@@ -48,6 +53,41 @@ final class DirectIo {
 
     static long getBlockStart(long offset) {
         return offset & -BLOCK_BYTES;
+    }
+
+    /**
+     * Reads into {@code target}, whose position must be 0, and returns whether every block was readable. An unreadable
+     * block is filled with bytes that no record can start with, so it has the effect of any other damage.
+     */
+    static boolean readBlocks(FileChannel channel, ByteBuffer target, long offset) throws IOException {
+        if (tryRead(channel, target, offset)) {
+            return true;
+        }
+        int byteCount = Math.clamp(channel.size() - offset, 0, target.limit());
+        boolean isReadable = true;
+        for (int start = 0; start < byteCount; start += BLOCK_BYTES) {
+            ByteBuffer block = target.slice(start, BLOCK_BYTES);
+            if (!tryRead(channel, block, offset + start)) {
+                isReadable = false;
+                while (block.hasRemaining()) {
+                    block.put(UNREADABLE_BYTE);
+                }
+            }
+        }
+        target.position(byteCount);
+        return isReadable;
+    }
+
+    private static boolean tryRead(FileChannel channel, ByteBuffer target, long offset) throws IOException {
+        try {
+            channel.read(target, offset);
+            return true;
+        } catch (ClosedChannelException e) {
+            throw e;
+        } catch (IOException e) {
+            LOG.warn("cannot read the log: offset={}, bytes={}, error={}", offset, target.remaining(), e.getMessage());
+            return false;
+        }
     }
 
     static void writeFully(FileChannel channel, ByteBuffer source, long offset) throws IOException {

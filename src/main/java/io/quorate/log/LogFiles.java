@@ -50,7 +50,7 @@ public final class LogFiles implements Closeable {
     /**
      * Classifies the disk, makes the resulting trust durable, and only then repairs the log and renews the witness.
      *
-     * @param appliedIndex the durable applied index of the tables, or empty if they are lost or damaged
+     * @param appliedIndex the durable applied index of the tables, or empty if they are empty, lost or damaged
      */
     public LogFiles(Location location, OptionalLong appliedIndex) throws IOException {
         Path directory = Files.createDirectories(location.directory());
@@ -65,9 +65,12 @@ public final class LogFiles implements Closeable {
         LogScan scan = new LogScan(segmentOpener, directory, getBaseIndex(), appliedIndex.orElse(0), maxScannedCount);
         // A node that awaits a snapshot never uses its old tables again, and may have discarded them.
         boolean awaitsSnapshot = saved.state().flushedIndex() < getBaseIndex();
-        boolean hasTables =
-                appliedIndex.orElse(-1) >= (awaitsSnapshot ? 0 : saved.state().flushedIndex());
-        condition = classifyDisk(saved, scan, hasTables, location.witnessPath());
+        // Old tables are evidence of a restored disk. Lost ones are not: the log still holds all that the node has
+        // promised.
+        boolean hasOldTables = !awaitsSnapshot
+                && appliedIndex.isPresent()
+                && appliedIndex.getAsLong() < saved.state().flushedIndex();
+        condition = classifyDisk(saved, scan, hasOldTables, location.witnessPath());
 
         // A new id keeps any other copy of this disk from matching the witness, whose counters may now be lower.
         long witnessId = condition == DiskCondition.MATCHES_WITNESS ? saved.witnessId() : new SecureRandom().nextLong();
@@ -86,14 +89,14 @@ public final class LogFiles implements Closeable {
     }
 
     private static DiskCondition classifyDisk(
-            StateFile.SavedState saved, LogScan scan, boolean hasTables, Path witnessPath) throws IOException {
+            StateFile.SavedState saved, LogScan scan, boolean hasOldTables, Path witnessPath) throws IOException {
         if (saved.state().groupId() == DurableState.NO_GROUP) {
             return DiskCondition.EMPTY;
         }
         if (scan.getDamage() != null) {
             LOG.error("the log is damaged and will be repaired from peers: {}", scan.getDamage());
         }
-        if (scan.getDamage() != null || !hasTables) {
+        if (scan.getDamage() != null || hasOldTables) {
             return DiskCondition.DAMAGED;
         }
         DiskWitness existing = DiskWitness.openExisting(witnessPath);

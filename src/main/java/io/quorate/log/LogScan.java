@@ -135,6 +135,7 @@ final class LogScan {
         }
         // Writing over a torn tail could make one of its frames part of the log again.
         appendable = highestSyncedOffset < 0
+                && !reader.hasUnreadableBlocks()
                 && reader.readSalt(endOffset) != segment.getSalt()
                 && segment.getPath().toFile().length() >= endOffset;
     }

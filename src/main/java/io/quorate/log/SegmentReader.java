@@ -22,6 +22,7 @@ final class SegmentReader implements Closeable {
     private final Arena arena;
     private final ByteBuffer window;
     private long windowOffset;
+    private boolean hasUnreadableBlocks;
 
     SegmentReader(FileOpener opener, Path path) throws IOException {
         channel = opener.openFile(path, StandardOpenOption.READ);
@@ -105,6 +106,11 @@ final class SegmentReader implements Closeable {
         return offset + FrameCodec.PREFIX_BYTES > fileBytes ? 0 : readLong(offset + FrameCodec.SALT_OFFSET);
     }
 
+    /** Returns whether the disk has failed to read a block, which then appeared as invalid bytes. */
+    boolean hasUnreadableBlocks() {
+        return hasUnreadableBlocks;
+    }
+
     private long readLong(long offset) throws IOException {
         return window.getLong(loadWindow(offset));
     }
@@ -114,7 +120,8 @@ final class SegmentReader implements Closeable {
         if (offset < windowOffset || offset >= windowOffset + window.limit()) {
             windowOffset = DirectIo.getBlockStart(offset);
             // A starting node reads only the header of most segments.
-            channel.read(window.clear().limit(windowOffset == 0 ? DirectIo.BLOCK_BYTES : WINDOW_BYTES), windowOffset);
+            window.clear().limit(windowOffset == 0 ? DirectIo.BLOCK_BYTES : WINDOW_BYTES);
+            hasUnreadableBlocks |= !DirectIo.readBlocks(channel, window, windowOffset);
             if (offset >= windowOffset + window.flip().limit()) {
                 throw new EOFException("cannot read segment: offset=%d, file size=%d".formatted(offset, fileBytes));
             }

@@ -3,17 +3,22 @@ package io.quorate.node;
 import io.quorate.cluster.OperationException;
 import io.quorate.platform.Directories;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The layout of a node's durable state. */
 public record DataDirectory(Path root) {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+    private static final String QUARANTINE_NAME = "quarantine";
 
     public Path getLogDirectory() {
         return root.resolve("log");
@@ -32,7 +37,17 @@ public record DataDirectory(Path root) {
     }
 
     Path getIncomingSnapshotDirectory() {
-        return root.resolve("snapshot-incoming");
+        return getTablesFileSystemRoot().resolve("snapshot-incoming");
+    }
+
+    /** A snapshot is installed with a rename, which cannot cross file systems. */
+    private Path getTablesFileSystemRoot() {
+        Path tables = getTablesDirectory();
+        try {
+            return Files.exists(tables) && !Files.getFileStore(tables).equals(Files.getFileStore(root)) ? tables : root;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot find the file system of " + tables, e);
+        }
     }
 
     public Path getOutgoingSnapshotDirectory() {
@@ -61,14 +76,59 @@ public record DataDirectory(Path root) {
         return channel;
     }
 
-    /** Keeps an unusable directory for manual recovery, in place of the previous one of that name. */
+    /**
+     * Keeps the content of an unusable directory for manual recovery, in place of the previous content of that name. A
+     * mount point or a symbolic link stays, and its content moves to a subdirectory.
+     */
     void quarantine(Path directory) throws IOException {
-        if (Files.exists(directory)) {
-            Path target = Files.createDirectories(root.resolve("quarantine")).resolve(root.relativize(directory));
+        List<Path> content = listContent(directory);
+        if (content.isEmpty()) {
+            return;
+        }
+        Path target = Files.createDirectories(root.resolve(QUARANTINE_NAME)).resolve(root.relativize(directory));
+        Directories.deleteRecursively(target);
+        if (!tryRenameDirectory(directory, target)) {
+            target = directory.resolve(QUARANTINE_NAME);
             Directories.deleteRecursively(target);
-            Files.move(directory, target);
-            Directories.syncDirectory(root);
-            LOG.warn("moved {} to {}; delete it once this node has caught up", directory, target);
+            Files.createDirectory(target);
+            for (Path path : content) {
+                Files.move(path, target.resolve(path.getFileName()));
+            }
+            Directories.syncDirectory(directory);
+        }
+        Directories.syncDirectory(root);
+        LOG.warn("moved the content of {} to {}; delete it once this node has caught up", directory, target);
+    }
+
+    private static List<Path> listContent(Path directory) throws IOException {
+        if (!Files.exists(directory)) {
+            return List.of();
+        }
+        return Directories.listChildren(directory).stream()
+                .filter(path -> !path.endsWith(QUARANTINE_NAME) && !path.endsWith("lost+found"))
+                .toList();
+    }
+
+    /** Only the attempt can tell a bind mount from a plain directory. */
+    private static boolean tryRenameDirectory(Path directory, Path target) throws IOException {
+        if (Files.isSymbolicLink(directory)) {
+            return false;
+        }
+        try {
+            Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
+            return true;
+        } catch (FileSystemException _) {
+            return false;
+        }
+    }
+
+    /** Throws if the target of a symbolic link is missing, which would otherwise count as the loss of its files. */
+    void checkLinks() throws IOException {
+        for (Path directory : List.of(getLogDirectory(), getTablesDirectory())) {
+            if (Files.isSymbolicLink(directory) && !Files.isDirectory(directory)) {
+                throw new IOException("%s is a symbolic link to %s, which is not a directory; mount or create it"
+                        .formatted(directory, Files.readSymbolicLink(directory)));
+            }
         }
     }
 }

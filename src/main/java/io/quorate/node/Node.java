@@ -157,7 +157,12 @@ public final class Node implements AutoCloseable {
     public static Node start(NodeOptions options) {
         try {
             Node node = new Node(options);
-            node.startServices();
+            try {
+                node.startServices();
+            } catch (StoreException e) {
+                node.recordDamage(e);
+                throw e;
+            }
             return node;
         } catch (IOException | StoreException | MalformedDataException e) {
             throw OperationException.ofFailure(
@@ -328,11 +333,16 @@ public final class Node implements AutoCloseable {
     private void haltOnFailure(Throwable failure) {
         try {
             LOG.error("stopping node {} after a failure", options.config().id(), failure);
-            if (failure instanceof StoreException storeFailure && storeFailure.isDamage()) {
-                storage.markTablesDamaged();
-            }
+            recordDamage(failure);
         } finally {
             Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+        }
+    }
+
+    /** Keeps the next start from failing on the same damaged table file. */
+    private void recordDamage(Throwable failure) {
+        if (failure instanceof StoreException storeFailure && storeFailure.isDamage()) {
+            storage.markTablesDamaged();
         }
     }
 

@@ -34,6 +34,7 @@ public final class NodeStorage implements AutoCloseable {
     public NodeStorage(DataDirectory directory, Path witnessDirectory, MemoryProfile profile, StoreOptions storeOptions)
             throws IOException {
         this.directory = directory;
+        directory.checkLinks();
         lockFile = directory.acquireLock();
         Path witnessPath = DiskWitness.preparePath(witnessDirectory);
         boolean small = profile == MemoryProfile.SMALL;
@@ -48,10 +49,9 @@ public final class NodeStorage implements AutoCloseable {
             directory.quarantine(directory.getLogDirectory());
         }
         Store intactStore = openIntactStore(directory, storeOptions);
-        logFiles = new LogFiles(
-                location, intactStore == null ? OptionalLong.empty() : OptionalLong.of(intactStore.getAppliedIndex()));
+        long appliedIndex = intactStore == null ? 0 : intactStore.getAppliedIndex();
+        logFiles = new LogFiles(location, appliedIndex == 0 ? OptionalLong.empty() : OptionalLong.of(appliedIndex));
         if (intactStore == null) {
-            // The log has recorded the loss, so empty tables can no longer be mistaken for intact ones.
             directory.quarantine(directory.getTablesDirectory());
             Directories.deleteRecursively(directory.getOutgoingSnapshotDirectory());
             Files.deleteIfExists(directory.getDamageMarker());

@@ -346,11 +346,44 @@ public final class Applier {
 
     private void replaceState(PreparedSnapshot snapshot) {
         handlers.values().forEach(EntryHandler::unloadState);
-        writeBatch();
+        writeLastBatch();
         store.replaceGeneration(snapshot);
         appliedIndex = snapshot.getAppliedIndex();
         groupVersion = Generation.readGroupVersion(store.getGeneration().database());
         handlers.values().forEach(EntryHandler::loadState);
+    }
+
+    /** Damage must not prevent the replacement that repairs it. */
+    private void writeLastBatch() {
+        try {
+            if (!store.isApplyStopped()) {
+                writeBatch();
+            }
+        } catch (StoreException e) {
+            if (!e.isDamage()) {
+                throw e;
+            }
+        }
+        discardBatch();
+    }
+
+    /**
+     * Returns to the last written batch after a call has failed on a damaged file. RocksDB refuses all writes once a
+     * compaction has found damage, and the handlers may be ahead of the tables, so only {@link #installSnapshot} or
+     * {@link #discardState} may follow. Read views keep showing that batch.
+     */
+    public void stopAfterDamage() {
+        store.getGeneration().database().markUnwritable();
+        discardBatch();
+        appliedIndex = store.getAppliedIndex();
+    }
+
+    private void discardBatch() {
+        batch.discardChanges();
+        if (spilledBatch != null) {
+            spilledBatch.closeFile();
+            spilledBatch = null;
+        }
     }
 
     private Tables getTables() {

@@ -114,6 +114,15 @@ public final class Batch {
         }
     }
 
+    /** Removes all unwritten changes and actions. */
+    void discardChanges() {
+        records.clearRecords();
+        rowWrites.clear();
+        droppedKeyspaces.clear();
+        afterWriteActions.clear();
+        delayNanos = 0;
+    }
+
     List<RowWrite> drainRowWrites() {
         return drainList(rowWrites);
     }

@@ -46,6 +46,7 @@ final class Database extends ReferenceCounted {
     private final DiskReadDetector diskReadDetector = new DiskReadDetector(new DiskReadMonitor()::pollDiskReads);
     private final KeyspaceRegistry keyspaces = new KeyspaceRegistry(this);
     private volatile boolean damaged;
+    private volatile boolean unwritable;
     private volatile @Nullable Executor deletionExecutor;
 
     private Database(Path directory, RocksOptions options, RocksDB rocksDb, RowCache rowCache) {
@@ -117,7 +118,24 @@ final class Database extends ReferenceCounted {
     }
 
     boolean isDamaged() {
-        return damaged;
+        return damaged || unwritable;
+    }
+
+    /** Records that damage has interrupted a batch. Only a snapshot can continue the applied state. */
+    void markUnwritable() {
+        unwritable = true;
+    }
+
+    boolean isUnwritable() {
+        return unwritable;
+    }
+
+    /** Returns {@code failure}, after marking the database as damaged if its files are the cause. */
+    StoreException recordFailure(StoreException failure) {
+        if (failure.isDamage()) {
+            markDamaged();
+        }
+        return failure;
     }
 
     DiskReadDetector getDiskReadDetector() {

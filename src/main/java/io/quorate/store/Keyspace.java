@@ -153,11 +153,7 @@ public final class Keyspace extends ReferenceCounted {
 
     /** Returns the exception for a failed read, and marks the store as damaged if its files are the cause. */
     public StoreException recordReadFailure(RocksDBException cause) {
-        StoreException failure = new StoreException("cannot read from " + this, cause);
-        if (failure.isDamage()) {
-            database.markDamaged();
-        }
-        return failure;
+        return database.recordFailure(new StoreException("cannot read from " + this, cause));
     }
 
     /** Returns the size of the column family's files. */

@@ -3,6 +3,7 @@ package io.quorate.store;
 import io.quorate.schema.ByteReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -91,10 +92,16 @@ final class RedoFile implements AutoCloseable {
             throw createDamageError(offset);
         }
         ByteBuffer buffer = ByteBuffer.allocate(length);
-        while (buffer.hasRemaining()) {
-            if (channel.read(buffer, offset + buffer.position()) < 0) {
-                throw createDamageError(offset);
+        try {
+            while (buffer.hasRemaining()) {
+                if (channel.read(buffer, offset + buffer.position()) < 0) {
+                    throw createDamageError(offset);
+                }
             }
+        } catch (ClosedChannelException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new StoreException("cannot read " + path, StoreException.createCorruption(e.toString()));
         }
         return buffer.array();
     }

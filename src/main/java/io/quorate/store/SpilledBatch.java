@@ -103,6 +103,17 @@ final class SpilledBatch {
         }
     }
 
+    /** Closes the file of a batch that will not be written. */
+    void closeFile() {
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException e) {
+            throw new StoreException("cannot close the redo file of " + database, e);
+        }
+    }
+
     private static void deleteRecord(Database database) {
         Batch batch = new Batch();
         batch.deleteMetadata(REDO_FILE_KEY);

@@ -124,6 +124,11 @@ public final class Store implements AutoCloseable {
         return generation.database().isDamaged();
     }
 
+    /** Returns whether damage has stopped apply until a snapshot is installed. See {@link Applier#stopAfterDamage}. */
+    public boolean isApplyStopped() {
+        return generation.database().isUnwritable();
+    }
+
     /** Reads every file from the disk, and marks the store as damaged if a block is. Blocks. */
     public void verifyFiles() {
         var _ = callDatabase(database -> {
@@ -155,6 +160,8 @@ public final class Store implements AutoCloseable {
         StoreVersion current = retainVersion();
         try {
             return SessionResults.findResult(current, sessionId);
+        } catch (StoreException e) {
+            throw current.database.recordFailure(e);
         } finally {
             current.release();
         }
@@ -346,6 +353,8 @@ public final class Store implements AutoCloseable {
         current.release();
         try {
             return operation.apply(current.database);
+        } catch (StoreException e) {
+            throw current.database.recordFailure(e);
         } finally {
             current.database.release();
         }

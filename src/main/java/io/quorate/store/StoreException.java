@@ -1,11 +1,17 @@
 package io.quorate.store;
 
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** A storage failure. On the apply thread it is fatal, because the state no longer matches the applied index. */
 public final class StoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
+
+    /** RocksDB gives failed reads and failed writes one status code. Only its message has the operation and the errno. */
+    private static final Pattern DAMAGE_MESSAGE = Pattern.compile(
+            "No such file or directory"
+                    + "|(?i:while (pread|reading|prefetching|open.* read)).*: (Input/output error|Bad message|Structure needs cleaning)");
 
     public StoreException(String message) {
         super(message);
@@ -20,11 +26,13 @@ public final class StoreException extends RuntimeException {
         return new RocksDBException(problem, new Status(Status.Code.Corruption, Status.SubCode.None, problem));
     }
 
-    /** Returns whether files are corrupt or missing, as opposed to inaccessible or of a newer format. */
+    /** Returns whether files are corrupt, unreadable or missing, as opposed to unwritable, forbidden or of a newer format. */
     public boolean isDamage() {
         return getCause() instanceof RocksDBException cause
                 && cause.getStatus() != null
                 && (cause.getStatus().getCode() == Status.Code.Corruption
-                        || String.valueOf(cause.getMessage()).contains("No such file or directory"));
+                        || DAMAGE_MESSAGE
+                                .matcher(String.valueOf(cause.getMessage()))
+                                .find());
     }
 }

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages, replaces and fills the disk of a log that holds {@link #ENTRY_COUNT} acknowledged entries. */
 class DiskFaultTest {
@@ -138,6 +139,56 @@ class DiskFaultTest {
             assertThat(harness.syncChanges()).isTrue();
         }
         assertRestart(DiskCondition.DAMAGED, TrustState.STALE);
+    }
+
+    @Test
+    void staysVerifiedWithoutTablesUnlessTheLogIsBehindTheWitness() throws Exception {
+        Map<Path, byte[]> olderImage = readImage();
+        try (LogHarness harness = openLog(100)) {
+            harness.log.saveState(LogHarness.createStateWithBase(100).withFlushedIndex(100));
+            assertThat(harness.syncChanges()).isTrue();
+        }
+        try (LogHarness harness = new LogHarness(root, disk, OptionalLong.empty())) {
+            assertThat(harness.files.getRecoveredState().state().trust()).isEqualTo(TrustState.VERIFIED);
+        }
+
+        restoreImage(olderImage);
+        try (LogHarness harness = new LogHarness(root, disk, OptionalLong.empty())) {
+            assertThat(harness.files.getCondition()).isEqualTo(DiskCondition.BEHIND_WITNESS);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 9000})
+    void treatsAnUnreadableSectorOfASegmentAsDamage(long offset) throws Exception {
+        disk.addUnreadableSector(listSegments().get(1), offset);
+        assertRestart(DiskCondition.DAMAGED, TrustState.STALE);
+    }
+
+    @Test
+    void keepsEveryEntryIfOnlyUnusedBytesAndOneStateSlotAreUnreadable() throws Exception {
+        try (LogHarness harness = openLog(0)) {
+            harness.log.truncateAfter(ENTRY_COUNT - 1);
+            assertThat(harness.syncChanges()).isTrue();
+        }
+        expectedEntries.removeLast();
+        Path segment = listSegments().getLast();
+        disk.addUnreadableSector(segment, Files.size(segment) - 1);
+        disk.addUnreadableSector(root.resolve("log/state"), 0);
+
+        assertRestart(DiskCondition.MATCHES_WITNESS, TrustState.VERIFIED);
+        try (LogHarness harness = openLog(0)) {
+            assertThat(harness.readRecoveredEntries()).isEqualTo(expectedEntries);
+        }
+    }
+
+    @Test
+    void refusesToStartIfNoStateSlotIsReadable() throws Exception {
+        Path stateFile = root.resolve("log/state");
+        for (long offset = 0; offset < Files.size(stateFile); offset += DirectIo.BLOCK_BYTES) {
+            disk.addUnreadableSector(stateFile, offset);
+        }
+        assertThatThrownBy(() -> openLog(0)).hasMessageContaining("cannot read any slot");
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -29,6 +30,7 @@ final class FaultyDisk implements FileOpener {
     private final Map<Sector, byte[]> durableSectors = new LinkedHashMap<>();
     private final Map<Sector, byte[]> sectorsOfFailedSyncs = new LinkedHashMap<>();
     private final Set<Path> unsyncedFiles = new LinkedHashSet<>();
+    private final Set<Sector> unreadableSectors = ConcurrentHashMap.newKeySet();
     private long remainingOperationCount = Long.MAX_VALUE;
     private int syncCount;
     private volatile boolean full;
@@ -36,6 +38,11 @@ final class FaultyDisk implements FileOpener {
     /** Lets {@code operationCount} more writes and fsyncs succeed. */
     synchronized void failAfter(long operationCount) {
         remainingOperationCount = operationCount;
+    }
+
+    /** Makes every read that covers {@code offset} of {@code path} fail. */
+    void addUnreadableSector(Path path, long offset) {
+        unreadableSectors.add(new Sector(path, offset));
     }
 
     void setFull(boolean isFull) {
@@ -89,6 +96,17 @@ final class FaultyDisk implements FileOpener {
                 path,
                 Stream.of(options).filter(StandardOpenOption.class::isInstance).toArray(OpenOption[]::new));
         return new PositionalFileChannel(channel) {
+            @Override
+            public int read(ByteBuffer target, long position) throws IOException {
+                if (unreadableSectors.stream()
+                        .anyMatch(sector -> sector.path().equals(path)
+                                && sector.offset() >= position
+                                && sector.offset() < position + target.remaining())) {
+                    throw new IOException("Input/output error");
+                }
+                return super.read(target, position);
+            }
+
             @Override
             public int write(ByteBuffer source, long position) throws IOException {
                 recordWrite(path, position, source.remaining());

@@ -66,6 +66,11 @@ final class DiskFaultInjector {
         }
     }
 
+    /** Makes reads of the middle of {@code file} fail with EIO. */
+    void addUnreadableSector(Path file) throws IOException {
+        Files.createSymbolicLink(directory.resolve("UNREADABLE_FILE"), file.toAbsolutePath());
+    }
+
     void endFault(Fault fault) throws IOException {
         Files.delete(directory.resolve(fault.name()));
     }

@@ -99,3 +99,19 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset
     return lacks_space(descriptor, offset, count) ? return_error(ENOSPC)
                                                   : syscall(SYS_pwrite64, descriptor, bytes, count, offset);
 }
+
+/* UNREADABLE_FILE is a symbolic link to a file whose middle byte cannot be read. */
+ssize_t pread64(int descriptor, void *bytes, size_t count, off64_t offset) {
+    char path[PATH_MAX];
+    struct stat unreadable;
+    struct stat status;
+    snprintf(path, sizeof path, "%s/UNREADABLE_FILE", getenv("QUORATE_FAULT_DIRECTORY"));
+    bool fails = stat(path, &unreadable) == 0 && fstat(descriptor, &status) == 0 &&
+                 status.st_dev == unreadable.st_dev && status.st_ino == unreadable.st_ino &&
+                 offset <= status.st_size / 2 && status.st_size / 2 < offset + (off64_t) count;
+    return fails ? return_error(EIO) : syscall(SYS_pread64, descriptor, bytes, count, offset);
+}
+
+ssize_t pread(int descriptor, void *bytes, size_t count, off_t offset) {
+    return pread64(descriptor, bytes, count, offset);
+}

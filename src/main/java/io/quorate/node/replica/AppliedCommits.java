@@ -40,6 +40,11 @@ final class AppliedCommits {
                 && !outcomes.getLast().commit().isAnswered();
     }
 
+    /** Forgets the results of a batch that was not written. A snapshot covers its entries, or they are applied again. */
+    void discardResults() {
+        outcomes.replaceAll(outcome -> new Outcome(outcome.commit(), null));
+    }
+
     void completeCommits() {
         outcomes.forEach(outcome -> CommitReplies.completeAfterApply(outcome.commit(), outcome.result()));
         outcomes.clear();

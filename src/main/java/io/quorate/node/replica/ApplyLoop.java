@@ -13,8 +13,12 @@ import io.quorate.store.Store;
 import io.quorate.store.StoreException;
 import io.quorate.store.catalog.Catalog;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,9 +27,13 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The apply thread: writes committed entries to the store, completes their commits, and runs tasks between batches. */
 public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ApplyLoop.class);
+
     /** Answering a large batch in parts lets its first clients send their next writes while the rest is applied. */
     static final int MAX_COMMITS_PER_WRITE = 48;
 
@@ -47,7 +55,8 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     /** One task follows a shorter write. After a longer one, tasks get as much time as it took, so that they do not starve. */
     private static final long LONG_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private record Task<T extends @Nullable Object>(Supplier<T> action, CompletableFuture<T> result) {
+    private record Task<T extends @Nullable Object>(
+            Supplier<T> action, CompletableFuture<T> result, boolean replacesTables) {
         void run() {
             result.complete(action.get());
         }
@@ -57,7 +66,10 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     private final Applier applier;
     private final Pacer pacer;
     private final Consumer<Throwable> failureHandler;
-    private final Queue<CommittedBatch> batches = new ConcurrentLinkedQueue<>();
+    private final Deque<CommittedBatch> batches = new ConcurrentLinkedDeque<>();
+    /** The batches that have left the queue, and whose changes are not written yet. */
+    private final List<CommittedBatch> unwrittenBatches = new ArrayList<>();
+
     private final Queue<Task<?>> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AppliedCommits commits = new AppliedCommits(this::applyEntry);
@@ -94,15 +106,18 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
         thread.start();
     }
 
-    /** A task that throws stops the node, because it may have left part of its changes in the batch. */
+    /**
+     * A task that throws stops the node, because it may have left part of its changes in the batch. If a damaged file is
+     * the cause, it stops only apply, and all tasks fail until a snapshot is installed.
+     */
     @Override
     public <T extends @Nullable Object> CompletableFuture<T> submit(Function<Batch, T> task) {
-        return queueTask(() -> applier.runTask(task));
+        return queueTask(false, () -> applier.runTask(task));
     }
 
     /** Replaces the tables and {@code builds}. The result is false if apply has reached the snapshot's index in the meantime. */
     public CompletableFuture<Boolean> installSnapshot(PreparedSnapshot snapshot, LocalBuilds builds) {
-        return queueTask(() -> {
+        return queueTask(true, () -> {
             boolean installed = builds.adoptBuilds(snapshot.getDirectory(), () -> applier.installSnapshot(snapshot));
             progressListener.run();
             return installed;
@@ -111,7 +126,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
 
     /** Deletes the tables and the builds if the log no longer continues them, and completes with whether it did. */
     public CompletableFuture<Boolean> discardObsoleteTables() {
-        return queueTask(() -> {
+        return queueTask(true, () -> {
             long baseIndex = logBaseIndex;
             boolean isObsolete = store.getAppliedIndex() > 0 && store.getAppliedIndex() < baseIndex;
             if (isObsolete) {
@@ -197,9 +212,9 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
         }
     }
 
-    private <T extends @Nullable Object> CompletableFuture<T> queueTask(Supplier<T> action) {
+    private <T extends @Nullable Object> CompletableFuture<T> queueTask(boolean replacesTables, Supplier<T> action) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        tasks.add(new Task<>(action, result));
+        tasks.add(new Task<>(action, result, replacesTables));
         LockSupport.unpark(thread);
         if (termination.isDone()) {
             cancelTasks();
@@ -213,7 +228,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
             while (!closed) {
                 runTasks(writeNanos < LONG_WRITE_NANOS ? 0 : writeNanos);
                 long startNanos = System.nanoTime();
-                long waitNanos = applyDueBatches();
+                long waitNanos = applyUnlessDamaged();
                 writeNanos = System.nanoTime() - startNanos;
                 if (waitNanos > 0 && tasks.isEmpty()) {
                     waitForWork(waitNanos);
@@ -231,13 +246,56 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     private void runTasks(long budgetNanos) {
         long startNanos = System.nanoTime();
         for (Task<?> task = tasks.peek(); task != null; task = tasks.peek()) {
-            task.run();
+            runTask(task);
             tasks.remove();
             lastTaskNanos = startNanos;
             if (closed || System.nanoTime() - startNanos >= budgetNanos) {
                 return;
             }
         }
+    }
+
+    private void runTask(Task<?> task) {
+        if (task.replacesTables()) {
+            task.run();
+            return;
+        }
+        try {
+            if (!store.isApplyStopped()) {
+                task.run();
+                return;
+            }
+        } catch (StoreException e) {
+            stopAfterDamage(e);
+        }
+        task.result()
+                .completeExceptionally(new StoreException("apply has stopped until the damaged tables are replaced"));
+    }
+
+    private long applyUnlessDamaged() {
+        try {
+            if (!store.isApplyStopped()) {
+                return applyDueBatches();
+            }
+        } catch (StoreException e) {
+            stopAfterDamage(e);
+        }
+        return BLOCKED_RETRY_NANOS;
+    }
+
+    /** Keeps every unwritten entry for the tables that a repair installs. Throws any {@code failure} other than damage. */
+    private void stopAfterDamage(StoreException failure) {
+        if (!failure.isDamage()) {
+            throw failure;
+        }
+        applier.stopAfterDamage();
+        LOG.error(
+                "apply stops at index={} until the tables are replaced: {}",
+                store.getAppliedIndex(),
+                failure.getMessage());
+        commits.discardResults();
+        unwrittenBatches.reversed().forEach(batches::addFirst);
+        unwrittenBatches.clear();
     }
 
     private void waitForWork(long waitNanos) {
@@ -283,9 +341,11 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
             if (blocked) {
                 break;
             }
-            byteCount += batches.remove().byteCount();
+            unwrittenBatches.add(batches.remove());
+            byteCount += batch.byteCount();
         }
         applier.writeBatch();
+        unwrittenBatches.clear();
         queuedBytes.addAndGet(-byteCount);
         commits.completeCommits();
         if (index > previousIndex && reportsLag) {

@@ -229,7 +229,7 @@ public final class ReplicationDriver implements AutoCloseable {
 
     /** Call it after reading the applied index, which the protocol must not take for servable while writes are staged. */
     private Readiness findReadiness() {
-        if (log.isDiskFull() || store.hasStagedWrites() || findSuspensionReason() != null) {
+        if (log.isDiskFull() || store.hasStagedWrites() || store.isApplyStopped() || findSuspensionReason() != null) {
             return Readiness.UNABLE;
         }
         if (participation == Participation.REPLICA_ONLY || applyLoop.isBlocked() || tableRepair.isApplyPaused()) {

@@ -8,6 +8,7 @@ import io.quorate.replication.Readiness;
 import io.quorate.replication.ReplicationListener;
 import io.quorate.replication.ReplicationSettings;
 import io.quorate.replication.Transport;
+import io.quorate.replication.TrustState;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message;
 import io.quorate.replication.message.NodeReport;
@@ -101,15 +102,28 @@ final class NodeContext {
 
     NodeReport createReport() {
         DurableState state = log.getState();
+        boolean hasLostTables = hasLostTables();
         return new NodeReport(
                 trust.getReportedTrust(),
                 state.incarnation(),
                 trust.getNonce(),
-                getReadiness(),
+                hasLostTables ? Readiness.UNABLE : getReadiness(),
                 state.base().position(),
                 log.getOutline().getLastPosition(),
                 log.getCommitIndex(),
-                appliedIndex);
+                hasLostTables ? state.flushedIndex() : appliedIndex);
+    }
+
+    /**
+     * Returns whether the node awaits a snapshot although its tables once continued its log. Its entries may then have
+     * counted toward commits, and must still bind a candidate. So it reports itself as a node with damaged tables does:
+     * at an index that its log continues, and unable to serve.
+     */
+    private boolean hasLostTables() {
+        DurableState state = log.getState();
+        return isAwaitingSnapshot()
+                && state.flushedIndex() >= log.getOutline().getBaseIndex()
+                && state.trust() != TrustState.STALE;
     }
 
     boolean isAwaitingSnapshot() {

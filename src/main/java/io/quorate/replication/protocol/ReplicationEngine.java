@@ -358,7 +358,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
                 report.lastPosition(),
                 node.log.getSyncs().getDurableIndex(),
                 report.commitIndex(),
-                report.appliedIndex(),
+                node.appliedIndex,
                 node.getMembership(),
                 role instanceof PrimaryRole primary ? primary.getReplicas().listStatuses() : List.of(),
                 findProblem());

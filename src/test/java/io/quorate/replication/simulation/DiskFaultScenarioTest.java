@@ -6,6 +6,7 @@ import io.quorate.replication.DiskCondition;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.TrustState;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -211,5 +212,38 @@ class DiskFaultScenarioTest extends GroupScenario {
         commitWrites(100);
 
         assertThat(n1.syncCount).isEqualTo(syncCount + 1);
+    }
+
+    @Test
+    void keepsAcknowledgedWritesThatOnlyANodeWithoutTablesHolds() {
+        rebuildFromSnapshot(n2);
+        waitForCatchUp(n3, n4, n5);
+        group.isolateMachines(n4, n5);
+        commitWrites(10);
+        long acknowledgedIndex = group.checker.getCommitIndex();
+        n1.crash();
+        n3.crash();
+        n2.loseTables();
+        group.scheduler.runFor(10);
+        group.network.healLinks();
+
+        n2.start();
+
+        Machine primary = waitForPrimaryOtherThan(n1);
+        assertThat(getLastIndex(primary)).isGreaterThan(acknowledgedIndex);
+        commitWrites(10);
+        waitForCatchUp(n2, n4, n5);
+    }
+
+    @Test
+    void commitsWhileAMajorityHasLostItsTables() {
+        rebuildFromSnapshot(n2);
+        for (Machine machine : List.of(n2, n3, n4)) {
+            machine.loseTables();
+        }
+        List.of(n2, n3, n4).forEach(Machine::start);
+
+        waitForCatchUp(n2, n3, n4);
+        commitWrites(10);
     }
 }

@@ -116,6 +116,14 @@ final class Machine {
         }
     }
 
+    /** Stops the node and deletes its tables, as a start does with damaged ones. Its trust is unchanged. */
+    void loseTables() {
+        crash();
+        checkpoints.clear();
+        durableTables = Tables.EMPTY;
+        build = SimulatedBuild.NONE;
+    }
+
     /** Stops the node and flips a bit in a random fsynced entry, so that recovery drops the log from there. */
     void damageLog() {
         crash();

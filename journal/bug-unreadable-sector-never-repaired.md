@@ -1,0 +1,15 @@
+# An unreadable sector caused a restart loop
+
+A model that tested the core made one sector of a table file return EIO. Queries got error 1030, nothing was quarantined, and the
+node exited at every compaction of that file, after each restart again.
+
+**Cause.** Only RocksDB's status `Corruption` and a missing file counted as damage. The log passed a failed read on as an
+exception, so one bad sector in a segment or a state slot prevented every start.
+
+**Fix.** A read that fails with EIO, EBADMSG or EUCLEAN is damage, in table files and redo files, and also when it reads a metadata
+record. Failed writes are not, so a full disk discards nothing. The log repeats a failed read block by block and presents the
+unreadable blocks as invalid bytes, which its existing rules classify. If no state slot is readable, the node refuses to start,
+because the device may return.
+
+**Tests.** `CompactionDamageIT`, with a new fault in `DiskFaultInjector`, and three cases in `DiskFaultTest`, with a new fault in
+`FaultyDisk`.
