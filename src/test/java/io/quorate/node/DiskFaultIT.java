@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -98,16 +99,31 @@ class DiskFaultIT {
     }
 
     @ParameterizedTest(name = "deleted: data/{0}")
-    @ValueSource(strings = {"", "log/state", "tables"})
+    @ValueSource(strings = {"", "log/state"})
     void nodeWithLostFilesDoesNotVote(String deletedPath) throws Exception {
         commitOnThreeNodesAndKillAll();
         Directories.deleteRecursively(getDataDirectory().resolve(deletedPath));
         assertNoPromotionWithFaultyNode(Trust.STALE);
     }
 
+    @Test
+    void nodeWithoutTablesKeepsItsVoteAndItsAcknowledgedWrites() throws Exception {
+        commitOnThreeNodesAndKillAll();
+        Directories.deleteRecursively(getDataDirectory().resolve("tables"));
+
+        List.of(faultyNode, replicas.get(2), replicas.get(3)).forEach(CLUSTER::startProcess);
+
+        assertThat(countRows(CLUSTER.waitForPrimary(GROUP))).isEqualTo(acknowledgedRowCount);
+        insertRows(10);
+    }
+
     @ParameterizedTest(name = "overwritten: {0}")
-    @ValueSource(strings = {".*\\.segment", ".*\\.sst", "MANIFEST.*"})
-    void damagedFilesAreRepairedFromPeers(String namePattern) throws Exception {
+    @CsvSource({
+        ".*\\.segment, 'disk=DAMAGED, trust=STALE'",
+        ".*\\.sst, 'disk=MATCHES_WITNESS, trust=VERIFIED'",
+        "MANIFEST.*, 'disk=MATCHES_WITNESS, trust=VERIFIED'"
+    })
+    void damagedFilesAreRepairedFromPeers(String namePattern, String expectedTrust) throws Exception {
         CLUSTER.getProcess(faultyNode).stop();
         try (Stream<Path> files = Files.find(
                 getDataDirectory(),
@@ -120,7 +136,7 @@ class DiskFaultIT {
         insertRows(10);
         Files.delete(CLUSTER.getProcess(faultyNode).getLogFile());
         CLUSTER.startProcess(faultyNode);
-        assertThat(readNodeLog()).contains("disk=DAMAGED, trust=STALE");
+        assertThat(readNodeLog()).contains(" damaged and will be ", expectedTrust);
     }
 
     @ParameterizedTest(name = "on the primary: {0}")
