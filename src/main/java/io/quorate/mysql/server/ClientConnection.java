@@ -63,6 +63,10 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     private boolean closed;
 
     private int runningPacketReservation;
+    private int replySequenceId = 1;
+
+    /** The refusal of a packet, which is sent once the commands before that packet have been answered. */
+    private @Nullable SqlException packetRefusal;
 
     /** {@code description} identifies the connection in log messages. */
     public ClientConnection(
@@ -191,6 +195,11 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         var _ = channel.eventLoop().schedule(closeIfIdle, idleTimeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
+    /** Records that the running command's response has been sent up to {@code sequenceId}, for {@link #closeWithError}. */
+    public void setReplySequenceId(int sequenceId) {
+        replySequenceId = sequenceId;
+    }
+
     public void closeWithError(SqlException error) {
         sendAndClose(encodeReply(out -> Responses.writeError(out, error)));
     }
@@ -235,7 +244,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     private void readPackets(ByteBuf input) {
         Packet packet;
-        while (!closed && (packet = assembler.readPacket(input)) != null) {
+        while (!closed && (packet = readPacket(input)) != null) {
             admission.finishPacket(packet);
             queue.add(packet);
             dispatchQueuedPackets();
@@ -250,6 +259,21 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
             admission.deferInput(input);
             updateAutoRead();
         }
+    }
+
+    /** Returns null if {@code input} completes no packet. Input after a refused packet is discarded. */
+    private @Nullable Packet readPacket(ByteBuf input) {
+        if (packetRefusal == null) {
+            try {
+                return assembler.readPacket(input);
+            } catch (SqlException e) {
+                packetRefusal = e;
+                admission.finishPacket(new Packet(new byte[0], 0));
+                dispatchQueuedPackets();
+            }
+        }
+        input.skipBytes(input.readableBytes());
+        return null;
     }
 
     @Override
@@ -318,7 +342,12 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
                 Packet packet = queue.remove();
                 commandRunning = true;
                 runningPacketReservation = PacketAdmission.computeReservation(packet.payload().length);
+                replySequenceId = packet.nextSequenceId();
                 requireNonNull(handler).handleCommand(packet);
+            }
+            if (packetRefusal != null && !commandRunning && queue.isEmpty()) {
+                replySequenceId = assembler.getNextSequenceId();
+                closeWithError(packetRefusal);
             }
         } catch (RuntimeException e) {
             handleFailure(e);
@@ -329,7 +358,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     byte[] encodeReply(Consumer<PacketWriter> encoder) {
-        PacketWriter out = new PacketWriter().setSequenceId(assembler.getNextSequenceId());
+        PacketWriter out = new PacketWriter().setSequenceId(replySequenceId);
         encoder.accept(out);
         return out.drainBytes();
     }

@@ -9,6 +9,8 @@ import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
 import io.quorate.mysql.TestPackets;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.ServerProperties;
+import io.quorate.schema.SqlException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -157,6 +159,38 @@ class ClientConnectionTest {
             lastConnection.finishCommand(new byte[0]);
         }
         assertThat(client.getChannel().config().isAutoRead()).isTrue();
+    }
+
+    @Test
+    void answersPipelinedCommandsBeforeRefusingLaterPacket() {
+        EmbeddedClient client = connectAndLogIn();
+        client.sendBytes(TestPackets.encodePacket(new byte[] {Command.QUERY, 1}));
+        client.sendBytes(TestPackets.encodePacket(new byte[] {Command.QUERY, 2}));
+        client.sendBytes(TestPackets.encodePacket(new byte[ServerProperties.MAX_PACKET_BYTES + 1]));
+        client.sendBytes(TestPackets.encodePacket(new byte[] {Command.QUERY, 3}));
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(client.pollPacket()).isNull();
+            lastConnection.finishCommand(TestPackets.encodePacket(new byte[] {Responses.OK}));
+            assertThat(client.pollPacket().getType()).isEqualTo(Responses.OK);
+        }
+
+        Packet refusal = client.pollPacket();
+        assertThat(refusal.getType()).isEqualTo(Responses.ERROR);
+        assertThat(refusal.nextSequenceId()).isEqualTo(6);
+        assertThat(client.getChannel().isOpen()).isFalse();
+        assertThat(commands).hasSize(2);
+    }
+
+    @Test
+    void numbersErrorAfterRunningCommandAndNotAfterLaterPacket() {
+        EmbeddedClient client = connectAndLogIn();
+        client.sendBytes(TestPackets.encodePacket(new byte[] {Command.PING}));
+        client.sendBytes(new byte[] {1, 0, 0, 9, Command.PING});
+
+        lastConnection.closeWithError(new SqlException(ErrorCode.OUTCOME_UNKNOWN, "unknown"));
+
+        assertThat(client.pollPacket().nextSequenceId()).isEqualTo(2);
     }
 
     @Test
