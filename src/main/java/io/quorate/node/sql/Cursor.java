@@ -63,8 +63,8 @@ final class Cursor implements AutoCloseable {
         return remainingRowCount == 0;
     }
 
-    /** Writes up to {@code maxRowCount} rows, and fewer if they are large; the client then fetches again. */
-    void fetchRows(PacketWriter out, long maxRowCount) {
+    /** Writes up to {@code maxRowCount} rows, and returns their number, which is lower if they fill a part of a response. */
+    long fetchRows(PacketWriter out, long maxRowCount) {
         try {
             if (input == null) {
                 InputStream head = file == null
@@ -73,10 +73,12 @@ final class Cursor implements AutoCloseable {
                 input = new DataInputStream(
                         new SequenceInputStream(head, new ByteArrayInputStream(buffer.array(), 0, buffer.length())));
             }
-            for (long count = 0; count < maxRowCount && !isExhausted() && out.getLength() < MAX_FETCH_BYTES; count++) {
+            long count = 0;
+            for (; count < maxRowCount && !isExhausted() && out.getLength() < MAX_FETCH_BYTES; count++) {
                 copyRow(input, out);
                 remainingRowCount--;
             }
+            return count;
         } catch (IOException e) {
             throw createFileError(e);
         }

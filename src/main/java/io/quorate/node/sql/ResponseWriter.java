@@ -113,8 +113,27 @@ final class ResponseWriter {
         endResponse();
     }
 
+    /** Sends fewer than {@code maxRowCount} rows only at the end of the cursor, because clients rely on that. */
     void sendCursorRows(ServerStatement statement, Cursor cursor, long maxRowCount) {
-        cursor.fetchRows(out, maxRowCount);
+        long missingRowCount;
+        try {
+            missingRowCount = maxRowCount - cursor.fetchRows(out, maxRowCount);
+        } catch (SqlException e) {
+            sendError(e);
+            return;
+        }
+        if (missingRowCount > 0 && !cursor.isExhausted()) {
+            // A new task for each part bounds the stack depth and lets other connections run in between.
+            target.sendPart(out.drainBytes(), true)
+                    .addListener(result -> channel.eventLoop().execute(() -> {
+                        if (result.isSuccess()) {
+                            sendCursorRows(statement, cursor, missingRowCount);
+                        } else {
+                            sendError(createClosedError());
+                        }
+                    }));
+            return;
+        }
         if (cursor.isExhausted()) {
             statement.closeCursor();
         }
@@ -133,6 +152,10 @@ final class ResponseWriter {
         }
         target.completeResponse(
                 new ResponseTarget.Completion(out.drainBytes(), out.getSequenceId(), followingOffset, error));
+    }
+
+    private static SqlException createClosedError() {
+        return new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was closed");
     }
 
     private void writeDefinitions(List<ColumnDefinition> definitions) {
@@ -252,11 +275,8 @@ final class ResponseWriter {
             packets.get(part);
             CompletableFuture<@Nullable Void> sent = new CompletableFuture<>();
             target.sendPart(part, startsPacket)
-                    .addListener(result -> ExecutionControl.completeFuture(
-                            sent,
-                            result.isSuccess()
-                                    ? null
-                                    : new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was closed")));
+                    .addListener(result ->
+                            ExecutionControl.completeFuture(sent, result.isSuccess() ? null : createClosedError()));
             return packets.hasRemaining() ? sent.thenComposeAsync(_ -> sendParts(packets), channel.eventLoop()) : sent;
         }
     }
