@@ -26,6 +26,9 @@ final class PendingRequest {
     /** The attempts after {@link #MAX_ATTEMPTS}, which only look up the outcome. */
     private static final int MAX_LOOKUP_ATTEMPTS = 10;
 
+    /** The routing tables, one in each 100 ms, for which a KILL waits until its target has a node. */
+    private static final int MAX_KILL_DELAYS = 30;
+
     private static final int HIGH_MEMORY_USAGE_BYTES = 1 << 20;
     private static final byte[] EMPTY = new byte[0];
 
@@ -36,6 +39,7 @@ final class PendingRequest {
     private long indexBeforeFirstAttempt;
     private int attemptCount;
     private int refusedAttemptCount;
+    private int killDelayCount;
     private byte[] bufferedResponse = EMPTY;
     private boolean streaming;
     private boolean running;
@@ -104,6 +108,11 @@ final class PendingRequest {
         return command.getType() == Command.QUERY
                 ? StatementScanner.findKillTarget(command.payload(), Math.max(statementOffset, 1))
                 : OptionalLong.empty();
+    }
+
+    /** Returns whether this KILL may wait once more for its target. */
+    boolean tryDelayKill() {
+        return killDelayCount++ < MAX_KILL_DELAYS;
     }
 
     /** Takes a leading part of the response, and returns the packets to forward now. */

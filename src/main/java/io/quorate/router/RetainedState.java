@@ -31,13 +31,26 @@ final class RetainedState {
         inTransaction = update.inTransaction();
         holdsResources = update.holdsResources();
         lastInsertId = update.lastInsertId();
-        observedIndex = Math.max(observedIndex, update.observedIndex());
+        observeIndex(update.observedIndex());
         update.entries().forEach(this::updateEntry);
         setReservation(Math.max(0, sizeBytes - UNRESERVED_BYTES));
     }
 
     SessionState createSnapshot() {
-        return new SessionState(inTransaction, holdsResources, lastInsertId, observedIndex, Map.copyOf(entries));
+        return createSnapshot(observedIndex);
+    }
+
+    /** Returns the state for a replica that has applied at least {@code requiredIndex}. */
+    SessionState createSnapshot(long requiredIndex) {
+        return new SessionState(inTransaction, holdsResources, lastInsertId, requiredIndex, Map.copyOf(entries));
+    }
+
+    long getObservedIndex() {
+        return observedIndex;
+    }
+
+    void observeIndex(long index) {
+        observedIndex = Math.max(observedIndex, index);
     }
 
     boolean isInTransaction() {

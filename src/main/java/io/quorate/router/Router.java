@@ -65,11 +65,12 @@ public final class Router implements AutoCloseable {
         GroupDirectory groups = new GroupDirectory(cluster, context, startEventLoops("monitor", MONITOR_EVENT_LOOPS));
         closeActions.push(PeriodicTask.start("reload cluster file", RELOAD_INTERVAL, groups::reloadClusterFile)::close);
         EventLoopGroup acceptor = startEventLoops("acceptor", 1);
-        int connectionIdRange = 2 * cluster.routers().indexOf(config);
+        int connectionIdRange = ConnectionIdRanges.computeFirstRange(
+                config.id(), cluster.routers().stream().map(RouterConfig::id).toList());
         for (Address address : List.of(config.writeAddress(), config.readAddress())) {
             LoginHandler logins = createLoginHandler(context, groups, address.equals(config.writeAddress()));
             ConnectionInitializer initializer = new ConnectionInitializer(
-                    new ConnectionInitializer.Settings(++connectionIdRange, limits, tls::getServerContext, logins));
+                    new ConnectionInitializer.Settings(connectionIdRange++, limits, tls::getServerContext, logins));
             NettyTransport.bindListener(
                     new ServerBootstrap().group(acceptor, sessionLoops).childHandler(initializer), address);
         }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.channel.EventLoop;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.mysql.Packet;
@@ -19,10 +21,14 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +41,9 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
 
     private static final Duration FAILED_ROUTE_BACKOFF = Duration.ofSeconds(1);
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** What a connection's earlier logins have seen, by group. COM_CHANGE_USER starts a new session. */
+    private static final AttributeKey<Map<String, Long>> OBSERVED_INDEXES = AttributeKey.valueOf("observed indexes");
 
     private final RouterContext router;
     private final GroupMonitor group;
@@ -62,6 +71,12 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     private String lastFailure = "no node is available";
     private int generation;
     private long lastSequence;
+    private long idleSinceNanos;
+
+    /** Whether {@code node} was chosen for a KILL, and may not have applied all that the session has seen. */
+    private boolean attachedForKill;
+
+    private boolean idleAttachmentScheduled;
     private boolean loginAccepted;
     private boolean nodeIsNew;
     private boolean held;
@@ -82,6 +97,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         this.proof = proof;
         state = new RetainedState(router.limits().getRequestMemory());
         eventLoop = client.getChannel().eventLoop();
+        state.observeIndex(getObservedIndexes().getOrDefault(group.getName(), 0L));
         policy = writable
                 ? new RoutePolicy.Write()
                 : new RoutePolicy.Read(sessionId, router.config().zone());
@@ -99,6 +115,8 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         eventLoop.execute(() -> {
             if (node != null && policy.isRouteLost(group.getTable(), node.getRoute())) {
                 handleNodeFailure("it is unreachable or no longer the primary");
+            } else {
+                attachIfIdle();
             }
         });
     }
@@ -152,32 +170,88 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     @Override
     public void close() {
         closed = true;
+        getObservedIndexes().put(group.getName(), state.getObservedIndex());
         group.removeSession(login.connectionId(), this);
         detachFromNode();
         state.releaseMemory();
     }
 
-    /** A node can stop serving reads or step down while it checks the login or restores the session. */
+    private Map<String, Long> getObservedIndexes() {
+        Attribute<Map<String, Long>> attribute = client.getChannel().attr(OBSERVED_INDEXES);
+        attribute.compareAndSet(null, new HashMap<>());
+        return attribute.get();
+    }
+
+    /** Returns whether {@code error} ends only an attachment, and not the session. */
     private boolean isAttachmentRefusal(SqlException error) {
-        return attachedRoute == null && error.getCode() == ErrorCode.WRITE_REFUSED;
+        return attachedRoute == null
+                && switch (error.getCode()) {
+                    // A node can stop serving reads or step down while it checks the login or restores the session.
+                    case WRITE_REFUSED -> true;
+                    case TOO_MANY_CONNECTIONS, OUT_OF_RESOURCES -> !needsNode();
+                    default -> false;
+                };
+    }
+
+    /** Returns whether the session fails if it gets no node. Named locks must be reclaimed in time. */
+    private boolean needsNode() {
+        return !loginAccepted || request != null || state.holdsResources();
+    }
+
+    /** Only a node can apply wait_timeout, KILL or a revoked password to an idle session. */
+    private void attachIfIdle() {
+        if (closed || held || node != null || needsNode()) {
+            return;
+        }
+        Route route = policy.selectRoute(group.getTable(), failedRoutes);
+        // Idle readers must not use up the connections of the primary.
+        if (route != null && (isWritable() || !route.isPrimary())) {
+            attachToNode(route, false);
+        } else {
+            scheduleIdleAttachment();
+        }
+    }
+
+    private void scheduleIdleAttachment() {
+        if (!idleAttachmentScheduled) {
+            idleAttachmentScheduled = true;
+            var _ = eventLoop.schedule(
+                    () -> {
+                        idleAttachmentScheduled = false;
+                        expireFailedRoutes();
+                        attachIfIdle();
+                    },
+                    FAILED_ROUTE_BACKOFF.toNanos(),
+                    TimeUnit.NANOSECONDS);
+        }
     }
 
     /** Sends the request, or first takes the next step toward a node that can serve it. */
     private void routeRequest() {
         boolean isAttaching = node != null && attachedRoute == null;
-        // An idle session attaches only to reclaim its named locks.
-        boolean needsNode = !loginAccepted || request != null || (node == null && state.holdsResources());
-        if (closed || held || isAttaching || !needsNode) {
+        if (closed || held || isAttaching || (node != null && request == null)) {
+            return;
+        }
+        if (!needsNode()) {
+            attachIfIdle();
             return;
         }
         RoutingTable table = group.getTable();
-        Route route = selectRoute(table);
+        RouterSession killTarget = findKillTarget();
+        Route route = selectRoute(table, killTarget);
         if (route == null) {
             holdRequest(table, table.superseded());
-        } else if (!route.equals(attachedRoute)) {
-            attachToNode(route);
+        } else if (!route.equals(attachedRoute) || (attachedForKill && killTarget == null)) {
+            startHoldTimeout();
+            attachToNode(route, killTarget != null && !isWritable());
+        } else if (killTarget != null
+                && isMoving(killTarget)
+                && table.refusal() == null
+                && requireNonNull(request).tryDelayKill()) {
+            holdRequest(table, table.superseded());
         } else if (route.isPrimary()
                 && !isWritable()
+                && killTarget == null
                 && !requestPrimaryReadPermit().isDone()) {
             lastFailure = "no replica is current, and the primary is at its limit of reads";
             holdRequest(table, CompletableFuture.anyOf(table.superseded(), requestPrimaryReadPermit()));
@@ -186,24 +260,31 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         }
     }
 
-    private @Nullable Route selectRoute(RoutingTable table) {
+    /** A KILL goes to the node of {@code killTarget}, because only that node knows the session. */
+    private @Nullable Route selectRoute(RoutingTable table, @Nullable RouterSession killTarget) {
         if (attachedRoute != null && (isWritable() || state.isInTransaction() || state.holdsResources())) {
             return attachedRoute;
         }
-        Route killRoute = isWritable() ? null : findKillRoute();
+        Route killRoute = isWritable() || killTarget == null ? null : killTarget.attachedRoute;
         return killRoute != null && !failedRoutes.contains(killRoute)
                 ? killRoute
                 : policy.selectRoute(table, failedRoutes);
     }
 
-    /** Returns the route of the session that the request kills, because only that node knows the session. */
-    private @Nullable Route findKillRoute() {
+    /** Returns the session of this router that the request kills. */
+    private @Nullable RouterSession findKillTarget() {
         OptionalLong connectionId = request == null ? OptionalLong.empty() : request.findKillTarget();
-        RouterSession target = connectionId.isPresent() ? group.findSession(connectionId.getAsLong()) : null;
-        return target == null ? null : target.attachedRoute;
+        return connectionId.isPresent() ? group.findSession(connectionId.getAsLong()) : null;
     }
 
-    private void attachToNode(Route route) {
+    /** Returns whether {@code target} has yet to attach to a node on which this session could kill it. */
+    private boolean isMoving(RouterSession target) {
+        return isWritable()
+                ? target.isWritable() && !Objects.equals(target.attachedRoute, attachedRoute)
+                : target.attachedRoute == null;
+    }
+
+    private void attachToNode(Route route, boolean forKill) {
         detachFromNode();
         Attach attach = new Attach(
                 sessionId,
@@ -211,9 +292,13 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
                 isWritable() ? route.epoch() : Attach.READ_ONLY,
                 login,
                 proof,
-                state.createSnapshot());
+                forKill ? state.createSnapshot(0) : state.createSnapshot(),
+                loginAccepted && request == null
+                        ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idleSinceNanos)
+                        : 0);
         node = NodeStream.open(eventLoop, router, route, attach, this);
         nodeIsNew = true;
+        attachedForKill = forKill;
     }
 
     private void handleAttached(RelayMessage.Attached attached) {
@@ -226,6 +311,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         endHold();
         if (!loginAccepted) {
             loginAccepted = true;
+            idleSinceNanos = System.nanoTime();
             handshake.acceptLogin(attached.certificateSignature());
         }
     }
@@ -242,6 +328,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     private void handleResponse(PendingRequest answered, RelayMessage.Response response) {
         state.applyUpdate(response.update());
         releasePrimaryReadPermit();
+        idleSinceNanos = System.nanoTime();
         byte[] packets = answered.prependBufferedParts(response.packets());
         answered.discardBufferedParts();
         if (response.nextStatementOffset() == 0) {
@@ -249,6 +336,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         } else {
             // The next statement waits until the client's socket has taken this response, which bounds the memory.
             request = null;
+            client.setReplySequenceId(response.nextSequenceId());
             client.sendPackets(packets).addListener(_ -> {
                 request = answered.createContinuation(response, lastSequence += Request.SEQUENCE_STEP);
                 routeRequest();
@@ -280,11 +368,9 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
 
     /** Routes the request again after {@code event}, within the limits on time and memory. */
     private void holdRequest(RoutingTable table, CompletableFuture<?> event) {
-        if (holdDeadline == null) {
-            holdDeadline = Deadline.after(HOLD_TIMEOUT);
-        }
+        Deadline deadline = startHoldTimeout();
         int sizeBytes = request == null ? 0 : request.getSizeBytes();
-        if (table.refusal() != null || holdDeadline.isExpired()) {
+        if (table.refusal() != null || deadline.isExpired()) {
             failRequest(requireNonNullElse(table.refusal(), lastFailure));
             return;
         }
@@ -299,6 +385,14 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         var _ = event.whenCompleteAsync((_, _) -> resumeRequest(sizeBytes), eventLoop);
     }
 
+    /** Keeps the deadline of an earlier call for the same attempt. */
+    private Deadline startHoldTimeout() {
+        if (holdDeadline == null) {
+            holdDeadline = Deadline.after(HOLD_TIMEOUT);
+        }
+        return holdDeadline;
+    }
+
     private void resumeRequest(int heldBytes) {
         group.getHeldMemory().releaseMemory(heldBytes);
         held = false;
@@ -308,6 +402,10 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
 
     private void endHold() {
         holdDeadline = null;
+        expireFailedRoutes();
+    }
+
+    private void expireFailedRoutes() {
         if (!failedRoutes.isEmpty() && failedRoutesExpiry.isExpired()) {
             failedRoutes.clear();
         }
@@ -326,6 +424,8 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
                 : new SqlException(ErrorCode.WRITE_REFUSED, "The request was not executed, because " + message);
         if (request != null && request.canBeDropped() && !hasUnknownOutcome() && !state.holdsResources()) {
             releasePrimaryReadPermit();
+            idleSinceNanos = System.nanoTime();
+            scheduleIdleAttachment();
             finishRequest(request.encodeError(error));
         } else {
             client.closeWithError(error);

@@ -76,6 +76,9 @@ public interface Session extends AutoCloseable {
     /** Refuses, with error 1290, every later write and DDL statement in an epoch other than {@code epoch}. */
     void requireEpoch(long epoch);
 
+    /** Identifies the router's session, which alone can restore the named locks of this one on another connection. */
+    void setRouterSessionId(long sessionId);
+
     /** Serializes the database, system variables, user variables and named locks. */
     byte[] exportState();
 

@@ -10,7 +10,13 @@ import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.RouterConfig;
+import io.quorate.mysql.Command;
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.Responses;
+import io.quorate.mysql.SocketClient;
+import io.quorate.mysql.TestPackets;
 import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.schema.ErrorCode;
 import io.quorate.testing.ClusterFixture;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -147,6 +153,28 @@ class RouterConnectionResetIT {
             proxy.setResetCondition(_ -> false);
             executeSql(connection, "ROLLBACK");
             assertThat(queryLong(connection, "SELECT SUM(value) FROM counters")).isEqualTo(10);
+        }
+    }
+
+    @Test
+    void numbersUnknownOutcomeOfLaterStatementAfterEarlierResponse() throws IOException {
+        try (SocketClient client = new SocketClient(
+                CLUSTER.getSpareGroup().nodes().getFirst().sqlAddress().port(),
+                "admin",
+                CLUSTER.getCluster().getCredentials().adminPassword(),
+                "shop")) {
+            client.sendBytes(TestPackets.encodePacket(new byte[] {Command.SET_OPTION, 0, 0}));
+            client.readPacket();
+            proxy.setResetCondition(
+                    message -> message instanceof RelayMessage.Request request && request.statementOffset() != 0);
+
+            client.sendBytes(TestPackets.encodePacket(
+                    TestPackets.createQuery("DO 1; DO 2").payload()));
+
+            assertThat(client.readPacket().getType()).isEqualTo(Responses.OK);
+            Packet error = client.readPacket();
+            assertThat(Responses.readError(error).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+            assertThat(error.nextSequenceId()).isEqualTo(3);
         }
     }
 

@@ -6,7 +6,9 @@ import static io.quorate.testing.SqlAssertions.executeSql;
 import static io.quorate.testing.SqlAssertions.queryLong;
 import static io.quorate.testing.SqlAssertions.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.mysql.cj.jdbc.JdbcConnection;
 import io.quorate.router.RouterClient.Promotion;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.workload.group.GroupAdmin;
@@ -18,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,6 +133,57 @@ class RouterFailoverIT {
             assertSqlError(1290, () -> executeSql(reader, "DELETE FROM counters"));
         } finally {
             CLUSTER.getProcess(replicas.get(1)).resume();
+            delayed.forEach(
+                    id -> CLUSTER.runCommand("fault", "delay-apply", id, "0s").assertExitCode(0));
+        }
+    }
+
+    @Test
+    void neverReadsOlderDataAfterChangeOfUser() throws Exception {
+        String password = CLUSTER.getCluster().getCredentials().adminPassword();
+        assertReadsAreMonotonicAcross(
+                reader -> reader.unwrap(JdbcConnection.class).changeUser("admin@" + GROUP, password));
+    }
+
+    @Test
+    void killsQueryOnReplicaThatIsBehindKillingSession() throws Exception {
+        assertReadsAreMonotonicAcross(reader -> {
+            try (Connection target = router.connectForReads()) {
+                executeSql(reader, "KILL QUERY " + queryLong(target, "SELECT CONNECTION_ID()"));
+            }
+        });
+    }
+
+    /** Runs {@code action} on new readers that have seen a write which two replicas, still in use, may not have applied. */
+    private void assertReadsAreMonotonicAcross(ThrowingConsumer<Connection> action) throws Exception {
+        CLUSTER.waitUntilHealthy(GROUP);
+        List<String> replicas = CLUSTER.listReplicas(GROUP);
+        // Unlike the table, which an earlier test may have had too, the value shows that a replica is current.
+        CLUSTER.executeSql(GROUP, "UPDATE shop.counters SET value = -1");
+        for (String replica : replicas) {
+            try (Connection direct = CLUSTER.connectToNode(replica)) {
+                ClusterFixture.waitUntil(
+                        replica + " is current",
+                        () -> catchThrowable(() -> assertThat(queryLong(direct, "SELECT MIN(value) FROM shop.counters"))
+                                        .isEqualTo(-1))
+                                == null);
+            }
+        }
+        List<String> delayed = replicas.subList(0, 2);
+        delayed.forEach(
+                id -> CLUSTER.runCommand("fault", "delay-apply", id, "300ms").assertExitCode(0));
+        try (Connection writer = router.connectForWrites()) {
+            for (int count = 1; count <= 25; count++) {
+                int value = count;
+                try (Connection reader = router.connectForReads()) {
+                    executeSql(writer, "UPDATE counters SET value = " + value);
+                    ClusterFixture.waitUntil(
+                            "the reader sees the update", () -> queryLong(reader, READ_COUNTER) == value);
+                    action.accept(reader);
+                    assertThat(queryLong(reader, READ_COUNTER)).isEqualTo(value);
+                }
+            }
+        } finally {
             delayed.forEach(
                     id -> CLUSTER.runCommand("fault", "delay-apply", id, "0s").assertExitCode(0));
         }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.cluster.Address;
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.local.LocalProcess;
 import io.quorate.router.RouterClient.Promotion;
 import io.quorate.testing.ClusterFixture;
@@ -19,6 +20,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -145,6 +147,27 @@ class SessionGuaranteesIT {
                     .isInstanceOf(SQLException.class);
             assertThat(displaced.isValid(0)).isFalse();
             assertThat(queryLong(undisturbed, "SELECT RELEASE_LOCK('kept')")).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void killsAndExpiresSessionsThatAreIdleAtSwitchover() throws SQLException {
+        try (Connection killer = router.connectForWrites();
+                Connection target = router.connectForWrites();
+                Connection expiring = router.connectForWrites()) {
+            long targetId = queryLong(target, "SELECT CONNECTION_ID()");
+            String countExpiring = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE ID = "
+                    + queryLong(expiring, "SELECT CONNECTION_ID()");
+            executeSql(expiring, "SET wait_timeout = 8");
+            Deadline expiry = Deadline.after(Duration.ofSeconds(8));
+
+            router.replacePrimary(Promotion.SWITCHOVER);
+
+            executeSql(killer, "KILL " + targetId);
+            ClusterFixture.waitUntil("the killed connection is closed", () -> !target.isValid(0));
+            ClusterFixture.waitUntil(
+                    "the idle session has ended", () -> expiry.isExpired() && queryLong(killer, countExpiring) == 0);
+            assertThat(expiring.isValid(0)).isFalse();
         }
     }
 

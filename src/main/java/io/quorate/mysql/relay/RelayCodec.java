@@ -156,12 +156,22 @@ public final class RelayCodec {
         writeLogin(attach.login(), out);
         writeProof(attach.proof(), out);
         writeSessionState(attach.state(), out);
+        // Nodes of earlier releases ignore this field.
+        if (attach.idleMillis() > 0) {
+            out.writeVarLong(attach.idleMillis());
+        }
     }
 
     private static Attach readAttach(ByteReader in) {
         in.checkFormatVersion(FORMAT_NAME, FORMAT_VERSION);
         return new Attach(
-                in.readLong(), in.readVarInt(), in.readVarLong(), readLogin(in), readProof(in), readSessionState(in));
+                in.readLong(),
+                in.readVarInt(),
+                in.readVarLong(),
+                readLogin(in),
+                readProof(in),
+                readSessionState(in),
+                in.hasRemaining() ? in.readVarLong() : 0);
     }
 
     private static void writeLogin(Login login, ByteWriter out) {

@@ -40,10 +40,23 @@ public sealed interface RelayMessage {
      * @param generation grows with each attachment of the session, so that a delayed one cannot replace a later one
      * @param epoch the only epoch in which this stream may run statements, or {@link #READ_ONLY}
      * @param proof checked at each attachment, so that a revoked password ends the session on every node
+     * @param idleMillis for how long the client has had no command, which counts toward its wait_timeout
      */
-    record Attach(long sessionId, int generation, long epoch, Login login, PasswordProof proof, SessionState state)
+    record Attach(
+            long sessionId,
+            int generation,
+            long epoch,
+            Login login,
+            PasswordProof proof,
+            SessionState state,
+            long idleMillis)
             implements RelayMessage {
         public static final long READ_ONLY = 0;
+
+        public Attach(
+                long sessionId, int generation, long epoch, Login login, PasswordProof proof, SessionState state) {
+            this(sessionId, generation, epoch, login, proof, state, 0);
+        }
     }
 
     record Attached(String certificateSignature, SessionState update) implements RelayMessage {}

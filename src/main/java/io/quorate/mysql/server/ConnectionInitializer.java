@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
@@ -27,11 +28,16 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
             int connectionIdRange, ListenerLimits limits, Supplier<SslContext> tlsContext, LoginHandler loginHandler) {}
 
     private final Settings settings;
-    private final AtomicInteger connectionCounter = new AtomicInteger();
+    private final AtomicInteger connectionCounter;
     private final Set<Integer> openConnectionIds = ConcurrentHashMap.newKeySet();
 
     public ConnectionInitializer(Settings settings) {
         this.settings = settings;
+        // Nodes may still have the sessions of another process with this range, such as the router before its restart.
+        connectionCounter = new AtomicInteger(
+                settings.connectionIdRange() == 0
+                        ? 0
+                        : ThreadLocalRandom.current().nextInt(CONNECTION_ID_RANGE_SIZE));
     }
 
     @Override

@@ -31,6 +31,13 @@ final class IdleTimer {
         }
     }
 
+    /** Counts {@code duration}, for which the session was idle elsewhere. Call it after {@link #markIdle}. */
+    void addIdleTime(Duration duration) {
+        idleSinceNanos -= duration.toNanos();
+        cancel();
+        checkExpiry();
+    }
+
     void markBusy() {
         idle = false;
     }

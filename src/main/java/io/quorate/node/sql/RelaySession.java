@@ -112,6 +112,9 @@ final class RelaySession implements ResponseTarget {
                 () -> {
                     if (!terminated) {
                         sendReply(new RelayMessage.Attached(acceptance.certificateSignature(), collectUpdate()));
+                        if (attach.idleMillis() > 0) {
+                            idleTimer.addIdleTime(Duration.ofMillis(attach.idleMillis()));
+                        }
                     }
                 },
                 eventLoop);
@@ -208,6 +211,7 @@ final class RelaySession implements ResponseTarget {
     private void restoreState() {
         SessionState state = attach.state();
         session.requireEpoch(attach.epoch());
+        session.setRouterSessionId(attach.sessionId());
         if (state.isNewSession() && !attach.login().database().isEmpty()) {
             session.useDatabase(attach.login().database());
         }

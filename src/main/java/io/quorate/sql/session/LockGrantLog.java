@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * for that connection, so a session never continues as the holder after another has held the lock. Thread-safe.
  *
  * <p>A record is a session result whose session id is a hash of the name. It can be evicted, or replaced by that of a
- * name with the same hash, and either only refuses a restoration.
+ * name with the same hash, and either only refuses a restoration. Its sequence is the connection id, and its insert id
+ * is the id of the router's session, or 0 from a node that did not record that.
  */
 record LockGrantLog(Store store, CommitService commitService) {
     /** Returns whether every primary from now on records its grants. */
@@ -23,13 +24,12 @@ record LockGrantLog(Store store, CommitService commitService) {
     }
 
     /** Returns a future that completes once a majority has confirmed {@code epoch}, and any record is applied. */
-    CompletableFuture<@Nullable Void> recordGrant(String name, long connectionId, long epoch) {
+    CompletableFuture<@Nullable Void> recordGrant(String name, SqlSession grantee, long epoch) {
+        SessionResult grant =
+                new SessionResult(hashName(name), grantee.options.connectionId(), 0, grantee.routerSessionId);
         return CommitService.adaptCallback(callback -> {
             if (isEnabled()) {
-                commitService.submit(
-                        epoch,
-                        new WriteEntryBuilder().build(new SessionResult(hashName(name), connectionId, 0, 0)),
-                        callback);
+                commitService.submit(epoch, new WriteEntryBuilder().build(grant), callback);
             } else {
                 commitService.confirmEpoch(epoch, callback);
             }
@@ -40,10 +40,14 @@ record LockGrantLog(Store store, CommitService commitService) {
         return store.findSessionResult(hashName(name)) != null;
     }
 
-    /** Returns whether it is certain that no connection was granted the lock after {@code connectionId}. */
-    boolean isLastGrantee(String name, long connectionId) {
+    /** Returns whether it is certain that no connection was granted the lock after {@code session}. */
+    boolean isLastGrantee(String name, SqlSession session) {
         SessionResult grant = store.findSessionResult(hashName(name));
-        return grant != null ? grant.sequence() == connectionId : !isEnabled() || store.getExpiredSessionIndex() == 0;
+        if (grant == null) {
+            return !isEnabled() || store.getExpiredSessionIndex() == 0;
+        }
+        return grant.sequence() == session.options.connectionId()
+                && (grant.insertId() == 0 || grant.insertId() == session.routerSessionId);
     }
 
     private static long hashName(String name) {

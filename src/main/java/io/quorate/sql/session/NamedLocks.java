@@ -39,7 +39,7 @@ final class NamedLocks {
 
     /** Returns a future that completes once later primaries know that {@code session}, which holds the lock, got it. */
     CompletableFuture<@Nullable Void> recordGrant(String name, SqlSession session, long epoch) {
-        return grants.recordGrant(name, session.options.connectionId(), epoch);
+        return grants.recordGrant(name, session, epoch);
     }
 
     boolean acquireLock(String name, SqlSession session, ExecutionControl control, Duration timeout) {
@@ -95,16 +95,18 @@ final class NamedLocks {
         return countsBySession.containsKey(session);
     }
 
-    /** Gives {@code session} exactly these locks, taking over those of an earlier session with its connection id. */
+    /** Gives {@code session} exactly these locks, taking over those of an earlier attachment of the same session. */
     synchronized void restoreLocks(SqlSession session, Map<String, Long> counts) {
         for (String name : counts.keySet()) {
-            Long owner = findOwner(name);
-            if (owner != null && owner != session.options.connectionId()) {
+            Holding holding = locks.get(name);
+            if (holding != null
+                    && (holding.owner().options.connectionId() != session.options.connectionId()
+                            || holding.owner().routerSessionId != session.routerSessionId)) {
                 throw new SqlException(
                         ErrorCode.LOCK_NOWAIT,
-                        "Cannot restore named lock '" + name + "': connection " + owner + " holds it");
+                        "Cannot restore named lock '" + name + "': connection " + findOwner(name) + " holds it");
             }
-            if (session.isRoutedForReads() || !grants.isLastGrantee(name, session.options.connectionId())) {
+            if (session.isRoutedForReads() || !grants.isLastGrantee(name, session)) {
                 throw new SqlException(
                         ErrorCode.LOCK_NOWAIT,
                         "Cannot restore named lock '" + name + "': another connection may have held it since");

@@ -39,6 +39,10 @@ final class SqlSession implements Session {
     long previousFoundRows;
     boolean ddlStarted;
     boolean committedImplicitly;
+
+    /** 0 in a direct session. */
+    long routerSessionId;
+
     private final MemoryAccount diagnosticsMemory;
     private volatile @Nullable StatementRunner runner;
     private volatile long lastActivityMillis = System.currentTimeMillis();
@@ -323,6 +327,11 @@ final class SqlSession implements Session {
     @Override
     public void requireEpoch(long epoch) {
         requiredEpoch = epoch;
+    }
+
+    @Override
+    public void setRouterSessionId(long sessionId) {
+        routerSessionId = sessionId;
     }
 
     @Override

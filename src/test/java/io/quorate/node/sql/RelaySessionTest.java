@@ -3,6 +3,8 @@ package io.quorate.node.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
@@ -16,6 +18,8 @@ import io.quorate.migration.pacing.Pacer;
 import io.quorate.mysql.Capabilities;
 import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
+import io.quorate.mysql.PacketAssembler;
+import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.PayloadReader;
 import io.quorate.mysql.Responses;
 import io.quorate.mysql.ServerStatus;
@@ -48,9 +52,11 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -380,6 +386,80 @@ class RelaySessionTest {
         assertThat(readMessage(connection)).isEqualTo(new Refusal("serves no reads"));
     }
 
+    /** mysql_stmt_store_result() fetches once, and takes the response for the whole result. */
+    @ParameterizedTest
+    @CsvSource({"-1, 30", "25, 25"})
+    void sendsAllRequestedRowsOfLargeFetch(int requestedRowCount, int expectedRowCount) throws InterruptedException {
+        for (int id = 2; id <= 30; id++) {
+            engine.openSession().executeAll("INSERT INTO t VALUES (" + id + ", 0)");
+        }
+        StreamClient connection = attachSession(1, 1);
+        executeCommand(
+                connection,
+                new PacketWriter().writeByte(Command.STMT_PREPARE).writeString("SELECT REPEAT('x', 100000) FROM t"));
+        executeCommand(
+                connection,
+                new PacketWriter()
+                        .writeByte(Command.STMT_EXECUTE)
+                        .writeInt(1)
+                        .writeByte(1)
+                        .writeInt(1));
+
+        List<Packet> response = executeCommand(
+                connection,
+                new PacketWriter().writeByte(Command.STMT_FETCH).writeInt(1).writeInt(requestedRowCount));
+
+        assertThat(response.stream().filter(packet -> packet.payload().length > 100_000))
+                .hasSize(expectedRowCount);
+        assertThat(response.getLast().nextSequenceId()).isEqualTo(expectedRowCount + 2);
+    }
+
+    /** Two routers can issue the same connection id if they run with different cluster files. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesNamedLockThatOtherSessionWithSameConnectionIdHasHeld(boolean released) throws InterruptedException {
+        engine.raiseGroupVersion();
+        StreamClient holder = attachSession(1, 1);
+        SessionState state = executeQuery(holder, "DO GET_LOCK('job', 0)", Request.FIRST_ATTEMPT)
+                .update();
+        assertThat(findErrorCode(holder, "DO RELEASE_LOCK('job')")).isNull();
+        StreamClient other = sendAttach(SESSION_ID + 2, 1, 1, new SessionState(false, false, 0, 0, Map.of()), 0);
+        assertThat(readMessage(other)).isInstanceOf(Attached.class);
+        assertThat(findErrorCode(other, "DO GET_LOCK('job', 0)" + (released ? ", RELEASE_LOCK('job')" : "")))
+                .isNull();
+
+        Packet reply = sendAttach(2, 1, state).readPacket();
+
+        assertThat(reply.getType()).isEqualTo(Responses.ERROR);
+        assertThat(Responses.readError(reply)).hasMessageContaining("Cannot restore named lock 'job'");
+    }
+
+    @Test
+    void countsIdleTimeOfEarlierAttachmentsTowardWaitTimeout() throws InterruptedException {
+        StreamClient connection =
+                sendAttach(SESSION_ID, 1, 1, new SessionState(false, false, 0, 0, Map.of()), TimeUnit.DAYS.toMillis(1));
+
+        assertThat(readMessage(connection)).isInstanceOf(Attached.class);
+        assertThat(Responses.readError(connection.readPacket())).hasMessageContaining("wait_timeout");
+    }
+
+    /** Returns the packets that the client would receive. */
+    private static List<Packet> executeCommand(StreamClient connection, PacketWriter command)
+            throws InterruptedException {
+        connection.sendMessage(new Request(2, Request.FIRST_ATTEMPT, 0, new Packet(command.drainBytes(), 1)));
+        ByteBuf bytes = Unpooled.buffer();
+        RelayMessage message = readMessage(connection);
+        while (message instanceof RelayMessage.ResponsePart part) {
+            bytes.writeBytes(part.packets());
+            message = readMessage(connection);
+        }
+        bytes.writeBytes(((Response) message).packets());
+        PacketAssembler assembler = new PacketAssembler(_ -> {});
+        return Stream.generate(() -> assembler.readPacket(bytes))
+                .takeWhile(Objects::nonNull)
+                .toList();
+    }
+
     /** Returns a replica that answers only {@link Replica#isServingReads}. */
     private static Replica createServingReplica() {
         return (Replica) Proxy.newProxyInstance(
@@ -416,11 +496,15 @@ class RelaySessionTest {
     }
 
     private StreamClient sendAttach(int generation, long epoch, SessionState state) {
+        return sendAttach(SESSION_ID, generation, epoch, state, 0);
+    }
+
+    private StreamClient sendAttach(long sessionId, int generation, long epoch, SessionState state, long idleMillis) {
         StreamClient connection =
                 StreamClient.openStream(eventLoops.next(), ports.getLayout().nodeBasePort());
         AuthenticationPlugin plugin = AuthenticationPlugin.CACHING_SHA2_PASSWORD;
         connection.sendMessage(new RelayMessage.Attach(
-                SESSION_ID,
+                sessionId,
                 generation,
                 epoch,
                 new Login(
@@ -431,7 +515,8 @@ class RelaySessionTest {
                         new byte[0],
                         plugin.computeProof(Credentials.ADMIN_USER, PASSWORD),
                         new byte[0]),
-                state));
+                state,
+                idleMillis));
         return connection;
     }
 
