@@ -37,7 +37,7 @@ public final class Coordinator implements AutoCloseable {
     public Coordinator(
             ClusterConfig cluster, Credentials credentials, CoordinatorConfig config, TableResolver tableResolver) {
         client = new ClusterClient(credentials);
-        tls = TlsContexts.open(credentials, config.id());
+        tls = TlsContexts.open(credentials, config);
         ClusterFileWatcher clusterFile = new ClusterFileWatcher(cluster);
         FleetMonitor monitor = new FleetMonitor(clusterFile, client);
         store = new SqlRolloutStore(clusterFile, client, credentials);

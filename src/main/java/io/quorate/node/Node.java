@@ -125,7 +125,7 @@ public final class Node implements AutoCloseable {
                 options.logRetention());
         events = resources.register(new EventHistory(directory.getEventFile()));
         // Opened last, because its libraries are still being loaded in the background.
-        tls = resources.register(TlsContexts.open(options.credentials(), config.id()));
+        tls = resources.register(TlsContexts.open(options.credentials(), config));
         network = new PeerNetwork(
                 NettyTransport.createEventLoopGroup("replication", 1).next(), tls, config.group());
         applyLoop = new ApplyLoop(store, pacer, this::haltOnFailure);

@@ -61,7 +61,7 @@ public final class CertificateCommand {
         @Override
         List<Path> updateFiles(Credentials credentials) {
             CertificateAuthority.create(credentials);
-            return List.of(credentials.getAuthorityFile());
+            return List.of(credentials.getAuthorityFile(), credentials.getTrustStoreFile());
         }
     }
 
@@ -73,7 +73,7 @@ public final class CertificateCommand {
         List<Path> updateFiles(Credentials credentials) {
             CertificateAuthority.open(credentials)
                     .removeOtherAuthorities(getCluster().listProcesses());
-            return List.of(credentials.getAuthorityFile());
+            return List.of(credentials.getAuthorityFile(), credentials.getTrustStoreFile());
         }
     }
 }

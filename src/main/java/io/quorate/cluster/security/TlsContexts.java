@@ -3,18 +3,19 @@ package io.quorate.cluster.security;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.quorate.cluster.Address;
 import io.quorate.cluster.LibraryPreloader;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.PeriodicTask;
+import io.quorate.cluster.ProcessConfig;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import javax.naming.InvalidNameException;
-import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.slf4j.Logger;
@@ -38,14 +39,18 @@ public final class TlsContexts implements AutoCloseable {
 
     private final Credentials credentials;
     private final String processId;
+    private final List<Address> addresses;
     private final PeriodicTask reloadTask;
     private volatile Contexts contexts;
     private TlsMaterial lastReadMaterial;
 
-    private TlsContexts(Credentials credentials, String processId) throws IOException, GeneralSecurityException {
+    private TlsContexts(Credentials credentials, String processId, List<Address> addresses)
+            throws IOException, GeneralSecurityException {
         this.credentials = credentials;
         this.processId = processId;
+        this.addresses = addresses;
         lastReadMaterial = TlsMaterial.read(credentials, processId);
+        lastReadMaterial.verifyIdentity(processId);
         contexts = buildContexts(lastReadMaterial);
         reloadTask = PeriodicTask.start("reload credentials", RELOAD_INTERVAL, () -> {
             reloadIfChanged();
@@ -53,10 +58,19 @@ public final class TlsContexts implements AutoCloseable {
         });
     }
 
+    /** A reload also ignores a certificate that is not valid for the addresses of {@code process}. */
+    public static TlsContexts open(Credentials credentials, ProcessConfig process) {
+        return open(credentials, process.id(), process.listAddresses());
+    }
+
     public static TlsContexts open(Credentials credentials, String processId) {
+        return open(credentials, processId, List.of());
+    }
+
+    private static TlsContexts open(Credentials credentials, String processId, List<Address> addresses) {
         LibraryPreloader.waitForNetty();
         try {
-            return new TlsContexts(credentials, processId);
+            return new TlsContexts(credentials, processId, addresses);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw OperationException.ofFailure(
                     "cannot load the certificate %s, which 'quorate init' issues"
@@ -89,17 +103,10 @@ public final class TlsContexts implements AutoCloseable {
 
     /** Returns the process id in the certificate that the other side of {@code session} presented. */
     public static String getPeerId(SSLSession session) throws SSLPeerUnverifiedException {
-        String subject = session.getPeerPrincipal().getName();
-        try {
-            return new LdapName(subject)
-                    .getRdns().stream()
-                            .filter(attribute -> attribute.getType().equals("CN"))
-                            .map(attribute -> attribute.getValue().toString())
-                            .findFirst()
-                            .orElseThrow(InvalidNameException::new);
-        } catch (InvalidNameException e) {
-            throw new SSLPeerUnverifiedException("certificate subject '" + subject + "' has no common name");
-        }
+        Principal subject = session.getPeerPrincipal();
+        return TlsMaterial.findCommonName(subject)
+                .orElseThrow(() -> new SSLPeerUnverifiedException(
+                        "certificate subject '" + subject.getName() + "' has no common name"));
     }
 
     @Override
@@ -113,6 +120,8 @@ public final class TlsContexts implements AutoCloseable {
             if (!material.equals(lastReadMaterial)) {
                 lastReadMaterial = material;
                 material.verifyCertificate();
+                material.verifyIdentity(processId);
+                material.verifyHosts(addresses);
                 contexts = buildContexts(material);
                 LOG.info("reloaded certificates: process={}, expiry={}", processId, contexts.expiry());
             }

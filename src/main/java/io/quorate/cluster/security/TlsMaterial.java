@@ -2,21 +2,32 @@ package io.quorate.cluster.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.util.NetUtil;
+import io.quorate.cluster.Address;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.Principal;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.security.auth.x500.X500Principal;
 
 /** The PEM text of a process's identity file and of the trusted authorities, read at one time. */
 record TlsMaterial(String identity, String authorities) {
@@ -76,6 +87,60 @@ record TlsMaterial(String identity, String authorities) {
                 .orElseThrow(() -> new CertificateException(
                         "issuer '" + certificate.getIssuerX500Principal() + "' is not in ca.pem"));
         certificate.verify(issuer.getPublicKey());
+    }
+
+    /** Throws unless the certificate is that of {@code processId} and belongs to the private key. */
+    void verifyIdentity(String processId) throws GeneralSecurityException {
+        X509Certificate certificate = parseCertificate();
+        X500Principal subject = certificate.getSubjectX500Principal();
+        if (findCommonName(subject).filter(processId::equals).isEmpty()) {
+            throw new CertificateException("certificate subject is '%s', expected CN=%s".formatted(subject, processId));
+        }
+        String algorithm = certificate.getPublicKey().getAlgorithm();
+        Signature signature = Signature.getInstance(
+                switch (algorithm) {
+                    case "EC" -> "SHA256withECDSA";
+                    case "RSA" -> "SHA256withRSA";
+                    default -> algorithm;
+                });
+        signature.initSign(parsePrivateKey());
+        byte[] signed = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        if (!signature.verify(signed)) {
+            throw new CertificateException("the private key does not belong to the certificate");
+        }
+    }
+
+    /** Throws unless the certificate is valid for the host of each of {@code addresses}. */
+    void verifyHosts(List<Address> addresses) throws CertificateException {
+        List<String> names = Objects.<Collection<List<?>>>requireNonNullElse(
+                        parseCertificate().getSubjectAlternativeNames(), List.of())
+                .stream()
+                .map(name -> normalizeHost(name.get(1).toString()))
+                .toList();
+        for (Address address : addresses) {
+            if (!names.contains(normalizeHost(address.host()))) {
+                throw new CertificateException(
+                        "certificate hosts are %s, expected %s".formatted(names, address.host()));
+            }
+        }
+    }
+
+    private static String normalizeHost(String host) {
+        byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
+        return address == null ? host.toLowerCase(Locale.ROOT) : NetUtil.bytesToIpAddress(address);
+    }
+
+    static Optional<String> findCommonName(Principal subject) {
+        try {
+            return new LdapName(subject.getName())
+                    .getRdns().stream()
+                            .filter(attribute -> attribute.getType().equals("CN"))
+                            .map(attribute -> attribute.getValue().toString())
+                            .findFirst();
+        } catch (InvalidNameException _) {
+            return Optional.empty();
+        }
     }
 
     @Override

@@ -1,10 +1,13 @@
 package io.quorate.cluster.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.SslContext;
+import io.quorate.cluster.Address;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.MemoryProfile;
+import io.quorate.cluster.RouterConfig;
 import io.quorate.cluster.local.LocalTopology;
 import io.quorate.cluster.local.PortLayout;
 import java.io.IOException;
@@ -71,6 +74,37 @@ class CredentialsTest {
                 assertThat(tls.getServerContext()).isSameAs(original);
             }
         }
+    }
+
+    @Test
+    void keepsContextWhenNewIdentityHasAnotherProcessKeyOrHost() throws IOException {
+        ClusterConfig config = createConfig(1);
+        Credentials credentials = Credentials.initialize(config);
+        RouterConfig router = config.routers().getFirst();
+        Path identityFile = credentials.getIdentityFile(router.id());
+        String identity = Files.readString(identityFile);
+        String otherIdentity = Files.readString(credentials.getIdentityFile("g1-n2"));
+        String keyHeader = "-----BEGIN PRIVATE KEY";
+        String otherKey = identity.substring(0, identity.indexOf(keyHeader))
+                + otherIdentity.substring(otherIdentity.indexOf(keyHeader));
+        CertificateAuthority authority = CertificateAuthority.open(credentials);
+
+        try (TlsContexts tls = TlsContexts.open(credentials, router)) {
+            SslContext original = tls.getServerContext();
+            Address elsewhere = new Address("db9", 1);
+            authority.issueCertificates(List.of(new RouterConfig(router.id(), null, elsewhere, elsewhere, elsewhere)));
+            for (String content : List.of(Files.readString(identityFile), otherIdentity, otherKey)) {
+                Files.writeString(identityFile, content);
+                tls.reloadIfChanged();
+                assertThat(tls.getServerContext()).isSameAs(original);
+            }
+            authority.issueCertificates(List.of(router));
+            tls.reloadIfChanged();
+            assertThat(tls.getServerContext()).isNotSameAs(original);
+        }
+        Files.writeString(identityFile, otherIdentity);
+        assertThatThrownBy(() -> TlsContexts.open(credentials, router))
+                .hasMessageContaining("expected CN=" + router.id());
     }
 
     @Test
