@@ -147,6 +147,26 @@ class OperatorCommandsIT {
     }
 
     @Test
+    void switchesOverOnlyToUndrainedReplicas() {
+        List<String> replicas = CLUSTER.listReplicas("g1");
+        // Among equally current replicas, the primary would choose the first.
+        List<String> drained = replicas.stream().sorted().limit(2).toList();
+        drained.forEach(node -> CLUSTER.runCommand("drain", "--node", node).assertExitCode(0));
+        try {
+            for (int repetition = 0; repetition < 3; repetition++) {
+                CLUSTER.waitUntilHealthy("g1");
+                assertThat(CLUSTER.runJsonCommand("switchover", "g1", "--yes")
+                                .get("primary")
+                                .asString())
+                        .isNotIn(drained);
+            }
+        } finally {
+            drained.forEach(
+                    node -> CLUSTER.runCommand("undrain", "--node", node).assertExitCode(0));
+        }
+    }
+
+    @Test
     void postponesCompletesAndRevertsMigration() throws SQLException {
         SampleTable.recreateTable(CLUSTER, "g1");
 

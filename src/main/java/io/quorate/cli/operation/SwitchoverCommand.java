@@ -4,6 +4,7 @@ import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.NodeApi;
+import io.quorate.cluster.placement.UndrainedSwitchover;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -15,7 +16,10 @@ public final class SwitchoverCommand extends PromotionCommand {
     @Option(names = "--from", paramLabel = "NODE", description = "Refuse unless this node is the primary.")
     private @Nullable String source;
 
-    @Option(names = "--to", paramLabel = "NODE", description = "The new primary (default: the most current replica).")
+    @Option(
+            names = "--to",
+            paramLabel = "NODE",
+            description = "The new primary (default: the most current replica that is not drained).")
     private @Nullable String target;
 
     @Override
@@ -40,13 +44,19 @@ public final class SwitchoverCommand extends PromotionCommand {
     @Override
     NodeApi.PromotionResult requestPromotion(GroupView group) {
         GroupMember primary = group.findPrimary().orElseThrow();
+        return target == null
+                ? UndrainedSwitchover.switchOver(group, primary.id(), replica -> requestSwitchover(primary, replica))
+                : requestSwitchover(primary, target);
+    }
+
+    private NodeApi.PromotionResult requestSwitchover(GroupMember primary, @Nullable String replica) {
         return getClient()
                 .getAdminClient()
                 .call(
                         primary.httpAddress(),
                         NodeApi.SWITCHOVER,
                         new NodeApi.SwitchoverRequest(
-                                primary.id(), target, getTimeout().toMillis()),
+                                primary.id(), replica, getTimeout().toMillis()),
                         getTimeout().plus(REPLY_MARGIN));
     }
 }

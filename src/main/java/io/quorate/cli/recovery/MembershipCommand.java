@@ -15,6 +15,7 @@ import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.RecoveryApi;
 import io.quorate.cluster.admin.RecoveryApi.MembershipAction;
+import io.quorate.cluster.placement.UndrainedSwitchover;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -178,14 +179,19 @@ abstract class MembershipCommand extends ClusterCommand {
 
     private void switchOverIfPrimary(GroupConfig group, GroupMember member, Deadline deadline) {
         if (getClient().waitForPrimary(group, deadline).id().equals(member.id())) {
-            getClient()
-                    .getAdminClient()
-                    .call(
-                            member.httpAddress(),
-                            NodeApi.SWITCHOVER,
-                            new NodeApi.SwitchoverRequest(
-                                    member.id(), null, deadline.getRemaining().toMillis()),
-                            deadline.getRemaining());
+            UndrainedSwitchover.switchOver(
+                    getClient().readGroup(group),
+                    member.id(),
+                    target -> getClient()
+                            .getAdminClient()
+                            .call(
+                                    member.httpAddress(),
+                                    NodeApi.SWITCHOVER,
+                                    new NodeApi.SwitchoverRequest(
+                                            member.id(),
+                                            target,
+                                            deadline.getRemaining().toMillis()),
+                                    deadline.getRemaining()));
         }
     }
 
