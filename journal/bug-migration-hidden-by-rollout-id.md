@@ -10,3 +10,4 @@ or another statement. Such a pair can still arise while no coordinator answers, 
 shows both, and `--groups` selects the separate migration. It costs such a start one request to a coordinator.
 
 **Test.** `PartialFleetIT.keepsMigrationWithIdOfRolloutControllable` and `refusesIdOfRolloutForAnotherGroup`.
+Both failed with the earlier commands.

@@ -11,3 +11,4 @@ account of the coordinators is exempt, because it does not come from the log. Th
 that read no table; `quorate status` and `/health` still work.
 
 **Test.** `AccessControlIT.refusesLoginOnNodeWhoseAccountsMayBeOutdated`.
+It failed without the fix.

@@ -11,3 +11,4 @@ the inverse is active or once it has changed a group, which also covers an inver
 
 **Test.** `RolloutServiceTest.refusesImpossibleRevertWithoutChangingRollout` and `retriesRolloutWhoseRevertChangedNoGroup`.
 `FakeGroups` can refuse reverts.
+Both tests failed without the fix.

@@ -10,3 +10,4 @@ groups.
 
 **Test.** `PartialFleetIT.namesOnlyUnavailableGroupInRepeatedUserRemoval` and
 `GroupResultsTest.describesEachFailureWithItsOwnGroups`.
+The first failed with the earlier command.

@@ -12,3 +12,4 @@ ready and a rolled-back group used to exit with 0.
 
 **Test.** `RolloutServiceTest.startsOnlyRetriedGroupWhileAnotherIsRolledBack`, `haltsRetriedGroupsAfterAnotherRollback` and
 `awaitsOperatorWithReadyRolledBackAndPendingGroups`.
+The first failed without the fix.

@@ -12,3 +12,4 @@ A reverted canary counts as missing, and the next group becomes the canary.
 
 **Test.** `PartialFleetIT.refusesControlsAndReportsNoEndOfRolloutWithoutCoordinator` and
 `RolloutServiceTest.countsRevertedCanaryAsMissing`.
+Both failed without the fix.

@@ -15,3 +15,4 @@ queries in each round of a rollout that has groups to start. A migration of one 
 
 **Test.** `RolloutServiceTest` and `PartialFleetIT.ordersRolloutsThatNameOneTableDifferently`. `InMemoryRolloutStore` got the new
 query and sorts by creation time like the real store; `RolloutServiceTest` passes the new constructor argument.
+The tests of the order failed with the lookup of other rollouts disabled.

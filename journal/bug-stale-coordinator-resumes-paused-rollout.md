@@ -18,3 +18,4 @@ the others. It costs one log entry for each start and control. A group below ver
 **Test.** `RolloutServiceTest`, `StoredMigrationsTest.rejectsEntriesBelowRolloutFenceAfterReload` and
 `PartialFleetIT.rejectsResumeThatWasComputedBeforePause`. `FakeGroups` implements the fence and the real statement of a revert;
 `SimulatedStore` got the two new methods of its interface.
+The unit tests of the fence failed with it disabled; the integration test was not run that way.

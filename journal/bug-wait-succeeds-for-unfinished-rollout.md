@@ -10,3 +10,4 @@ keeps asking for the whole selection, and continues once a coordinator answers. 
 of some of the groups is `blocked` too, unless `--groups` names them.
 
 **Test.** `PartialFleetIT.refusesControlsAndReportsNoEndOfRolloutWithoutCoordinator`.
+It failed without the fix, but at an earlier assertion, the one about `pause`.

@@ -281,7 +281,16 @@ final class MigrationClient {
                                     address, ProcessApi.IDENTIFY, Empty.INSTANCE, COORDINATOR_PROBE_TIMEOUT),
                             failure -> failures.add(failure.getMessage()))
                     .isPresent()) {
-                return adminClient.call(address, endpoint, request, timeout);
+                try {
+                    return adminClient.call(address, endpoint, request, timeout);
+                } catch (OperationException e) {
+                    // It has changed nothing, and another coordinator may reach the coordinator group.
+                    if (e.getKind() != Kind.UNREACHABLE
+                            || coordinator.equals(cluster.coordinators().getLast())) {
+                        throw e;
+                    }
+                    failures.add(e.getMessage());
+                }
             }
         }
         throw new OperationException(

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,6 +53,11 @@ public final class RolloutService {
         driver.advanceRollouts().forEach(rollout -> current.put(rollout.getId(), rollout));
         for (Rollout rollout : store.listNewestRollouts(RECENT_ROLLOUT_COUNT)) {
             current.computeIfAbsent(rollout.getId(), _ -> driver.verifyOutcomes(rollout, false));
+            if (rollout.revertedId() != null && !current.containsKey(rollout.revertedId())) {
+                // A revert of some groups leaves the original rollout with two layouts, however old that is.
+                store.findRollout(rollout.revertedId())
+                        .ifPresent(original -> current.put(original.getId(), driver.verifyOutcomes(original, false)));
+            }
         }
         // An entry that a request has replaced during this round is newer than the round's.
         current.forEach((id, rollout) ->
@@ -139,7 +145,12 @@ public final class RolloutService {
     }
 
     public MigrationReport startRollout(RolloutApi.StartRequest request) {
-        Rollout rollout = createIfAbsent(Rollout.create(request, clock.instant()));
+        Rollout created = Rollout.create(request, clock.instant());
+        store.compareAndSet(created);
+        return runAfterUpdate(() -> continueStart(getRollout(created.getId()), request));
+    }
+
+    private MigrationReport continueStart(Rollout rollout, RolloutApi.StartRequest request) {
         MigrationRequest existing = rollout.migration();
         if (!existing.statement().equals(request.migration().statement())
                 || !existing.database().equals(request.migration().database())
@@ -165,20 +176,33 @@ public final class RolloutService {
                 rollout -> new ControlValidator(store, gateway, driver.createOrder(rollout), rollout, selection)
                         .validateControl(control.action());
         validator.accept(current);
-        Rollout updated = updateTasks(current, rollout -> {
-            if (control.action() == Action.REVERT && rollout.revision() != current.revision()) {
-                // A coordinator may have admitted a group since the validation.
-                validator.accept(rollout);
+        return runAfterUpdate(() -> {
+            Rollout updated = updateTasks(current, rollout -> {
+                if (control.action() == Action.REVERT && rollout.revision() != current.revision()) {
+                    // A coordinator may have admitted a group since the validation.
+                    validator.accept(rollout);
+                }
+                return rollout.applyControl(control, selection, clock.instant());
+            });
+            if (control.action() == Action.REVERT) {
+                updated = startInverse(updated.createInverse(
+                        selection.and(task -> task.hasEnded(State.COMPLETED)),
+                        control.getRevertOptions(),
+                        clock.instant()));
             }
-            return rollout.applyControl(control, selection, clock.instant());
+            return publishRollout(driver.advanceRollout(updated));
         });
-        if (control.action() == Action.REVERT) {
-            updated = startInverse(updated.createInverse(
-                    selection.and(task -> task.hasEnded(State.COMPLETED)),
-                    control.getRevertOptions(),
-                    clock.instant()));
+    }
+
+    /** A read that fails once the request may be stored must not report that nothing was changed. */
+    private static MigrationReport runAfterUpdate(Supplier<MigrationReport> steps) {
+        try {
+            return steps.get();
+        } catch (OperationException e) {
+            throw e.getKind() == OperationException.Kind.UNREACHABLE
+                    ? new OperationException(OperationException.Kind.OUTCOME_UNKNOWN, e.getMessage(), e)
+                    : e;
         }
-        return publishRollout(driver.advanceRollout(updated));
     }
 
     private static void requireIncludedGroups(Rollout rollout, List<String> groups) {

@@ -1,5 +1,6 @@
 package io.quorate.coordinator.rollout;
 
+import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.Json;
 import java.time.Instant;
 import java.util.Comparator;
@@ -12,6 +13,8 @@ import java.util.SequencedMap;
 final class InMemoryRolloutStore implements RolloutStore {
     private final SequencedMap<String, Rollout> rollouts = new LinkedHashMap<>();
 
+    volatile boolean failsLists;
+
     @Override
     public synchronized Optional<Rollout> findRollout(String id) {
         return Optional.ofNullable(rollouts.get(id));
@@ -19,6 +22,9 @@ final class InMemoryRolloutStore implements RolloutStore {
 
     @Override
     public synchronized List<Rollout> listUnsettledRollouts() {
+        if (failsLists) {
+            throw new OperationException(OperationException.Kind.UNREACHABLE, "no primary");
+        }
         return rollouts.values().stream()
                 .filter(rollout -> !rollout.isSettled())
                 .toList();

@@ -3,6 +3,7 @@ package io.quorate.coordinator.rollout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.cluster.OperationException;
 import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
@@ -615,6 +616,35 @@ class RolloutServiceTest {
         assertThat(report.hasRollback()).isTrue();
         assertThat(MigrationReport.fromGroups(report.groups().subList(2, 5)).isFinishedOrAwaitingOperator())
                 .isTrue();
+    }
+
+    @Test
+    void reportsUnknownOutcomeIfReadFailsAfterControlIsStored() {
+        startRollout(0, 1, false);
+        store.failsLists = true;
+
+        assertThatThrownBy(() -> applyControl(Action.PAUSE))
+                .isInstanceOfSatisfying(
+                        OperationException.class,
+                        e -> assertThat(e.getKind()).isEqualTo(OperationException.Kind.OUTCOME_UNKNOWN));
+    }
+
+    @Test
+    void listsPartialRevertOfOldRolloutAsProblem() {
+        startRollout(0, 5, false);
+        for (int index = 0; index < 6; index++) {
+            startOtherRollout("later" + index, "u" + index);
+        }
+        finishAllRollouts();
+        applyControl(Action.REVERT, "g1");
+        groups.finishBackfills("g1");
+
+        service = startCoordinator();
+        service.advanceRollouts();
+
+        assertThat(service.getOverview().problems())
+                .extracting(Problem::subject)
+                .containsExactly("rollout m1");
     }
 
     /** Leaves m1 completed in g1, rolled back in g2 and pending in the other groups. */
