@@ -50,6 +50,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     private final Function<ClientConnection, CommandHandler> handlerFactory;
     private final PacketAdmission admission;
     private final PacketAssembler assembler;
+    private final DeferredInput deferredInput;
     private final Queue<Packet> queue = new ArrayDeque<>(MAX_QUEUED_COMMANDS);
 
     /** Not null while the connection counts toward the limit on connections. */
@@ -59,6 +60,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     private boolean tlsStarting;
     private boolean commandRunning;
     private boolean dispatching;
+    private boolean reading;
     private boolean closeAfterCommand;
     private boolean closed;
 
@@ -81,6 +83,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         executor = new ChannelExecutor(channel);
         admission = new PacketAdmission(channel, executor, limits, this::readDeferredInput);
         assembler = new PacketAssembler(admission);
+        deferredInput = new DeferredInput(channel.alloc(), limits.getDeferredInputMemory());
     }
 
     public Channel getChannel() {
@@ -172,8 +175,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     /** Sends the last packets of the running command's response, if it has any, and starts the next command. */
     public void finishCommand(byte[] packets) {
         commandRunning = false;
-        admission.releaseMemory(runningPacketReservation);
-        runningPacketReservation = 0;
+        releaseCommandMemory();
         if (packets.length > 0) {
             if (closeAfterCommand) {
                 sendAndClose(packets);
@@ -182,6 +184,17 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
             }
         }
         dispatchQueuedPackets();
+    }
+
+    /** Releases the memory of the running command's packet, whose content the caller accounts for from now on. */
+    public void releaseCommandMemory() {
+        admission.releaseMemory(runningPacketReservation);
+        runningPacketReservation = 0;
+    }
+
+    /** Replaces the limit of max_allowed_packet. */
+    public void setMaxPacketBytes(int byteCount) {
+        admission.setMaxPacketBytes(byteCount);
     }
 
     /** Closes the connection after its next response, or after {@code idleTimeout} if no command runs then. */
@@ -226,12 +239,34 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
         admission.recordInput();
-        readPackets(input);
+        receiveInput(input);
+        updateAutoRead();
     }
 
-    private void readDeferredInput(ByteBuf input) {
-        try {
+    private void receiveInput(ByteBuf input) {
+        if (deferredInput.isEmpty()) {
             readPackets(input);
+        }
+        if (closed || !input.isReadable()) {
+            return;
+        }
+        try {
+            deferredInput.appendInput(input);
+        } catch (SqlException e) {
+            if (admission.isWaiting()) {
+                admission.resumeInput();
+                receiveInput(input);
+            } else {
+                refusePacket(e);
+            }
+        }
+    }
+
+    private void readDeferredInput() {
+        try {
+            if (!reading) {
+                deferredInput.readInput(this::readPackets);
+            }
             updateAutoRead();
         } catch (RuntimeException e) {
             handleFailure(e);
@@ -239,41 +274,48 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     private void updateAutoRead() {
-        channel.config().setAutoRead(queue.size() < MAX_QUEUED_COMMANDS && !admission.isWaiting());
+        channel.config()
+                .setAutoRead(packetRefusal != null || (queue.size() < MAX_QUEUED_COMMANDS && !admission.isWaiting()));
     }
 
+    /** Consumes {@code input} until the queue is full or a packet waits for memory. */
     private void readPackets(ByteBuf input) {
-        Packet packet;
-        while (!closed && (packet = readPacket(input)) != null) {
-            admission.finishPacket(packet);
-            queue.add(packet);
-            dispatchQueuedPackets();
-            if (tlsStarting) {
-                tlsStarting = false;
-                // The rest of the input already belongs to the TLS handshake.
-                channel.pipeline().fireChannelRead(input.retain());
-                return;
+        reading = true;
+        try {
+            Packet packet;
+            while (!closed && (packet = readPacket(input)) != null) {
+                admission.finishPacket(packet);
+                queue.add(packet);
+                dispatchQueuedPackets();
+                if (tlsStarting) {
+                    tlsStarting = false;
+                    // The rest of the input already belongs to the TLS handshake.
+                    channel.pipeline().fireChannelRead(input.readRetainedSlice(input.readableBytes()));
+                    return;
+                }
             }
-        }
-        if (!closed && admission.isWaiting()) {
-            admission.deferInput(input);
-            updateAutoRead();
+        } finally {
+            reading = false;
         }
     }
 
-    /** Returns null if {@code input} completes no packet. Input after a refused packet is discarded. */
+    /** Returns null if no packet can be read now. Input after a refused packet is discarded. */
     private @Nullable Packet readPacket(ByteBuf input) {
         if (packetRefusal == null) {
             try {
-                return assembler.readPacket(input);
+                return queue.size() < MAX_QUEUED_COMMANDS ? assembler.readPacket(input) : null;
             } catch (SqlException e) {
-                packetRefusal = e;
-                admission.finishPacket(new Packet(new byte[0], 0));
-                dispatchQueuedPackets();
+                refusePacket(e);
             }
         }
         input.skipBytes(input.readableBytes());
         return null;
+    }
+
+    private void refusePacket(SqlException error) {
+        packetRefusal = error;
+        admission.finishPacket(new Packet(new byte[0], 0));
+        dispatchQueuedPackets();
     }
 
     @Override
@@ -286,6 +328,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         closed = true;
         runningPacketReservation = 0;
         admission.close();
+        deferredInput.clear();
         if (handler != null) {
             limits.releaseConnection();
             handler.close();
@@ -354,7 +397,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         } finally {
             dispatching = false;
         }
-        updateAutoRead();
+        readDeferredInput();
     }
 
     byte[] encodeReply(Consumer<PacketWriter> encoder) {

@@ -1,18 +1,12 @@
 package io.quorate.mysql.server;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketAssembler;
 import io.quorate.schema.ServerProperties;
-import io.quorate.schema.SqlException;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,29 +22,24 @@ final class PacketAdmission implements PacketAssembler.SizePolicy {
 
     private final Channel channel;
     private final Executor executor;
-    private final ListenerLimits limits;
     private final MemoryPool memory;
-    private final Consumer<ByteBuf> inputHandler;
-
-    /** What had been read, or was in transit on a router's stream, when the wait began. */
-    private final Queue<ByteBuf> deferredInput = new ArrayDeque<>(0);
-
+    private final Runnable resumeAction;
     private MemoryPool.@Nullable Request request;
     private @Nullable Future<?> stallCheck;
     private int requestedBytes;
     private long inputCount;
+    private int maxPacketBytes = ServerProperties.MAX_PACKET_BYTES;
     private boolean largePacketsAllowed = true;
 
     // Invariant: reservedBytes is the sum of the reservations of the incomplete, queued and running packets.
     private int reservedBytes;
     private int incompletePacketReservation;
 
-    /** {@code inputHandler} gets the deferred input at the end of a wait, and is called at least once then. */
-    PacketAdmission(Channel channel, Executor executor, ListenerLimits limits, Consumer<ByteBuf> inputHandler) {
+    /** {@code resumeAction} runs at the end of each wait. */
+    PacketAdmission(Channel channel, Executor executor, ListenerLimits limits, Runnable resumeAction) {
         this.channel = channel;
         this.executor = executor;
-        this.limits = limits;
-        this.inputHandler = inputHandler;
+        this.resumeAction = resumeAction;
         memory = limits.getRequestMemory();
     }
 
@@ -60,6 +49,10 @@ final class PacketAdmission implements PacketAssembler.SizePolicy {
 
     void setLargePacketsAllowed(boolean allowed) {
         largePacketsAllowed = allowed;
+    }
+
+    void setMaxPacketBytes(int byteCount) {
+        maxPacketBytes = byteCount;
     }
 
     boolean isWaiting() {
@@ -95,24 +88,10 @@ final class PacketAdmission implements PacketAssembler.SizePolicy {
 
     @Override
     public void checkSize(int payloadBytes) {
-        PacketAssembler.checkLimit(
-                payloadBytes, largePacketsAllowed ? ServerProperties.MAX_PACKET_BYTES : SMALL_PACKET_BYTES);
+        PacketAssembler.checkLimit(payloadBytes, largePacketsAllowed ? maxPacketBytes : SMALL_PACKET_BYTES);
         int additionalBytes = Math.max(0, computeReservation(payloadBytes) - incompletePacketReservation);
         memory.reserveMemory(additionalBytes);
         addReservation(additionalBytes);
-    }
-
-    /** Consumes {@code input} during a wait. If too much input is deferred, the packet is admitted or refused at once. */
-    void deferInput(ByteBuf input) {
-        int byteCount = input.readableBytes();
-        try {
-            limits.getDeferredInputMemory().reserveMemory(byteCount);
-        } catch (SqlException e) {
-            resumeInput();
-            inputHandler.accept(input);
-            return;
-        }
-        deferredInput.add(channel.alloc().directBuffer(byteCount, byteCount).writeBytes(input));
     }
 
     /** Keeps the reservation of the complete {@code packet} until {@link #releaseMemory}. */
@@ -133,7 +112,6 @@ final class PacketAdmission implements PacketAssembler.SizePolicy {
     void close() {
         endRequest();
         cancelStallCheck();
-        drainDeferredInput().release();
         releaseMemory(reservedBytes);
     }
 
@@ -143,22 +121,11 @@ final class PacketAdmission implements PacketAssembler.SizePolicy {
         }
     }
 
-    private void resumeInput() {
+    /** Ends the wait. Unless its memory has been granted, the packet is then admitted or refused at once. */
+    void resumeInput() {
         endRequest();
         scheduleStallCheck();
-        ByteBuf input = drainDeferredInput();
-        try {
-            inputHandler.accept(input);
-        } finally {
-            input.release();
-        }
-    }
-
-    private ByteBuf drainDeferredInput() {
-        ByteBuf input = Unpooled.wrappedBuffer(deferredInput.toArray(ByteBuf[]::new));
-        deferredInput.clear();
-        limits.getDeferredInputMemory().releaseMemory(input.readableBytes());
-        return input;
+        resumeAction.run();
     }
 
     private void endRequest() {

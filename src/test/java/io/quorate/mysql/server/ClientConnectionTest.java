@@ -162,6 +162,34 @@ class ClientConnectionTest {
     }
 
     @Test
+    void keepsPipelinedCommandsAsBytesWithinSharedLimit() {
+        byte[] pings = new byte[150_000];
+        for (int offset = 0; offset < pings.length; offset += 5) {
+            pings[offset] = 1;
+            pings[offset + 4] = Command.PING;
+        }
+        EmbeddedClient holder = connectAndLogIn();
+        ClientConnection holderConnection = lastConnection;
+        holder.sendBytes(pings);
+        EmbeddedClient refused = connectAndLogIn();
+
+        refused.sendBytes(pings);
+        for (int count = 0; count < 5; count++) {
+            lastConnection.finishCommand(new byte[0]);
+        }
+
+        assertThat(refused.getChannel().isOpen()).isFalse();
+        assertClosedWith(refused, refused.pollPacket(), ErrorCode.OUT_OF_RESOURCES);
+        commands.clear();
+        for (int count = 0; count < pings.length / 5; count++) {
+            holderConnection.finishCommand(new byte[0]);
+        }
+        assertThat(commands).hasSize(pings.length / 5 - 1);
+        assertThat(holder.getChannel().config().isAutoRead()).isTrue();
+        limits.getDeferredInputMemory().reserveMemory(2 * MEMORY_LIMIT_BYTES);
+    }
+
+    @Test
     void answersPipelinedCommandsBeforeRefusingLaterPacket() {
         EmbeddedClient client = connectAndLogIn();
         client.sendBytes(TestPackets.encodePacket(new byte[] {Command.QUERY, 1}));
