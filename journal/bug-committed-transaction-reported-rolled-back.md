@@ -9,8 +9,5 @@ commit. When the router's hold then expired, it dropped the request and still be
 The session now records an implicit commit, and `RelaySession` ends the stream instead of refusing. The router then retries
 with a lookup of the commit, or reports 1180 and closes the connection. No message changed, so older routers do the same.
 
-A related error is fixed with it: a retried statement could get 1041 while it was decoded, before the lookup of its
-earlier outcome. That now ends the session with 1180 too. It was found by reading, and has no test of its own.
-
 `RelaySessionTest.endsStreamWithoutRefusalAfterImplicitCommit` failed without the fix for `BEGIN`, `LOCK TABLES`,
 `FLUSH TABLES WITH READ LOCK` and `CREATE TABLE`. `TestLog.endEpoch` became public for it.

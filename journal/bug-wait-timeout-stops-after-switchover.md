@@ -11,8 +11,8 @@ closes the connection. Idle readers are not attached to the primary, whose conne
 new last field with the idle time so far, which older nodes ignore. A `KILL` whose target on the same router has yet to
 attach waits for up to 3 s. The cost is one attachment for each idle connection at a failover, and its memory on the node.
 
-The 15 s for which a request is held now include its first attempt to attach. A node without memory for a session's 30 MiB
-of streamed parameters lets each attempt time out after 5 s, so the client's error 1180 took over 20 s.
+The 15 s for which a request is held now include its first attempt to attach. That attempt can take 5 s, which
+came on top before.
 
 `SessionGuaranteesIT.killsAndExpiresSessionsThatAreIdleAtSwitchover` failed without the fix.
 `RelaySessionTest.countsIdleTimeOfEarlierAttachmentsTowardWaitTimeout` covers the new field.

@@ -14,18 +14,20 @@ public record Packet(byte[] payload, int nextSequenceId) {
     /** A frame of exactly this length is continued by the next one. */
     static final int MAX_FRAME_BYTES = 0xFF_FFFF;
 
-    /** Encodes one packet whose payload is {@code prefix}, which must fit in a frame, followed by {@code body}. */
+    /** Encodes one packet whose payload is {@code prefix} followed by {@code body}. */
     public static byte[] encodeFrames(byte[] prefix, byte[] body) {
         int payloadBytes = prefix.length + body.length;
         int frameCount = payloadBytes / MAX_FRAME_BYTES + 1;
         ByteBuffer frames = ByteBuffer.allocate(frameCount * HEADER_BYTES + payloadBytes);
+        int prefixOffset = 0;
         int bodyOffset = 0;
         for (int sequenceId = 0; sequenceId < frameCount; sequenceId++) {
-            int prefixBytes = sequenceId == 0 ? prefix.length : 0;
+            int prefixBytes = Math.min(MAX_FRAME_BYTES, prefix.length - prefixOffset);
             int bodyBytes = Math.min(MAX_FRAME_BYTES - prefixBytes, body.length - bodyOffset);
             frames.putInt(encodeHeader(prefixBytes + bodyBytes, sequenceId))
-                    .put(prefix, 0, prefixBytes)
+                    .put(prefix, prefixOffset, prefixBytes)
                     .put(body, bodyOffset, bodyBytes);
+            prefixOffset += prefixBytes;
             bodyOffset += bodyBytes;
         }
         return frames.array();

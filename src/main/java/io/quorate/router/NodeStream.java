@@ -13,7 +13,6 @@ import io.quorate.mysql.PacketAssembler;
 import io.quorate.mysql.Responses;
 import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
-import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -27,7 +26,6 @@ import org.slf4j.LoggerFactory;
 /** Exchanges the relay messages of one session or monitor with a node. Confined to its event loop. */
 final class NodeStream extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int FIRST_REPLY_TIMEOUT_SECONDS = 5;
-    private static final int MAX_MESSAGE_BYTES = 2 * ServerProperties.MAX_PACKET_BYTES;
     private static final Logger LOG = LoggerFactory.getLogger(NodeStream.class);
 
     /** Called on the event loop, never from within a method of the stream and never after {@link #close}. */
@@ -41,7 +39,7 @@ final class NodeStream extends SimpleChannelInboundHandler<ByteBuf> {
     private final Route route;
     private final Listener listener;
     private final PacketAssembler assembler =
-            new PacketAssembler(size -> PacketAssembler.checkLimit(size, MAX_MESSAGE_BYTES));
+            new PacketAssembler(size -> PacketAssembler.checkLimit(size, RelayMessage.MAX_BYTES));
     private final NodeConnection connection;
     private final Channel channel;
     private final Future<?> firstReplyTimeout;

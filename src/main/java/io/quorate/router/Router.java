@@ -36,9 +36,13 @@ public final class Router implements AutoCloseable {
 
     /** Returns the router once it listens on all its addresses. */
     public static Router start(ClusterConfig cluster, Credentials credentials, RouterConfig config) {
+        return start(cluster, credentials, config, ListenerLimits.fromHeapSize());
+    }
+
+    static Router start(ClusterConfig cluster, Credentials credentials, RouterConfig config, ListenerLimits limits) {
         Router router = new Router();
         try {
-            router.startListeners(cluster, credentials, config);
+            router.startListeners(cluster, credentials, config, limits);
         } catch (RuntimeException e) {
             router.close();
             throw e;
@@ -53,11 +57,11 @@ public final class Router implements AutoCloseable {
         }
     }
 
-    private synchronized void startListeners(ClusterConfig cluster, Credentials credentials, RouterConfig config) {
+    private synchronized void startListeners(
+            ClusterConfig cluster, Credentials credentials, RouterConfig config, ListenerLimits limits) {
         TlsContexts tls = TlsContexts.open(credentials, config.id());
         closeActions.push(tls::close);
         PrometheusRegistry registry = new PrometheusRegistry();
-        ListenerLimits limits = ListenerLimits.fromHeapSize();
         RouterContext context = new RouterContext(
                 config, credentials, tls, limits, RouterMetrics.register(registry, limits), new NodeConnectionPool());
         EventLoopGroup sessionLoops = startEventLoops(

@@ -337,9 +337,14 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
             // The next statement waits until the client's socket has taken this response, which bounds the memory.
             request = null;
             client.setReplySequenceId(response.nextSequenceId());
-            client.sendPackets(packets).addListener(_ -> {
-                request = answered.createContinuation(response, lastSequence += Request.SEQUENCE_STEP);
-                routeRequest();
+            client.sendPackets(packets).addListener(written -> {
+                // The client must not get an error for a statement that then runs.
+                if (written.isSuccess()) {
+                    request = answered.createContinuation(response, lastSequence += Request.SEQUENCE_STEP);
+                    routeRequestOrClose();
+                } else {
+                    client.close();
+                }
             });
         }
     }
@@ -397,7 +402,16 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         group.getHeldMemory().releaseMemory(heldBytes);
         held = false;
         failedRoutes.clear();
-        routeRequest();
+        routeRequestOrClose();
+    }
+
+    /** For callbacks of futures, whose exceptions would leave the client without an answer. */
+    private void routeRequestOrClose() {
+        try {
+            routeRequest();
+        } catch (RuntimeException e) {
+            client.getChannel().pipeline().fireExceptionCaught(e);
+        }
     }
 
     private void endHold() {

@@ -38,6 +38,18 @@ class PacketFramingTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {FRAME - 1, FRAME, FRAME + 1, 2 * FRAME})
+    void encodesPrefixOfSeveralFrames(int prefixLength) {
+        byte[] payload = new byte[prefixLength + 3];
+        new Random(prefixLength).nextBytes(payload);
+
+        byte[] frames = Packet.encodeFrames(
+                Arrays.copyOf(payload, prefixLength), Arrays.copyOfRange(payload, prefixLength, payload.length));
+
+        assertThat(Arrays.mismatch(frames, TestPackets.encodePacket(payload))).isEqualTo(-1);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {3, 250, FRAME - 1, FRAME, FRAME + 1, 2 * FRAME})
     void encodesPrefixAndBodyLikeTheirConcatenation(int length) {
         byte[] payload = new byte[length];

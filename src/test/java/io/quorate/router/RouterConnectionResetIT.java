@@ -2,6 +2,7 @@ package io.quorate.router;
 
 import static io.quorate.testing.SqlAssertions.assertSqlError;
 import static io.quorate.testing.SqlAssertions.executeSql;
+import static io.quorate.testing.SqlAssertions.queryColumn;
 import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,8 @@ import io.quorate.mysql.Responses;
 import io.quorate.mysql.SocketClient;
 import io.quorate.mysql.TestPackets;
 import io.quorate.mysql.relay.RelayMessage;
+import io.quorate.mysql.server.ListenerLimits;
+import io.quorate.mysql.server.MemoryPool;
 import io.quorate.schema.ErrorCode;
 import io.quorate.testing.ClusterFixture;
 import java.io.ByteArrayInputStream;
@@ -39,6 +42,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RouterConnectionResetIT {
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1).withRouters(1);
+
+    private static final ListenerLimits LIMITS = ListenerLimits.fromHeapSize();
 
     @AutoClose
     private static ResettingProxy proxy;
@@ -70,7 +75,7 @@ class RouterConnectionResetIT {
                 List.of(config),
                 List.of());
         ClusterFile.write(proxied);
-        proxiedRouter = Router.start(proxied, CLUSTER.getCluster().getCredentials(), config);
+        proxiedRouter = Router.start(proxied, CLUSTER.getCluster().getCredentials(), config, LIMITS);
     }
 
     @AfterAll
@@ -175,6 +180,27 @@ class RouterConnectionResetIT {
             Packet error = client.readPacket();
             assertThat(Responses.readError(error).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
             assertThat(error.nextSequenceId()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void stopsQueryAfterResponseThatFoundNoMemory() throws SQLException {
+        MemoryPool memory = LIMITS.getResponseMemory();
+        try (Connection connection = connectThroughProxy()) {
+            long connectionId = queryLong(connection, "SELECT CONNECTION_ID()");
+            memory.reserveMemory(memory.getCapacityBytes());
+            try {
+                assertSqlError(1041, () -> executeSql(connection, "SELECT REPEAT('x', 50000); DELETE FROM counters"));
+            } finally {
+                memory.releaseMemory(memory.getCapacityBytes());
+            }
+
+            try (Connection direct = CLUSTER.connectToPrimary(RouterClient.GROUP)) {
+                String countSessions = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE ID = " + connectionId;
+                ClusterFixture.waitUntil("the session has ended", () -> queryLong(direct, countSessions) == 0);
+                assertThat(queryColumn(direct, "SELECT id FROM shop.counters FOR UPDATE"))
+                        .hasSize(10);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.quorate.mysql.relay;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.PasswordProof;
+import io.quorate.schema.ServerProperties;
 import java.time.Duration;
 import java.util.Map;
 
@@ -14,6 +15,9 @@ import java.util.Map;
  */
 public sealed interface RelayMessage {
     String ROUTER_USER = "quorate_router";
+
+    /** A message can carry a client's largest packet, or its largest streamed parameters, and more. */
+    int MAX_BYTES = 2 * ServerProperties.MAX_PACKET_BYTES;
 
     /** Asks for a {@link NodeState} now, after each change of role, and periodically. */
     record Watch() implements RelayMessage {}
@@ -56,6 +60,17 @@ public sealed interface RelayMessage {
         public Attach(
                 long sessionId, int generation, long epoch, Login login, PasswordProof proof, SessionState state) {
             this(sessionId, generation, epoch, login, proof, state, 0);
+        }
+
+        /** Returns a copy to keep after the restoration, without the entries of the state, which can be large. */
+        public Attach withoutEntries() {
+            SessionState summary = new SessionState(
+                    state.inTransaction(),
+                    state.holdsResources(),
+                    state.lastInsertId(),
+                    state.observedIndex(),
+                    Map.of());
+            return new Attach(sessionId, generation, epoch, login, proof, summary, idleMillis);
         }
     }
 

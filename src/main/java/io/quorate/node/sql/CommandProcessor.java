@@ -68,7 +68,9 @@ final class CommandProcessor {
         statistics.countCommand();
         response.beginResponse(command.nextSequenceId());
         try {
-            reserveConversionMemory(command.payload());
+            if (command.getType() != Command.QUERY && command.getType() != Command.STMT_SEND_LONG_DATA) {
+                reserveConversionMemory(command.payload(), 0, command.payload().length);
+            }
             switch (command.getType()) {
                 case Command.QUERY -> executeQuery(command.payload(), Math.max(statementOffset, 1), interceptor);
                 case Command.STMT_EXECUTE -> executePrepared(command.readBody(), interceptor);
@@ -162,6 +164,7 @@ final class CommandProcessor {
             return;
         }
         if (session.getClientCharset() == CharacterSet.LATIN1) {
+            reserveConversionMemory(text, start, end);
             byte[] converted = convertText(Arrays.copyOfRange(text, start, end));
             session.execute(converted, 0, converted.length, sink);
         } else {
@@ -220,12 +223,10 @@ final class CommandProcessor {
     }
 
     /** Accounts for the growth of a large latin1 command that is converted to UTF-8, or throws error 1041. */
-    private void reserveConversionMemory(byte[] payload) {
-        if (payload.length > MAX_UNRESERVED_CONVERSION_BYTES
-                && payload[0] != Command.STMT_SEND_LONG_DATA
-                && session.getClientCharset() == CharacterSet.LATIN1) {
+    private void reserveConversionMemory(byte[] payload, int start, int end) {
+        if (end - start > MAX_UNRESERVED_CONVERSION_BYTES && session.getClientCharset() == CharacterSet.LATIN1) {
             int byteCount = MAX_UTF8_BYTES_PER_LATIN1_BYTE
-                    * (int) IntStream.range(0, payload.length)
+                    * (int) IntStream.range(start, end)
                             .filter(index -> payload[index] < 0)
                             .count();
             requestMemory.reserveMemory(byteCount);

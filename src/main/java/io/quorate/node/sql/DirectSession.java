@@ -89,9 +89,13 @@ final class DirectSession implements CommandHandler, ResponseTarget {
             // A new task for each statement bounds the stack depth and lets other connections run in between.
             Runnable next = () -> executeStatement(
                     new Packet(payload, completion.nextSequenceId()), completion.nextStatementOffset());
-            connection
-                    .sendPackets(completion.packets())
-                    .addListener(_ -> connection.getChannel().eventLoop().execute(next));
+            connection.sendPackets(completion.packets()).addListener(written -> {
+                if (written.isSuccess()) {
+                    connection.getChannel().eventLoop().execute(next);
+                } else {
+                    connection.close();
+                }
+            });
         }
     }
 

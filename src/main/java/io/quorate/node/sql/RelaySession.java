@@ -79,7 +79,7 @@ final class RelaySession implements ResponseTarget {
     private RelaySession(ListenerContext context, ClientConnection connection, Attach attach, Account account) {
         this.context = context;
         this.connection = connection;
-        this.attach = attach;
+        this.attach = attach.withoutEntries();
         eventLoop = connection.getChannel().eventLoop();
         int capabilities = attach.login().capabilities();
         session = context.openSession(
@@ -99,7 +99,7 @@ final class RelaySession implements ResponseTarget {
                 throw new SqlException(ErrorCode.QUERY_INTERRUPTED, "The router has attached this session again");
             }
             RelaySession successor = new RelaySession(context, connection, attach, acceptance.account());
-            successor.replacePredecessor(predecessor);
+            successor.replacePredecessor(predecessor, attach.state());
             return successor;
         });
         opened.acceptAttachment(acceptance);
@@ -208,8 +208,8 @@ final class RelaySession implements ResponseTarget {
         }
     }
 
-    private void restoreState() {
-        SessionState state = attach.state();
+    private void restoreState(SessionState state) {
+        connection.releaseCommandMemory();
         session.requireEpoch(attach.epoch());
         session.setRouterSessionId(attach.sessionId());
         if (state.isNewSession() && !attach.login().database().isEmpty()) {
@@ -221,9 +221,9 @@ final class RelaySession implements ResponseTarget {
         session.setTransactionLost(state.inTransaction());
     }
 
-    private void replacePredecessor(@Nullable RelaySession predecessor) {
+    private void replacePredecessor(@Nullable RelaySession predecessor, SessionState state) {
         try {
-            restoreState();
+            restoreState(state);
         } catch (RuntimeException e) {
             session.close();
             processor.closeStatements();
@@ -320,7 +320,7 @@ final class RelaySession implements ResponseTarget {
             // No later statement could tell the client whether its transaction has committed.
             return session.hasLostTransaction();
         }
-        return (lookupPending || (migrationReplayed && !session.hasStartedDdl())) && isTransient(error);
+        return lookupPending || (migrationReplayed && !session.hasStartedDdl() && isTransient(error));
     }
 
     /** Returns whether {@code error} may mean that a read session needs another node, and not that it tried to write. */

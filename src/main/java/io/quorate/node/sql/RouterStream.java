@@ -21,6 +21,7 @@ final class RouterStream implements CommandHandler {
         this.context = context;
         this.connection = connection;
         this.publisher = publisher;
+        connection.setMaxPacketBytes(RelayMessage.MAX_BYTES);
     }
 
     @Override

@@ -50,6 +50,7 @@ import io.quorate.store.payload.WriteEntryBuilder;
 import io.quorate.testing.ClusterFixture;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -72,6 +73,7 @@ class RelaySessionTest {
     private static final String PASSWORD = "password";
 
     private final EventLoopGroup eventLoops = NettyTransport.createEventLoopGroup("test", 2);
+    private final ListenerLimits limits = new ListenerLimits(100, 128 << 20);
     private TestEngine engine;
     private TestLog log;
     private Authenticator authenticator;
@@ -96,7 +98,6 @@ class RelaySessionTest {
                 new TrafficMonitor(registry),
                 null);
         authenticator = new Authenticator(accounts::findAccount, System::nanoTime);
-        ListenerLimits limits = ListenerLimits.fromHeapSize();
         ListenerContext context = new ListenerContext(
                 backend,
                 limits,
@@ -441,6 +442,63 @@ class RelaySessionTest {
 
         assertThat(readMessage(connection)).isInstanceOf(Attached.class);
         assertThat(Responses.readError(connection.readPacket())).hasMessageContaining("wait_timeout");
+    }
+
+    @Test
+    void relaysSessionStateLargerThanOneFrame() throws InterruptedException {
+        StreamClient first = attachSession(1, 1);
+        Map<Long, byte[]> entries = new HashMap<>();
+        for (PacketWriter command : List.of(
+                new PacketWriter().writeByte(Command.STMT_PREPARE).writeString("UPDATE t SET n = LENGTH(?)"),
+                createLongData(17 << 20))) {
+            first.sendMessage(new Request(2, Request.FIRST_ATTEMPT, 0, new Packet(command.drainBytes(), 1)));
+            entries.putAll(((Response) readMessage(first)).update().entries());
+        }
+
+        StreamClient second = sendAttach(2, 1, new SessionState(false, false, 0, 0, entries));
+
+        assertThat(readMessage(second)).isInstanceOf(Attached.class);
+        assertThat(executeCommand(second, createExecutionWithLongData())
+                        .getFirst()
+                        .getType())
+                .isEqualTo(Responses.OK);
+        assertCounterEquals(17 << 20);
+    }
+
+    @Test
+    void endsSessionIfRetriedExecutionFailsBeforeLookup() throws InterruptedException {
+        StreamClient connection = attachSession(1, 1);
+        executeCommand(
+                connection,
+                new PacketWriter().writeByte(Command.STMT_PREPARE).writeString("UPDATE t SET n = LENGTH(?)"));
+        limits.getRequestMemory().reserveMemory(limits.getRequestMemory().getCapacityBytes() - 5_000);
+        executeCommand(connection, createLongData(10_000));
+
+        connection.sendMessage(
+                new Request(2, 0, 0, new Packet(createExecutionWithLongData().drainBytes(), 1)));
+
+        assertThat(connection.readPacket().getType()).isEqualTo(Responses.ERROR);
+        assertThat(connection.readPacket()).isNull();
+    }
+
+    private static PacketWriter createLongData(int byteCount) {
+        return new PacketWriter()
+                .writeByte(Command.STMT_SEND_LONG_DATA)
+                .writeInt(1)
+                .writeShort(0)
+                .writeBytes(new byte[byteCount]);
+    }
+
+    /** Executes statement 1, whose only parameter is a streamed BLOB. */
+    private static PacketWriter createExecutionWithLongData() {
+        return new PacketWriter()
+                .writeByte(Command.STMT_EXECUTE)
+                .writeInt(1)
+                .writeByte(0)
+                .writeInt(1)
+                .writeByte(0)
+                .writeByte(1)
+                .writeShort(0xFC);
     }
 
     /** Returns the packets that the client would receive. */
