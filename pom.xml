@@ -5,7 +5,7 @@
 
   <groupId>io.quorate</groupId>
   <artifactId>quorate</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <name>Quorate</name>
   <description>A replicated table store with online schema changes and majority failover.</description>
 
