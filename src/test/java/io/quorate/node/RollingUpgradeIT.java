@@ -18,6 +18,7 @@ import io.quorate.cluster.local.LocalTopology;
 import io.quorate.cluster.local.PortReservation;
 import io.quorate.platform.Directories;
 import io.quorate.replication.ReplicationSettings;
+import io.quorate.store.GroupVersion;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.workload.Check;
 import io.quorate.workload.bench.Correctness;
@@ -30,21 +31,25 @@ import io.quorate.workload.table.TableChange;
 import io.quorate.workload.table.TableLayout;
 import io.quorate.workload.table.TableModel;
 import io.quorate.workload.table.TableShape;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Upgrades a cluster of the previous release one process at a time, under load and during migrations. */
+/** Upgrades a cluster of each earlier release one process at a time, under load and during migrations. */
 @EnabledIfEnvironmentVariable(named = RollingUpgradeIT.RELEASE_VARIABLE, matches = ".+")
 class RollingUpgradeIT {
+    /** The directories of the releases, separated by colons. */
     static final String RELEASE_VARIABLE = "QUORATE_PREVIOUS_RELEASE";
 
     private static final LoadSettings LOAD = LoadSettings.PEAK.withRates(300, 300);
@@ -56,6 +61,11 @@ class RollingUpgradeIT {
     private final PortReservation ports = PortReservation.reservePorts(1);
     private LocalCluster cluster;
     private GroupAdmin admin;
+    private String releaseDirectory;
+
+    static String[] listReleaseDirectories() {
+        return System.getenv(RELEASE_VARIABLE).split(File.pathSeparator, -1);
+    }
 
     @AfterEach
     void destroyCluster() {
@@ -67,8 +77,10 @@ class RollingUpgradeIT {
         }
     }
 
-    @Test
-    void keepsEveryWriteAndRaisesGroupVersionAfterLastNode() throws Throwable {
+    @ParameterizedTest
+    @MethodSource("listReleaseDirectories")
+    void keepsEveryWriteAndRaisesGroupVersionAfterLastNode(String release) throws Throwable {
+        releaseDirectory = release;
         Path clusterDirectory = Files.createDirectory(directory.resolve("cluster"));
         ClusterConfig config =
                 new LocalTopology(1, 1, 0, MemoryProfile.SMALL, ports.getLayout()).createConfig(clusterDirectory);
@@ -96,6 +108,8 @@ class RollingUpgradeIT {
                 () -> admin.readGroup().listStatuses().stream()
                         .allMatch(status -> status.appliedIndex() > ReplicationSettings.DEFAULT.maxPromotionBacklog()));
         promoteNode("g1-n5");
+        // Release 0.1.0 reports no group version.
+        int oldVersion = listAppliedVersions().stream().max(Integer::compare).orElse(1);
         admin.startPostponedMigration("old-primary", rewrite, ROW_COUNT / 10);
         upgradeProcess("g1-n1");
         restartWithEmptyDisk("g1-n1", () -> cluster.startProcess("g1-n1", ClusterFixture.TIMEOUT));
@@ -115,12 +129,14 @@ class RollingUpgradeIT {
                 () -> admin.readMigration("across-versions").isAwaitingCompletion());
         upgradeProcess("g1-n4");
         promoteNode("g1-n2");
-        assertThat(listAppliedVersions()).containsExactly(1, 1, 1, 1);
+        assertThat(listAppliedVersions()).hasSize(oldVersion == 1 ? 4 : 5).containsOnly(oldVersion);
         restartWithEmptyDisk(
                 "g1-n5", () -> runPreviousRelease("local", "start-node", "--dir=" + cluster.getDirectory(), "g1-n5"));
 
         upgradeProcess("g1-n5");
-        waitUntil("every node has group version 2", () -> listAppliedVersions().equals(List.of(2, 2, 2, 2, 2)));
+        waitUntil(
+                "every node has the latest group version",
+                () -> listAppliedVersions().equals(Collections.nCopies(5, GroupVersion.LATEST.getNumber())));
         completeMigration("across-versions");
         CheckReport report = new GroupCheck(
                         cluster.getClient(),
@@ -190,8 +206,7 @@ class RollingUpgradeIT {
 
     private void runPreviousRelease(String... arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(arguments));
-        command.addFirst(
-                Path.of(System.getenv(RELEASE_VARIABLE), "bin", "quorate").toString());
+        command.addFirst(Path.of(releaseDirectory, "bin", "quorate").toString());
         Path output = directory.resolve("output");
         int exitCode = new ProcessBuilder(command)
                 .redirectErrorStream(true)
