@@ -131,11 +131,7 @@ final class ImportRun {
     /** Completes an import that follows its source. A failure other than a refusal ends the run instead of being thrown. */
     void completeImport() {
         try (SourceConnection connection = new SourceConnection(context.source(), RESPONSE_TIMEOUT)) {
-            SourceInspector inspector =
-                    new SourceInspector(connection, context.schema().database());
-            inspector.findWriteAccess().ifPresent(reason -> {
-                throw OperationException.ofRefusal("cannot complete the import: " + reason);
-            });
+            SourceInspector inspector = inspectReadOnlySource(connection);
             GtidSet finalGtids = connection.readVisibleGtids();
             List<SourceTable> finalTables = inspector.readUnchangedTables(context.tables());
             waitForChecks(finalGtids);
@@ -145,6 +141,7 @@ final class ImportRun {
                             context.tables().stream().filter(table -> changedNames.contains(table.getName())),
                             keylessTables::compareTable);
             connection.requireTransactions(writer.getPosition().formatStartedGtids());
+            inspectReadOnlySource(connection);
             if (!connection.readVisibleGtids().isContainedWithin(finalGtids)) {
                 throw OperationException.ofRefusal("cannot complete the import: the source still commits transactions");
             }
@@ -159,6 +156,15 @@ final class ImportRun {
         } catch (RuntimeException e) {
             scope.endRun(e);
         }
+    }
+
+    private SourceInspector inspectReadOnlySource(SourceConnection connection) {
+        SourceInspector inspector =
+                new SourceInspector(connection, context.schema().database());
+        inspector.findWriteAccess().ifPresent(reason -> {
+            throw OperationException.ofRefusal("cannot complete the import: " + reason);
+        });
+        return inspector;
     }
 
     /** Ends the run, and returns once each of its entries has an outcome. */

@@ -53,7 +53,9 @@ final class KeylessTables {
         try (SourceConnection lockHolder = new SourceConnection(context.source(), ImportRun.RESPONSE_TIMEOUT)) {
             lockHolder.lockTable(table);
             connection.beginSnapshot();
-            gtids = connection.readVisibleGtids().toString();
+            // A writer keeps its table lock until its GTID is executed. One that owns a GTID may be waiting for this
+            // lock.
+            gtids = connection.readExecutedGtids().toString();
             lockHolder.unlockTable();
         }
         long rowCount = readRows(connection, table, values -> writer.runAtomically(() -> insertRow(table, values)));

@@ -39,6 +39,9 @@ public final class BinlogDecoder {
     private static final Pattern STATEMENT_WITHOUT_EFFECT = Pattern.compile(
             "(?is)(/\\*[^!].*?\\*/|\\s)*+(SAVEPOINT|GRANT|REVOKE|FLUSH|ANALYZE|OPTIMIZE|REPAIR|SET\\s+(PASSWORD|DEFAULT)|(CREATE|ALTER|DROP|RENAME)\\s+(USER|ROLE))\\b");
 
+    /** After a restart, MySQL logs this for each MEMORY table, with the default database of the session that opens it. */
+    private static final Pattern QUALIFIED_TRUNCATE = Pattern.compile("TRUNCATE TABLE `(?:[^`]|``)++`\\.");
+
     private final String database;
     private final DatabaseReferences references;
     private final Map<String, SourceTable> tablesByName;
@@ -171,7 +174,9 @@ public final class BinlogDecoder {
         } else if (hasBegun && !sql.startsWith("CREATE TABLE")) {
             // Through a view or a trigger, a statement in any database can change the imported tables.
             throw createError("a session of the source logged a statement instead of rows, expected binlog_format=ROW");
-        } else if (defaultDatabase.equals(database) || references.canOccurIn(sql)) {
+        } else if ((defaultDatabase.equals(database)
+                        && !QUALIFIED_TRUNCATE.matcher(sql).lookingAt())
+                || references.canOccurIn(sql)) {
             throw createError("DDL ran on the source: " + sql.substring(0, Math.min(sql.length(), MAX_EXCERPT_LENGTH)));
         }
     }

@@ -139,7 +139,7 @@ public final class SourceConnection implements AutoCloseable {
         }
     }
 
-    private String subtractGtids(String minuend, String subtrahend) {
+    String subtractGtids(String minuend, String subtrahend) {
         return queryValue("SELECT GTID_SUBTRACT(%s, %s)".formatted(quoteString(minuend), quoteString(subtrahend)));
     }
 

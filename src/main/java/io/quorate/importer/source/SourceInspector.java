@@ -40,7 +40,9 @@ public final class SourceInspector {
             Map.entry("binlog_row_value_options", ""),
             Map.entry("binlog_order_commits", "ON"),
             Map.entry("log_replica_updates", "ON"));
+    private static final int REPLICA_IO_RUNNING_COLUMN = 10;
     private static final int REPLICA_SQL_RUNNING_COLUMN = 11;
+    private static final int RETRIEVED_GTIDS_COLUMN = 51;
 
     private final SourceConnection connection;
     private final String database;
@@ -123,11 +125,45 @@ public final class SourceInspector {
                     "the source is not read-only: super_read_only=OFF; run SET GLOBAL super_read_only = ON there");
         }
         return connection.queryRows("SHOW REPLICA STATUS").stream()
-                .filter(channel -> !channel.get(REPLICA_SQL_RUNNING_COLUMN).equals("No"))
+                .flatMap(channel -> findReplication(channel).stream())
                 .findFirst()
-                .map(
-                        _ ->
-                                "the source is a running replica; make its primary read-only, let it catch up, and run STOP REPLICA");
+                .or(this::findGroupReplication);
+    }
+
+    private Optional<String> findReplication(List<String> channel) {
+        if (!channel.get(REPLICA_IO_RUNNING_COLUMN).equals("No")
+                || !channel.get(REPLICA_SQL_RUNNING_COLUMN).equals("No")) {
+            return Optional.of(
+                    "the source is a running replica; make its primary read-only, let it catch up, and run STOP REPLICA");
+        }
+        return findUnappliedGtids(channel.get(RETRIEVED_GTIDS_COLUMN));
+    }
+
+    /** SHOW REPLICA STATUS omits the channels of Group Replication. */
+    private Optional<String> findGroupReplication() {
+        if (getVariable("group_replication_group_name").isEmpty()) {
+            return Optional.empty();
+        }
+        List<List<String>> channels = connection.queryRows("""
+                SELECT RECEIVED_TRANSACTION_SET FROM performance_schema.replication_connection_status
+                WHERE CHANNEL_NAME = 'group_replication_applier'""");
+        boolean isMember = !connection.queryRows("""
+                SELECT 1 FROM performance_schema.replication_group_members
+                WHERE MEMBER_ID = @@server_uuid AND MEMBER_STATE <> 'OFFLINE'""").isEmpty();
+        return isMember
+                ? Optional.of("the source is a member of a replication group; make the group's primary read-only,"
+                        + " let the source catch up, and run STOP GROUP_REPLICATION on the source")
+                : channels.stream()
+                        .flatMap(channel -> findUnappliedGtids(channel.getFirst()).stream())
+                        .findFirst();
+    }
+
+    private Optional<String> findUnappliedGtids(String receivedGtids) {
+        return Optional.of(connection.subtractGtids(
+                        receivedGtids, connection.readExecutedGtids().toString()))
+                .filter(gtids -> !gtids.isEmpty())
+                .map(gtids -> "the source has received transactions that it has not applied: gtids=" + gtids
+                        + "; start its replication, let it catch up, and stop it again");
     }
 
     private static Map<String, String> formatDefinitions(List<SourceTable> tables) {
