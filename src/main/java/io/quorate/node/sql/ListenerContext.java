@@ -28,6 +28,8 @@ record ListenerContext(
         Authenticator authenticator,
         OpenLogins openLogins,
         ConcurrentMap<Long, RelaySession> relaySessions) {
+    private static final int MAX_MYSQL_COLLATION_ID = 323;
+
     /** Checks a login, and then either runs {@code continuation} or closes {@code connection} with an error. */
     void authenticateClient(
             ClientConnection connection,
@@ -66,13 +68,19 @@ record ListenerContext(
                 ErrorCode.ACCESS_DENIED, "Access denied for user '%s'@'%s'".formatted(login.user(), login.host()));
     }
 
-    /** Opens a session in the character set of {@code login}; as in MySQL, an unknown one means the default. */
+    /** Opens a session in the character set of {@code login}; one that MySQL does not know means the default, as there. */
     Session openSession(Login login, Role role, Executor eventLoop, Runnable closeConnection) {
+        Optional<Collation> collation = Collation.findById(login.collationId());
+        if (collation.isEmpty() && login.collationId() > 0 && login.collationId() <= MAX_MYSQL_COLLATION_ID) {
+            // The client would encode and escape its text for another character set than the server reads.
+            throw SqlException.unsupported("the character set or collation of the connection: collation_id="
+                    + login.collationId() + "; connect with utf8mb4");
+        }
         boolean foundRows = Capabilities.hasFlag(login.capabilities(), Capabilities.FOUND_ROWS);
         Session session = backend.engine()
                 .openSession(new SessionOptions(
                         login.connectionId(), login.user(), login.host(), role, foundRows, eventLoop, closeConnection));
-        Collation.findById(login.collationId()).ifPresent(session::setConnectionCollation);
+        collation.ifPresent(session::setConnectionCollation);
         if (Capabilities.hasFlag(login.capabilities(), Capabilities.IGNORE_SPACE)) {
             session.enableIgnoreSpace();
         }
