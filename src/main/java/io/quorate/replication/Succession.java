@@ -1,5 +1,7 @@
 package io.quorate.replication;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -9,6 +11,7 @@ import java.util.random.RandomGenerator;
  */
 public final class Succession {
     private static final long EPOCH_RANGE_SIZE = 1_000_000;
+    private static final Instant FIRST_RANGE_TIME = Instant.parse("2026-01-01T00:00:00Z");
 
     private Succession() {}
 
@@ -16,6 +19,16 @@ public final class Succession {
     public static DurableState createState(long previousEpoch, LogBase base, RandomGenerator random) {
         long epoch = (previousEpoch / EPOCH_RANGE_SIZE + 1) * EPOCH_RANGE_SIZE;
         return new DurableState(random.nextLong() | 1, epoch, TrustState.VERIFIED, 0, base, 0);
+    }
+
+    /**
+     * Like {@link #createState}, for a backup of {@code backupEpoch}. The group that it replaces may have had any number
+     * of successors since, so the range is at least the number of seconds up to {@code restoreTime}.
+     */
+    public static DurableState createRestoredState(
+            long backupEpoch, Instant restoreTime, LogBase base, RandomGenerator random) {
+        long elapsedSeconds = Duration.between(FIRST_RANGE_TIME, restoreTime).toSeconds();
+        return createState(Math.max(backupEpoch, elapsedSeconds * EPOCH_RANGE_SIZE), base, random);
     }
 
     public static Membership createMembership(NodeId soleMember, String descriptor) {

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.time.Instant;
 
 /** The operations of {@code quorate backup}. They run in the command's process. */
 public final class Backups {
@@ -59,7 +60,9 @@ public final class Backups {
                     new NodeId(node.id()), GroupMember.fromConfig(node).encodeDescriptor());
             LogBase base = new LogBase(new LogPosition(manifest.epoch(), manifest.logIndex()), membership);
             // The identity precedes the tables, so an interrupted restore cannot carry them into another group.
-            storage.getLogFiles().saveState(Succession.createState(manifest.epoch(), base, new SecureRandom()));
+            storage.getLogFiles()
+                    .saveState(
+                            Succession.createRestoredState(manifest.epoch(), Instant.now(), base, new SecureRandom()));
             storage.getStore().getApplier().installSnapshot(snapshot);
         }
         return manifest;

@@ -41,13 +41,15 @@ final class GroupRecovery {
         if (callback == null) {
             return false;
         }
-        boolean majorityLost = role instanceof ReplicaRole replica && replica.hasLostSufficientSet();
+        boolean majorityLost = role instanceof ReplicaRole replica && replica.hasLostMajority();
         if (!majorityLost && node.nowMillis < requestDeadlineMillis) {
             return false;
         }
         pendingRequest = null;
-        String refusalReason =
-                majorityLost ? recoverGroup() : "node " + node.id + " can still reach a primary or a majority";
+        String refusalReason = majorityLost
+                ? recoverGroup()
+                : "node " + node.id
+                        + " can still reach a primary or a majority; 'quorate status' says what that majority needs";
         if (refusalReason == null) {
             waiters.waitForPrimary(node.getEpoch(), node.id, callback);
         } else {
@@ -84,7 +86,10 @@ final class GroupRecovery {
             // A primary does not probe, so this is how it learns of the successor.
             node.send(sender, new ProbeReply(0, false, node.createReport()));
         }
-        if (successorMember != null || !Succession.isSuccessor(envelope.epoch(), node.getEpoch())) {
+        // A successor starts on a member. Any other sender may be left over from a group that this one has replaced.
+        if (successorMember != null
+                || !Succession.isSuccessor(envelope.epoch(), node.getEpoch())
+                || node.getMembership().findMember(sender) == null) {
             return false;
         }
         successorMember = sender;

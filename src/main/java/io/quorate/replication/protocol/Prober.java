@@ -124,8 +124,8 @@ final class Prober {
     }
 
     /** Returns whether the voters have had time to reply, and too few of them have. */
-    boolean hasLostSufficientSet() {
-        return areRepliesOverdue() && !collectReachableSet().isSufficient();
+    boolean hasLostMajority() {
+        return areRepliesOverdue() && !collectReachableSet().isMajority();
     }
 
     private boolean areRepliesOverdue() {
@@ -176,7 +176,7 @@ final class Prober {
         Set<NodeId> ids = reachable.reports().keySet();
         long voterCount =
                 reachable.membership().members().stream().filter(Member::voter).count();
-        if (ids.size() <= voterCount / 2) {
+        if (!reachable.isMajority()) {
             return "no majority: %d of %d voters are reachable and not stale %s, and %d are required; start the other nodes"
                     .formatted(ids.size(), voterCount, ids, voterCount / 2 + 1);
         }

@@ -174,8 +174,8 @@ final class ReplicaRole implements RoleHandler {
         return prober != null;
     }
 
-    boolean hasLostSufficientSet() {
-        return prober != null && prober.hasLostSufficientSet();
+    boolean hasLostMajority() {
+        return prober != null && prober.hasLostMajority();
     }
 
     boolean hasPromised(long token) {

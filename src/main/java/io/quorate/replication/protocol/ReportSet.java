@@ -27,6 +27,12 @@ record ReportSet(Membership membership, NavigableMap<NodeId, NodeReport> reports
         return new ReportSet(membership, reports);
     }
 
+    /** Unlike in a sufficient set, a rebooted voter counts: {@code trust-disk} makes it verified without a loss. */
+    boolean isMajority() {
+        return 2L * reports.size()
+                > membership.members().stream().filter(Member::voter).count();
+    }
+
     boolean isSufficient() {
         return membership.isSufficient(member -> {
             NodeReport report = reports.get(member.id());

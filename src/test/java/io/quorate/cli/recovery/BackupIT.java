@@ -4,6 +4,7 @@ import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.platform.Directories;
+import io.quorate.replication.Succession;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
 import java.io.IOException;
@@ -11,10 +12,14 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class BackupIT {
@@ -86,13 +91,15 @@ class BackupIT {
         verifyBackup().assertExitCode(0);
     }
 
-    @Test
-    void verifiesAndRestoresBackupOfFirstRelease() throws Exception {
-        try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/resources/released-backups/0.1.0.zip"))) {
+    @ParameterizedTest
+    @CsvSource({"0.1.0, false", "6b45cd6, true"})
+    void verifiesAndRestoresBackupOfEachRelease(String release, boolean isConfirmed) throws Exception {
+        try (FileSystem archive =
+                FileSystems.newFileSystem(Path.of("src/test/resources/released-backups", release + ".zip"))) {
             Files.delete(backup);
             Directories.copyRecursively(archive.getPath("/backup"), backup);
         }
-        assertThat(verifyBackup().assertExitCode(0).stdout()).contains("rows=3 confirmed=false");
+        assertThat(verifyBackup().assertExitCode(0).stdout()).contains("rows=3 confirmed=" + isConfirmed);
         RecoveryFixture table = new RecoveryFixture(cluster);
         table.listVoterIds().forEach(table::eraseNode);
 
@@ -100,6 +107,25 @@ class BackupIT {
 
         cluster.startProcess("g1-n1");
         assertThat(table.readRows(cluster.waitForPrimary(GROUP))).containsExactly("1 oak", "2 elm", "3 null");
+    }
+
+    @Test
+    void succeedsEarlierRestoreOfSameBackup() throws Exception {
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        cluster.runJsonCommand("backup", "create", GROUP, backup.toString());
+        List<Long> epochs = new ArrayList<>();
+
+        for (int count = 0; count < 2; count++) {
+            table.listVoterIds().forEach(table::eraseNode);
+            restoreBackup().assertExitCode(0);
+            Instant restoreTime = Instant.now();
+            cluster.startProcess("g1-n1");
+            cluster.waitForPrimary(GROUP);
+            epochs.add(cluster.readGroup(GROUP).findEpoch().orElseThrow());
+            ClusterFixture.waitUntil("a second has passed", () -> Instant.now().isAfter(restoreTime.plusSeconds(1)));
+        }
+
+        assertThat(Succession.isSuccessor(epochs.getLast(), epochs.getFirst())).isTrue();
     }
 
     private void assertDamageIsRefused() throws IOException {

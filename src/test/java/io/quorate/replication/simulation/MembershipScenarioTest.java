@@ -4,10 +4,12 @@ import static io.quorate.replication.OperationResult.Outcome.COMPLETED;
 import static io.quorate.replication.OperationResult.Outcome.UNNECESSARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.replication.DurableState;
 import io.quorate.replication.Member;
 import io.quorate.replication.MembershipChange;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.ReplicationProtocol;
+import io.quorate.replication.Succession;
 import io.quorate.replication.TrustState;
 import java.util.List;
 import java.util.stream.Stream;
@@ -49,6 +51,38 @@ class MembershipScenarioTest extends GroupScenario {
         assertThat(List.of(n1, n2, n3, n4))
                 .allSatisfy(
                         machine -> assertThat(machine.getStatus().problem()).contains("quorate node add " + machine));
+    }
+
+    @Test
+    void refusesRecoveryWhileMajorityWithRebootedNodeIsReachable() {
+        n1.crash();
+        n2.crash();
+        n5.losePower();
+        n5.start();
+
+        assertThat(group.runOperation(n5, ReplicationProtocol::recoverGroup).detail())
+                .contains("can still reach");
+
+        n4.eraseDisk();
+        n4.start();
+        group.scheduler.runFor(10_000);
+        assertThat(group.runOperation(n3, ReplicationProtocol::recoverGroup).outcome())
+                .isEqualTo(COMPLETED);
+    }
+
+    @Test
+    void ignoresHigherEpochRangeOfNodeThatIsNoMember() {
+        n5.crash();
+        changeMembership(new MembershipChange.Remove(n5.id));
+        waitForCatchUp(n1, n2, n3, n4);
+        DurableState state = n5.durableLog.state;
+        n5.durableLog.state = Succession.createState(state.epoch(), state.base(), group.scheduler.random);
+
+        n5.start();
+
+        assertNoPromotion();
+        assertThat(List.of(n1, n2, n3, n4)).extracting(Machine::getTrust).containsOnly(TrustState.VERIFIED);
+        commitWrites(1);
     }
 
     @Test
