@@ -56,6 +56,10 @@ public record TableDefinition(
         return database + "." + name;
     }
 
+    public boolean hasName(String otherDatabase, String otherName) {
+        return name.equals(otherName) && database.equals(otherDatabase);
+    }
+
     public IndexDefinition primaryKey() {
         return indexes.getFirst();
     }

@@ -2,9 +2,7 @@ package io.quorate.sql;
 
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
-import io.quorate.store.catalog.CatalogChange;
-import io.quorate.store.payload.SessionResult;
-import java.util.List;
+import io.quorate.store.payload.CatalogEntry;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,15 +12,15 @@ public interface DdlService {
     /** A completed migration, and the number of rows that its build read. */
     record Alteration(TableChange change, long copiedRowCount) {}
 
-    /** Holds writes to the affected tables and commits {@code changes} as one entry. */
-    CompletableFuture<@Nullable Void> changeCatalog(
-            long epoch, List<CatalogChange> changes, @Nullable SessionResult sessionResult);
+    /** Commits {@code entry}. The caller holds the writes to its tables. */
+    CompletableFuture<@Nullable Void> changeCatalog(long epoch, CatalogEntry entry);
 
     /**
      * Runs an ALTER TABLE, CREATE INDEX or DROP INDEX statement on {@code table} as a migration, or attaches to an
      * unfinished migration with the same statement. Blocks until the migration ends; KILL cancels a migration that the statement has started. The statement is planned
      * once the earlier migrations of the table have finished. {@code table} is not resolved for a statement that a
-     * router repeats, because its migration may have renamed the table.
+     * router repeats, because its migration may have renamed the table. The {@link SchemaLock} is released once the
+     * migration is submitted.
      */
     Alteration alterTable(long epoch, Supplier<TableDefinition> table, String statement, StatementContext context);
 

@@ -29,7 +29,7 @@ public final class SqlEngine implements AutoCloseable {
      * that changes or drops a table must be submitted and resolved under a drained hold.
      */
     public TableHold holdWrites(long tableId) {
-        return services.getTransactions().holdWrites(tableId);
+        return services.getTransactions().holdWrites(tableId, null);
     }
 
     /** Like {@link #holdWrites} for a change that keeps all encoded rows and keys valid. It aborts no transaction. */

@@ -1,7 +1,6 @@
 package io.quorate.sql;
 
 import io.quorate.schema.SqlException;
-import io.quorate.schema.TableDefinition;
 import io.quorate.sql.parse.LexicalMode;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -43,8 +42,8 @@ public interface StatementContext {
     /** Returns the epoch in which the statement may write, or throws error 1290. */
     long requireWritableEpoch();
 
-    /** Waits for other sessions' locks of {@code table}. Under LOCK TABLES, throws unless it is locked for writing. */
-    void awaitDdlAccess(TableDefinition table);
+    /** Returns the lock with which a DDL statement starts. */
+    SchemaLock getSchemaLock();
 
     /** Adds a condition of level Note, as for IF EXISTS. */
     void addNote(SqlException condition);

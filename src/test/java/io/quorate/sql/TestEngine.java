@@ -35,11 +35,8 @@ public final class TestEngine implements DdlService, AutoCloseable {
         store = Store.open(directory, StoreOptions.forMemory(2L << 30));
         log = new TestLog(store);
         engine = new SqlEngine(store, log, this);
-        changeCatalog(
-                        1,
-                        List.of(new CatalogChange.CreateDatabase(new DatabaseDefinition("test", Collation.DEFAULT))),
-                        null)
-                .join();
+        CatalogChange creation = new CatalogChange.CreateDatabase(new DatabaseDefinition("test", Collation.DEFAULT));
+        changeCatalog(1, new CatalogEntry(List.of(creation), List.of(), null)).join();
     }
 
     public Store getStore() {
@@ -94,15 +91,8 @@ public final class TestEngine implements DdlService, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> changeCatalog(long epoch, List<CatalogChange> changes, SessionResult sessionResult) {
-        List<Long> tableIds = changes.stream()
-                .flatMap(change -> change.listAffectedTableIds(store.getCatalog()).stream())
-                .toList();
-        List<TableHold> holds = tableIds.stream().map(engine::holdWrites).toList();
-        holds.forEach(hold -> hold.getDrained().join());
-        byte[] payload = new CatalogEntry(changes, tableIds, sessionResult).encode();
-        return CommitService.adaptCallback(callback -> log.submit(epoch, payload, callback))
-                .whenComplete((_, _) -> holds.forEach(TableHold::close));
+    public CompletableFuture<Void> changeCatalog(long epoch, CatalogEntry entry) {
+        return CommitService.adaptCallback(callback -> log.submit(epoch, entry.encode(), callback));
     }
 
     @Override

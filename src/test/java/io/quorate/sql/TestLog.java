@@ -22,6 +22,7 @@ public final class TestLog implements CommitService {
     private volatile boolean majorityReachable = true;
     private volatile CompletableFuture<Boolean> acknowledgedEntriesApplied = CompletableFuture.completedFuture(true);
     private volatile boolean servingReads = true;
+    private volatile Runnable readCheckAction = () -> {};
     private boolean paused;
     private boolean draining;
     private int flushCount;
@@ -104,6 +105,10 @@ public final class TestLog implements CommitService {
         servingReads = false;
     }
 
+    void runAfterNextReadCheck(Runnable action) {
+        readCheckAction = action;
+    }
+
     public void loseMajority() {
         majorityReachable = false;
     }
@@ -138,6 +143,9 @@ public final class TestLog implements CommitService {
         if (!servingReads) {
             throw new SqlException(ErrorCode.WRITE_REFUSED, "serves no reads");
         }
+        Runnable action = readCheckAction;
+        readCheckAction = () -> {};
+        action.run();
     }
 
     @Override

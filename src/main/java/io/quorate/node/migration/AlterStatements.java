@@ -141,6 +141,7 @@ final class AlterStatements {
                 context.awaitCommit(entry);
             } finally {
                 unappliedEntries.remove(statementId, entry);
+                context.getSchemaLock().release();
             }
         }
 

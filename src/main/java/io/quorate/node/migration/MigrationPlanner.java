@@ -83,6 +83,12 @@ final class MigrationPlanner {
             return requireExactValues(new MigrationPlan(
                     layoutVersion, source, planInverse(spec.revertedId(), RowNumberColumn.removeFrom(source)), 0));
         }
+        if (!source.hasName(spec.database(), spec.table())) {
+            throw new SqlException(
+                    ErrorCode.NO_SUCH_TABLE,
+                    "Table '%s.%s' of migration %s was renamed to '%s'"
+                            .formatted(spec.database(), spec.table(), spec.id(), source.getQualifiedName()));
+        }
         AlterTable alter = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase());
         AlterPlan plan = alter.planChange(RowNumberColumn.removeFrom(source), time, spec.zone());
         checkDatabase(plan.target().database(), spec);

@@ -108,10 +108,7 @@ public final class MigrationService implements AutoCloseable {
                 () -> group.commitService().getWritableEpoch() != CommitService.NO_EPOCH);
         dryRunner = new DryRunner(group.name(), local, planner, builds.getSpeed(), scheduler::requestStep);
         ddlService = new ReplicatedDdlService(
-                local.store(),
-                committer,
-                new AlterStatements(local.store(), migrations, committer, submitter, waiters),
-                describer);
+                committer, new AlterStatements(local.store(), migrations, committer, submitter, waiters), describer);
     }
 
     public LocalBuilds getBuilds() {

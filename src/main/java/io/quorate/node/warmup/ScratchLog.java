@@ -7,14 +7,11 @@ import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.RowSet;
 import io.quorate.sql.StatementContext;
-import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.Batch;
 import io.quorate.store.Store;
-import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.CatalogEntry;
-import io.quorate.store.payload.SessionResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -90,14 +87,8 @@ final class ScratchLog implements CommitService, DdlService, ApplyExecutor {
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> changeCatalog(
-            long epoch, List<CatalogChange> changes, @Nullable SessionResult sessionResult) {
-        CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
-        submit(
-                epoch,
-                new CatalogEntry(changes, List.of(), sessionResult).encode(),
-                error -> ExecutionControl.completeFuture(result, error));
-        return result;
+    public CompletableFuture<@Nullable Void> changeCatalog(long epoch, CatalogEntry entry) {
+        return CommitService.adaptCallback(callback -> submit(epoch, entry.encode(), callback));
     }
 
     @Override

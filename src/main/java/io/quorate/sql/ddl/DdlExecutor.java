@@ -1,5 +1,7 @@
 package io.quorate.sql.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
@@ -8,16 +10,18 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitTag;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.InternalDatabase;
+import io.quorate.sql.SchemaLock;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.parse.TokenCursor;
+import io.quorate.sql.runtime.Suspension;
 import io.quorate.store.Store;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
+import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.SessionResult;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs DDL statements. Thread-safe; each call blocks until its change is applied or its migration has ended. */
 public final class DdlExecutor {
@@ -60,31 +64,49 @@ public final class DdlExecutor {
         }
     }
 
+    /** The caller holds the {@link SchemaLock}. The statement is restarted if its names may have a new meaning. */
     public UpdateResult execute(String statementText, StatementContext context) {
         String sql = TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode());
         DdlStatement statement = DdlParser.parseStatement(sql, context.getDatabase());
         long epoch = context.requireWritableEpoch();
-        Catalog catalog = store.getCatalog();
-        CatalogChangePlanner planner = new CatalogChangePlanner(catalog, store.getGroupVersion(), context);
-        if (statement instanceof AlterTable alter) {
-            if (alter.clauses().clauses().isEmpty()) {
-                planner.getTable(alter.table());
-            } else {
-                // A repeated statement can name a table that its first execution has renamed.
-                Optional.ofNullable(catalog.findTable(
-                                alter.table().database(), alter.table().name()))
-                        .ifPresent(context::awaitDdlAccess);
-                DdlService.Alteration alteration =
-                        service.alterTable(epoch, () -> planner.getTable(alter.table()), sql, context);
-                long rowCount = CopyAlgorithm.isRequired(alter.clauses(), alteration.change())
-                        ? alteration.copiedRowCount()
-                        : 0;
-                return new UpdateResult(
-                        rowCount, 0, UpdateResult.formatRecordSummary(rowCount, 0, context.getWarningCount()));
-            }
+        return statement instanceof AlterTable alter
+                ? alterTable(epoch, alter, sql, context)
+                : changeCatalog(epoch, statement, context);
+    }
+
+    private UpdateResult alterTable(long epoch, AlterTable alter, String sql, StatementContext context) {
+        if (alter.clauses().clauses().isEmpty()) {
+            resolveTable(alter, context);
             return UpdateResult.EMPTY;
         }
-        List<CatalogChange> changes = planner.planChanges(statement);
+        DdlService.Alteration alteration = service.alterTable(
+                epoch,
+                () -> {
+                    TableDefinition table = resolveTable(alter, context);
+                    context.getSchemaLock().checkAccess(List.of(table));
+                    context.getSchemaLock().admitMigrations(table);
+                    return table;
+                },
+                sql,
+                context);
+        long rowCount =
+                CopyAlgorithm.isRequired(alter.clauses(), alteration.change()) ? alteration.copiedRowCount() : 0;
+        return new UpdateResult(rowCount, 0, UpdateResult.formatRecordSummary(rowCount, 0, context.getWarningCount()));
+    }
+
+    private TableDefinition resolveTable(AlterTable alter, StatementContext context) {
+        return createPlanner(store.getCatalog(), context).getTable(alter.table());
+    }
+
+    private CatalogChangePlanner createPlanner(Catalog catalog, StatementContext context) {
+        // As in MySQL, the wait for the global read lock precedes every error of the plan.
+        context.getSchemaLock().checkAccess(List.of());
+        return new CatalogChangePlanner(catalog, store.getGroupVersion(), context);
+    }
+
+    private UpdateResult changeCatalog(long epoch, DdlStatement statement, StatementContext context) {
+        Catalog catalog = store.getCatalog();
+        List<CatalogChange> changes = createPlanner(catalog, context).planChanges(statement);
         changes.stream()
                 .flatMap(change -> change.listAffectedDatabases(catalog))
                 .forEach(database -> {
@@ -97,16 +119,49 @@ public final class DdlExecutor {
                 catalog.listTables(drop.name()).size();
             default -> 0;
         };
-        changes.stream()
-                .flatMap(change -> change.listAffectedTableIds(catalog).stream())
-                .flatMap(tableId -> Stream.ofNullable(catalog.findTable(tableId)))
-                .forEach(context::awaitDdlAccess);
         if (!changes.isEmpty()) {
             CommitTag tag = context.getCommitTag();
             SessionResult result =
                     tag == null ? null : new SessionResult(tag.sessionId(), tag.sequence(), affectedRows, 0);
-            context.awaitCommit(service.changeCatalog(epoch, changes, result));
+            commitChanges(epoch, catalog, changes, result, context);
         }
         return new UpdateResult(affectedRows, 0, "");
+    }
+
+    /** The schema lock does not exclude a cut-over, which can rename a table until that table is held. */
+    private void commitChanges(
+            long epoch,
+            Catalog catalog,
+            List<CatalogChange> changes,
+            @Nullable SessionResult result,
+            StatementContext context) {
+        List<Long> tableIds = changes.stream()
+                .flatMap(change -> change.listAffectedTableIds(catalog).stream())
+                .distinct()
+                .toList();
+        List<TableDefinition> tables = tableIds.stream()
+                .map(tableId -> requireNonNull(catalog.findTable(tableId)))
+                .toList();
+        SchemaLock lock = context.getSchemaLock();
+        lock.checkAccess(tables);
+        store.createSpareKeyspaces(changes.stream()
+                .mapToInt(change -> change.countNewKeyspaces(catalog))
+                .sum());
+        lock.runWithWritesHeld(tables, () -> {
+            if (hasChangedSince(catalog)) {
+                throw Suspension.planAgain();
+            }
+            try {
+                context.awaitCommit(service.changeCatalog(epoch, new CatalogEntry(changes, tableIds, result)));
+            } catch (SqlException e) {
+                boolean wasRejected =
+                        e.getCode() != ErrorCode.OUTCOME_UNKNOWN && e.getCode() != ErrorCode.WRITE_REFUSED;
+                throw wasRejected && hasChangedSince(catalog) ? Suspension.planAgain() : e;
+            }
+        });
+    }
+
+    private boolean hasChangedSince(Catalog catalog) {
+        return store.getCatalog().getSchemaVersion() != catalog.getSchemaVersion();
     }
 }

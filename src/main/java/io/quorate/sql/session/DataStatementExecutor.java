@@ -34,7 +34,9 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         if (statement instanceof Statement.Select select && (select.locking() == null || select.from() == null)) {
             if (select.from() != null) {
                 session.transactions.checkEpoch();
-                if (!session.transactions.hasSnapshot()) {
+                if (session.transactions.hasSnapshot()) {
+                    execution.checkReplicaReadable();
+                } else {
                     runner.confirmQuery();
                 }
                 leaveEventLoopIfDiskBound();

@@ -1,12 +1,15 @@
 package io.quorate.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import io.quorate.schema.TableDefinition;
+import io.quorate.sql.CommitService;
 import io.quorate.sql.CommitTag;
 import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.PreparedStatement;
 import io.quorate.sql.ResultColumn;
+import io.quorate.sql.SchemaLock;
 import io.quorate.sql.SessionOptions;
 import io.quorate.sql.SqlMode;
 import io.quorate.sql.StatementContext;
@@ -46,6 +49,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to run a statement: its arguments, warnings and memory, and its view of the session. */
@@ -53,6 +57,7 @@ final class Execution implements ExecutionContext, StatementContext {
     private static final int EVALUATIONS_PER_WORK_UNIT = 32;
 
     final SqlSession session;
+    final StatementRunner runner;
     final ExecutionControl control;
     final Invocation invocation;
     final Diagnostics diagnostics = new Diagnostics();
@@ -62,6 +67,7 @@ final class Execution implements ExecutionContext, StatementContext {
     private @Nullable Instant startTime;
 
     private @Nullable Caches caches;
+    private @Nullable SessionSchemaLock schemaLock;
     private boolean strict;
     private int evaluationCount;
 
@@ -71,15 +77,11 @@ final class Execution implements ExecutionContext, StatementContext {
             Map<List<String>, List<@Nullable Object[]>> systemTables,
             List<@Nullable Object[]> outerRows) {}
 
-    Execution(
-            SqlSession session,
-            ExecutionControl control,
-            StatementMemory memory,
-            Invocation invocation,
-            @Nullable CommitTag commitTag) {
+    Execution(SqlSession session, StatementRunner runner, Invocation invocation, @Nullable CommitTag commitTag) {
         this.session = session;
-        this.control = control;
-        this.memory = memory;
+        this.runner = runner;
+        this.control = runner.control;
+        this.memory = runner.memory;
         this.invocation = invocation;
         this.commitTag = commitTag;
         this.effects = new SessionEffects(session, control);
@@ -90,7 +92,19 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     Plan getPlan(Statement.DataStatement statement) {
-        return invocation.statement().getPlan(statement, session.services.store.getCatalog(), this);
+        return resolveNames(() -> invocation.statement().getPlan(statement, session.services.store.getCatalog(), this));
+    }
+
+    /** Runs {@code resolution}, and reports a missing table or database only if this node may serve reads. */
+    <T> T resolveNames(Supplier<T> resolution) {
+        try {
+            return resolution.get();
+        } catch (SqlException e) {
+            if (e.getCode() == ErrorCode.NO_SUCH_TABLE || e.getCode() == ErrorCode.UNKNOWN_DATABASE) {
+                checkReplicaReadable();
+            }
+            throw e;
+        }
     }
 
     PlanningContext createPlanningContext(Catalog catalog) {
@@ -149,6 +163,14 @@ final class Execution implements ExecutionContext, StatementContext {
         SessionSettings settings = session.state.getSettings();
         return new LockRequester(
                 session.transactions.lockOwner, control, settings.getLockWaitTimeout(), settings.getTableLockTimeout());
+    }
+
+    /** A replica discards its tables only while it refuses reads, so a check after a read of the catalog confirms it. */
+    void checkReplicaReadable() {
+        CommitService commitService = session.services.commitService;
+        if (commitService.getWritableEpoch() == CommitService.NO_EPOCH) {
+            commitService.checkReadable();
+        }
     }
 
     private Caches getCaches() {
@@ -222,10 +244,12 @@ final class Execution implements ExecutionContext, StatementContext {
     @Override
     public List<@Nullable Object[]> readSystemTable(String database, String table) {
         control.requireWorker();
+        runner.confirmQuery();
         List<@Nullable Object[]> rows = getCaches()
                 .systemTables()
                 .computeIfAbsent(
                         List.of(database, table), _ -> session.services.metadata.readRows(database, table, this));
+        checkReplicaReadable();
         recordWork(rows.size());
         return rows;
     }
@@ -261,10 +285,13 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
-    public void awaitDdlAccess(TableDefinition table) {
-        session.transactions.locks.checkTableLock(
-                table.name(), lock -> lock.followTable(session.services.store.getCatalog(), table), true);
-        awaitAccess(table.id(), TableAccess.DDL_STATEMENT);
+    public SchemaLock getSchemaLock() {
+        return requireNonNull(schemaLock);
+    }
+
+    SessionSchemaLock lockSchema() {
+        schemaLock = new SessionSchemaLock(this);
+        return schemaLock;
     }
 
     void awaitAccess(long tableId, TableAccess access) {

@@ -4,6 +4,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.TableHold;
+import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.transaction.HoldKind;
 import io.quorate.sql.transaction.LockOwner;
 import io.quorate.sql.transaction.LockRequester;
@@ -96,6 +97,9 @@ final class SessionLocks {
                         tableHolds.add(manager.getGate()
                                 .lockTable(() -> lock.findTableId(store.getCatalog()), kind, requester));
                     });
+            if (!locks.stream().allMatch(lock -> lock.hasSameTable(store.getCatalog()))) {
+                throw Suspension.planAgain();
+            }
         } catch (RuntimeException e) {
             unlockTables();
             throw e;

@@ -48,7 +48,7 @@ final class SessionStatement implements PreparedStatement {
     Outcome describeColumns(Execution execution) {
         if (execution.getStatement() instanceof Statement.DataStatement syntax) {
             if (!(syntax instanceof Statement.Select select && select.from() == null)) {
-                execution.session.getReadEpoch();
+                execution.runner.confirmQuery();
             }
             if (execution.getPlan(syntax) instanceof QueryPlan query) {
                 columns = query.columns();

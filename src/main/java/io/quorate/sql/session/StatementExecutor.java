@@ -14,9 +14,7 @@ import io.quorate.sql.plan.Explanation;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
-import io.quorate.sql.transaction.TableAccess;
 import io.quorate.sql.transaction.Transaction;
-import io.quorate.sql.transaction.WriteGate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -57,7 +55,7 @@ final class StatementExecutor {
             case Statement.SetVariables set -> runCommand(() -> setVariables(set.assignments()));
             case Statement.Do statement ->
                 runCommand(() -> statement.expressions().forEach(this::evaluateNode));
-            case Statement.Use(String database) -> runCommand(() -> session.useDatabase(database));
+            case Statement.Use(String database) -> runCommand(() -> useDatabase(database));
             case Statement.Kill kill -> runCommand(() -> killSession(kill));
             case Statement.LockTables lock ->
                 runCommand(() -> createLockExecutor().lockTables(lock));
@@ -175,6 +173,16 @@ final class StatementExecutor {
                 .evaluate(execution);
     }
 
+    private void useDatabase(String database) {
+        try {
+            session.useDatabase(database);
+        } catch (SqlException _) {
+            // A deposed primary lacks the databases that its successor has created.
+            runner.confirmQuery();
+            session.useDatabase(database);
+        }
+    }
+
     private void killSession(Statement.Kill kill) {
         Object id = Conversions.toInteger(execution.createBinder(List.of()).bindNode(kill.connectionId()))
                 .evaluate(execution);
@@ -206,16 +214,17 @@ final class StatementExecutor {
         }
         session.requireWritableEpoch();
         execution.commitImplicitly();
-        execution.awaitAccess(WriteGate.NO_TABLE, TableAccess.DDL_STATEMENT);
         // A reply such as "table exists" has no log entry, and must not come from a deposed primary.
         runner.confirmRead();
-        boolean databaseExisted = hasCurrentDatabase();
-        session.ddlStarted = true;
-        UpdateResult result = session.services.ddl.execute(text, execution);
-        if (databaseExisted && !hasCurrentDatabase()) {
-            session.state.setDatabase(null);
+        try (var _ = execution.lockSchema()) {
+            boolean databaseExisted = hasCurrentDatabase();
+            session.ddlStarted = true;
+            UpdateResult result = session.services.ddl.execute(text, execution);
+            if (databaseExisted && !hasCurrentDatabase()) {
+                session.state.setDatabase(null);
+            }
+            return result;
         }
-        return result;
     }
 
     private boolean hasCurrentDatabase() {
@@ -226,7 +235,8 @@ final class StatementExecutor {
     private RowSet executeShow(Statement.Show show) {
         execution.control.requireWorker();
         runner.confirmRead();
-        RowSet all = session.services.metadata.executeShow(show, execution);
+        RowSet all = execution.resolveNames(() -> session.services.metadata.executeShow(show, execution));
+        execution.checkReplicaReadable();
         Expression condition = execution.createBinder(all.columns()).bindCondition(show.where());
         return new RowSet(
                 all.columns(),

@@ -134,11 +134,7 @@ final class StatementRunner {
         try {
             control.checkCancellation();
             execution = new Execution(
-                    session,
-                    control,
-                    memory,
-                    execution == null ? resolver.apply(this) : execution.invocation,
-                    commitTag);
+                    session, this, execution == null ? resolver.apply(this) : execution.invocation, commitTag);
             SqlException loss = preparation == null ? session.lostTransaction.reportLoss(execution) : null;
             if (loss != null) {
                 // Unlike after a deadlock, the statement must not run again.

@@ -35,6 +35,12 @@ final class TableLock {
                 && source.alias().equals(alias == null ? used.name() : alias);
     }
 
+    /** Returns whether the name that was resolved for this lock still belongs to its table. */
+    boolean hasSameTable(Catalog catalog) {
+        TableDefinition named = catalog.findTable(table.database(), table.name());
+        return named != null && named.id() == table.id();
+    }
+
     boolean isExclusive() {
         return exclusive;
     }

@@ -28,12 +28,10 @@ public enum HoldKind {
         return switch (access) {
             case PLAIN_READ -> this == TABLE_WRITE_LOCK;
             case FIRST_SHARED_LOCK -> !isReadLock();
-            case FIRST_WRITE -> true;
+            case FIRST_WRITE, LAYOUT_CHANGE -> true;
             case LATER_WRITE -> this == GLOBAL_READ_LOCK;
             case COMMIT -> this == GLOBAL_READ_LOCK || this == METADATA_CHANGE;
             case DDL_STATEMENT -> isReadLock() || this == TABLE_WRITE_LOCK;
-            // The holder of a write lock may itself change the table.
-            case LAYOUT_CHANGE -> isReadLock();
         };
     }
 

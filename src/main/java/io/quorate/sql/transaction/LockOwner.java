@@ -9,6 +9,10 @@ public final class LockOwner {
         this.connectionId = connectionId;
     }
 
+    boolean isSession() {
+        return connectionId != 0;
+    }
+
     long getConnectionId() {
         return connectionId;
     }

@@ -2,6 +2,7 @@ package io.quorate.sql.transaction;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.SqlLimits;
@@ -74,6 +75,7 @@ public final class Transaction {
     private boolean hasLargeCommitPermit;
 
     private @Nullable ReadView snapshot;
+    private @Nullable SnapshotNames snapshotNames;
 
     public Transaction(TransactionManager manager, LockOwner owner, boolean repeatableRead, boolean readOnly) {
         this.manager = manager;
@@ -188,8 +190,20 @@ public final class Transaction {
         if (!table.isCurrent(manager.store.getCatalog())) {
             throw Suspension.planAgain();
         }
-        if (snapshot != null && !table.isCurrent(snapshot.getCatalog()) && !snapshot.canRead(table.getDefinition())) {
-            throw createLayoutError(table);
+        TableDefinition definition = table.getDefinition();
+        for (TableWrites writes : tables) {
+            TableDefinition written = writes.getTable().getDefinition();
+            if (written.id() != definition.id() && written.hasName(definition.database(), definition.name())) {
+                throw createLayoutError(table);
+            }
+        }
+        if (snapshot != null && !table.isCurrent(snapshot.getCatalog())) {
+            if (snapshotNames == null) {
+                snapshotNames = new SnapshotNames(snapshot.getCatalog());
+            }
+            if (!snapshot.canRead(definition) || !snapshotNames.bindNames(definition)) {
+                throw createLayoutError(table);
+            }
         }
     }
 
@@ -359,6 +373,7 @@ public final class Transaction {
         if (snapshot != null) {
             snapshot.close();
             snapshot = null;
+            snapshotNames = null;
         }
     }
 

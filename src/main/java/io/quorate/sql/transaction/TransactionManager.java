@@ -34,9 +34,12 @@ public final class TransactionManager {
         return gate;
     }
 
-    /** Holds a table for a change after which its AUTO_INCREMENT counter is read from the store again. */
-    public TableHold holdWrites(long tableId) {
-        TableHold hold = gate.holdTable(tableId, HoldKind.SCHEMA_CHANGE);
+    /**
+     * Holds a table for a change after which its AUTO_INCREMENT counter is read from the store again. {@code session} is
+     * null for a migration.
+     */
+    public TableHold holdWrites(long tableId, @Nullable LockOwner session) {
+        TableHold hold = gate.holdTable(tableId, HoldKind.SCHEMA_CHANGE, session);
         return new TableHold() {
             @Override
             public CompletableFuture<@Nullable Void> getDrained() {
@@ -58,7 +61,7 @@ public final class TransactionManager {
     }
 
     public TableHold holdCommits(long tableId) {
-        return gate.holdTable(tableId, HoldKind.METADATA_CHANGE);
+        return gate.holdTable(tableId, HoldKind.METADATA_CHANGE, null);
     }
 
     /** Returns the lock for which a session waits and the connections that hold it, or null if it does not wait. */

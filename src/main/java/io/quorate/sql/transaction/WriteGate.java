@@ -39,6 +39,10 @@ public final class WriteGate {
         private final Set<TableWriter> earlierWriters = new HashSet<>();
         private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
         private final CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
+
+        /** Completes once this hold is released or admits migrations. */
+        private volatile CompletableFuture<@Nullable Void> migrationAdmission = new CompletableFuture<>();
+
         private volatile boolean hasGracePeriodEnded;
         private boolean closed;
 
@@ -60,13 +64,14 @@ public final class WriteGate {
                 holds = holds.stream().filter(hold -> !hold.equals(this)).toList();
             }
             released.complete(null);
+            migrationAdmission.complete(null);
         }
 
-        /** Returns null if this hold has begun, and otherwise the one that delays it. */
+        /** Returns null if this hold has begun, and otherwise the one that delays it. Those of {@code session} do not. */
         @Nullable
-        Hold tryBegin() {
+        Hold tryBegin(@Nullable LockOwner session) {
             synchronized (WriteGate.this) {
-                Hold blocker = findBlocker(tableId.getAsLong(), kind.acquisition, owner);
+                Hold blocker = findBlocker(tableId.getAsLong(), kind.acquisition, session);
                 if (blocker != null || closed) {
                     return blocker;
                 }
@@ -85,13 +90,20 @@ public final class WriteGate {
             return null;
         }
 
-        void beginSchemaChange() {
-            Hold blocker = tryBegin();
+        void beginSchemaChange(@Nullable LockOwner session) {
+            Hold blocker = tryBegin(session);
             if (blocker != null) {
-                var _ = blocker.released.thenRun(this::beginSchemaChange);
+                var _ = (session == null ? blocker.migrationAdmission : blocker.released)
+                        .thenRun(() -> beginSchemaChange(session));
             } else if (kind == HoldKind.SCHEMA_CHANGE) {
                 AFTER_GRACE_PERIOD.execute(this::abortOpenWriters);
             }
+        }
+
+        /** {@code requester} is null for the hold of a migration. */
+        boolean exemptsRequester(@Nullable LockOwner requester) {
+            return (requester != null && requester.equals(owner))
+                    || ((requester == null || !requester.isSession()) && migrationAdmission.isDone());
         }
 
         boolean coversTable(long otherTableId) {
@@ -133,6 +145,7 @@ public final class WriteGate {
     private final WaitForGraph waits;
     private final Runnable primaryCheck;
     private final TableWriter.Registry writers = new TableWriter.Registry();
+    private final FairMutex schemaMutex = new FairMutex();
     private volatile List<Hold> holds = List.of();
 
     /** {@code primaryCheck} throws unless this node is the primary. */
@@ -141,21 +154,50 @@ public final class WriteGate {
         this.waits = waits;
     }
 
+    /** Returns the mutex behind {@link io.quorate.sql.SchemaLock}. No table lock begins while a DDL statement has it. */
+    public FairMutex getSchemaMutex() {
+        return schemaMutex;
+    }
+
     /**
-     * Holds a table for a schema change, once it has no read lock. {@link HoldKind#SCHEMA_CHANGE} then aborts the open
-     * transactions that have not begun to commit after 10 ms.
+     * Holds a table for a schema change, once it has no hold other than the locks of {@code session}, which is null for
+     * a migration. {@link HoldKind#SCHEMA_CHANGE} then aborts the open transactions that have not begun to commit after
+     * 10 ms.
      */
-    TableHold holdTable(long tableId, HoldKind kind) {
+    TableHold holdTable(long tableId, HoldKind kind, @Nullable LockOwner session) {
         Hold hold = new Hold(kind, () -> tableId, null);
-        hold.beginSchemaChange();
+        hold.beginSchemaChange(session);
         return hold;
+    }
+
+    /**
+     * Lets cut-overs and row numbering pass the locks of {@code session} on a table. Its ALTER TABLE waits for its own
+     * migration and for those that are queued before it. Only the session's statement may call this.
+     */
+    public void admitMigrations(long tableId, LockOwner session) {
+        for (Hold hold : holds) {
+            if (session.equals(hold.owner) && hold.coversTable(tableId)) {
+                hold.migrationAdmission.complete(null);
+            }
+        }
+    }
+
+    /** Ends {@link #admitMigrations}. */
+    public synchronized void excludeMigrations(LockOwner session) {
+        for (Hold hold : holds) {
+            if (session.equals(hold.owner) && hold.migrationAdmission.isDone()) {
+                hold.migrationAdmission = new CompletableFuture<>();
+            }
+        }
     }
 
     /** Takes a lock for a session, and waits until the writes that conflict with it are applied or rolled back. {@code tableId} returns the present id on any thread. */
     public TableHold lockTable(LongSupplier tableId, HoldKind kind, LockRequester requester) {
-        requester.control().requireWorker();
         Hold hold = new Hold(kind, tableId, requester.owner());
-        Hold blocker = hold.tryBegin();
+        Hold blocker;
+        try (var _ = schemaMutex.acquirePermit(requester.control())) {
+            blocker = hold.tryBegin(requester.owner());
+        }
         if (blocker != null) {
             throw restartAfter(blocker, requester);
         }
@@ -174,6 +216,10 @@ public final class WriteGate {
         while ((blocker = findBlocker(tableId, access, requester.owner())) != null) {
             awaitRelease(blocker, requester);
         }
+    }
+
+    public boolean isAccessDelayed(long tableId, TableAccess access, LockOwner session) {
+        return findBlocker(tableId, access, session) != null;
     }
 
     public boolean hasHolds() {
@@ -254,7 +300,7 @@ public final class WriteGate {
         for (Hold hold : holds) {
             if (hold.coversTable(tableId)
                     && hold.kind.delaysAccess(access)
-                    && (session == null || !session.equals(hold.owner))
+                    && !hold.exemptsRequester(session)
                     && (access != TableAccess.PLAIN_READ || hold.drained.isDone())) {
                 return hold;
             }
