@@ -59,7 +59,7 @@ public final class Router implements AutoCloseable {
 
     private synchronized void startListeners(
             ClusterConfig cluster, Credentials credentials, RouterConfig config, ListenerLimits limits) {
-        TlsContexts tls = TlsContexts.open(credentials, config.id());
+        TlsContexts tls = TlsContexts.open(credentials, config);
         closeActions.push(tls::close);
         PrometheusRegistry registry = new PrometheusRegistry();
         RouterContext context = new RouterContext(
