@@ -13,8 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Block I/O that bypasses the page cache. It costs less CPU for each fsync, leaves the cache to the tables, and never
- * shows a restarted node pages that a failed fsync left unwritten.
+ * Block I/O that bypasses the page cache. It costs less CPU for each fsync, and leaves the cache to the tables.
  */
 final class DirectIo {
     static final int BLOCK_BYTES = 4096;

@@ -75,6 +75,9 @@ public final class LogFiles implements Closeable {
         // A new id keeps any other copy of this disk from matching the witness, whose counters may now be lower.
         long witnessId = condition == DiskCondition.MATCHES_WITNESS ? saved.witnessId() : new SecureRandom().nextLong();
         DurableState state = saved.state().withTrust(saved.state().trust().lowerFor(condition));
+        // The loaded record may be only in the page cache after a failed fsync, and the next one replaces its
+        // predecessor.
+        stateFile.saveState(saved);
         writeState(witnessId, state);
         chain = new SegmentChain(segmentOpener, directory, settings.segmentBytes(), scan, spaceWaiter);
         witness = DiskWitness.create(location.witnessPath(), saved, chain.getChangeCounter());

@@ -25,6 +25,7 @@ final class LogScan {
     private long highestSequence;
     private long lastIndex;
     private long endOffset;
+    private long syncedOffset;
     private boolean appendable;
     private @Nullable String damage;
 
@@ -92,6 +93,7 @@ final class LogScan {
         controlEntries.addAll(found.header().controlEntries());
         lastIndex = segment.getFirstIndex() - 1;
         endOffset = found.firstFrameOffset();
+        syncedOffset = 0;
         try (SegmentReader reader = new SegmentReader(opener, segment.getPath())) {
             while (lastIndex + 1 < nextFirstIndex) {
                 SegmentReader.StoredFrame stored = reader.readFrame(endOffset, segment.getSalt());
@@ -107,6 +109,7 @@ final class LogScan {
                 segment.recordFrame(lastIndex + 1, endOffset);
                 acceptEntries(entries, nextFirstIndex);
                 endOffset = stored.endOffset();
+                syncedOffset = stored.syncedOffset();
             }
         }
     }
@@ -168,6 +171,11 @@ final class LogScan {
     /** Returns the offset after the last valid frame of the last segment. */
     long getEndOffset() {
         return endOffset;
+    }
+
+    /** Returns the offset up to which the last segment is known to have been fsynced. */
+    long getSyncedOffset() {
+        return syncedOffset;
     }
 
     /** Returns whether the last segment can be continued at {@link #getEndOffset}. */

@@ -3,8 +3,12 @@ package io.quorate.log;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +47,9 @@ final class SegmentChain implements Closeable {
         controlEntries = new ArrayList<>(scan.getControlEntries());
         highestSequence = scan.getHighestSequence();
         lastIndex = scan.getLastIndex();
+        if (!segments.isEmpty()) {
+            rewriteBlocks(segments.getLast().getPath(), scan.getSyncedOffset(), scan.getEndOffset());
+        }
         if (scan.isAppendable()) {
             writer = new SegmentWriter(opener, segments.getLast(), scan.getEndOffset(), buffers, spaceWaiter);
         } else {
@@ -52,6 +59,29 @@ final class SegmentChain implements Closeable {
         scan.getTornFiles().forEach(SegmentPool::deleteFile);
         scan.getUnusedFiles().forEach(pool::releaseFile);
         pool.prepareFile(0);
+    }
+
+    /**
+     * Makes the bytes that a scan has read durable. After a failed fsync, the page cache can hold clean pages that the disk
+     * lacks, and another fsync alone would not write them.
+     */
+    private void rewriteBlocks(Path path, long startOffset, long endOffset) throws IOException {
+        ByteBuffer blocks = buffers.blocks().duplicate();
+        try (FileChannel channel = opener.openFile(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            // A truncated file can end inside the padding of its last frame.
+            long limit = Math.min(endOffset, channel.size());
+            for (long offset = DirectIo.getBlockStart(startOffset); offset < limit; offset += blocks.capacity()) {
+                int requiredBytes = (int) Math.min(blocks.capacity(), limit - offset);
+                blocks.clear().limit(DirectIo.alignUp(requiredBytes, DirectIo.BLOCK_BYTES));
+                if (channel.read(blocks, offset) < requiredBytes) {
+                    throw new EOFException(
+                            "cannot read %s: offset=%d, bytes=%d".formatted(path, offset, requiredBytes));
+                }
+                blocks.put(new byte[blocks.remaining()]);
+                DirectIo.writeFully(channel, blocks.flip(), offset);
+            }
+            channel.force(false);
+        }
     }
 
     /** Returns the retained segments, oldest first. */

@@ -30,7 +30,7 @@ final class SegmentWriter implements Closeable {
     private long blocksOffset;
     private long syncedOffset;
 
-    /** Continues {@code segment} at {@code offset}, after making what precedes it durable. */
+    /** Continues {@code segment} at {@code offset}. What precedes it must be durable. */
     SegmentWriter(FileOpener opener, Segment segment, long offset, Buffers buffers, SpaceWaiter spaceWaiter)
             throws IOException {
         this.segment = segment;
@@ -44,7 +44,6 @@ final class SegmentWriter implements Closeable {
             try (SegmentReader reader = new SegmentReader(opener, segment.getPath())) {
                 blocks.put(reader.readBytes(blocksOffset, (int) (offset - blocksOffset)));
             }
-            channel.force(false);
         }
     }
 

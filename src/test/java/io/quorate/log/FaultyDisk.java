@@ -34,6 +34,7 @@ final class FaultyDisk implements FileOpener {
     private long remainingOperationCount = Long.MAX_VALUE;
     private int syncCount;
     private volatile boolean full;
+    private volatile boolean supportsDirectIo = true;
 
     /** Lets {@code operationCount} more writes and fsyncs succeed. */
     synchronized void failAfter(long operationCount) {
@@ -43,6 +44,10 @@ final class FaultyDisk implements FileOpener {
     /** Makes every read that covers {@code offset} of {@code path} fail. */
     void addUnreadableSector(Path path, long offset) {
         unreadableSectors.add(new Sector(path, offset));
+    }
+
+    void disableDirectIo() {
+        supportsDirectIo = false;
     }
 
     void setFull(boolean isFull) {
@@ -85,6 +90,9 @@ final class FaultyDisk implements FileOpener {
             unsyncedFiles.add(path);
         }
         if (!Stream.of(options).allMatch(StandardOpenOption.class::isInstance)) {
+            if (!supportsDirectIo) {
+                throw new IOException("Invalid argument");
+            }
             revertSectors(sectorsOfFailedSyncs, sector -> sector.path().equals(path));
         }
     }

@@ -56,6 +56,13 @@ class PowerLossTest {
         runWithRestarts(new Random(~seed), 2);
     }
 
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void makesDurableWhatAFailedFsyncLeftInThePageCacheWithoutDirectIo(long seed) throws Exception {
+        disk.disableDirectIo();
+        runWithRestarts(new Random(~seed), 2);
+    }
+
     private void runWithRestarts(Random random, int restartsPerPowerLoss) throws Exception {
         try (LogHarness harness = new LogHarness(root, disk, OptionalLong.of(0))) {
             harness.log.saveState(LogHarness.VERIFIED_STATE);
