@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -207,6 +208,11 @@ public final class Keyspace extends ReferenceCounted {
     /** Deletes the keyspace durably, without a flush. Blocks; no unwritten batch may refer to the keyspace. */
     public void drop() {
         database.getKeyspaces().dropKeyspaces(List.of(this), Runnable::run);
+    }
+
+    /** Has no effect on a dropped keyspace. */
+    void setOptions(MutableColumnFamilyOptions options) throws RocksDBException {
+        database.getKeyspaces().setOptions(this, options);
     }
 
     long readProperty(String property) {

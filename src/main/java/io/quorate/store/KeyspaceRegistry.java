@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
@@ -150,6 +151,20 @@ final class KeyspaceRegistry {
         return names.stream().filter(name -> !keyspaces.containsKey(name)).toList();
     }
 
+    /**
+     * Changes the options of {@code keyspace} unless it has been dropped. RocksDB would then return the status
+     * {@code ColumnFamilyDropped}, for which its Java binding throws {@code IllegalArgumentException}.
+     */
+    synchronized void setOptions(Keyspace keyspace, MutableColumnFamilyOptions options) throws RocksDBException {
+        if (isRegistered(keyspace)) {
+            database.getRocksDb().setOptions(keyspace.getHandle(), options);
+        }
+    }
+
+    private boolean isRegistered(Keyspace keyspace) {
+        return keyspace.equals(keyspaces.get(keyspace.getName())) || replacedKeyspaces.contains(keyspace);
+    }
+
     /** Durably drops those of {@code candidates} that still exist. They stay readable while they have references. */
     void dropKeyspaces(List<Keyspace> candidates, Executor fileDeleter) {
         removeKeyspaces(candidates, fileDeleter);
@@ -159,11 +174,8 @@ final class KeyspaceRegistry {
     }
 
     private synchronized void removeKeyspaces(List<Keyspace> candidates, Executor fileDeleter) {
-        List<Keyspace> dropped = candidates.stream()
-                .distinct()
-                .filter(keyspace ->
-                        keyspace.equals(keyspaces.get(keyspace.getName())) || replacedKeyspaces.contains(keyspace))
-                .toList();
+        List<Keyspace> dropped =
+                candidates.stream().distinct().filter(this::isRegistered).toList();
         List<ColumnFamilyHandle> handles = new ArrayList<>();
         try (WriteBatch deletions = new WriteBatch()) {
             for (Keyspace keyspace : dropped) {

@@ -60,9 +60,9 @@ public final class TombstoneCompactor {
                 MutableColumnFamilyOptionsBuilder current = rocksDb.getOptions(keyspace.getHandle());
                 originalOptions.put(keyspace, createOptions(current.ttl(), current.maxCompactionBytes()));
             }
-            rocksDb.setOptions(keyspace.getHandle(), createOptions(1, maxStepBytes));
+            keyspace.setOptions(createOptions(1, maxStepBytes));
         } else if (originalOptions.containsKey(keyspace)) {
-            rocksDb.setOptions(keyspace.getHandle(), originalOptions.get(keyspace));
+            keyspace.setOptions(originalOptions.get(keyspace));
             originalOptions.remove(keyspace);
         }
     }

@@ -32,6 +32,9 @@ public final class FileIngester {
                 throw new IllegalStateException("%s refuses the files %s".formatted(keyspace, remaining), e);
             }
             throw new StoreException("cannot ingest files into " + keyspace, e);
+        } catch (IllegalArgumentException e) {
+            // The Java binding has no code for the status ColumnFamilyDropped.
+            throw new StoreException("cannot ingest files into " + keyspace + ", which was dropped", e);
         }
     }
 }
