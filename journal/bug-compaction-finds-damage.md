@@ -17,6 +17,7 @@ existing quarantine and repair replace the tables. A start without usable tables
 **Limit.** If no node has intact tables, one whose compaction has failed serves reads but applies nothing until it restarts.
 
 **Tests.** `ApplyAfterDamageTest`, `CompactionDamageIT`, `DiskFaultTest.staysVerifiedWithoutTables...` and
-`DiskFaultScenarioTest.keepsAcknowledgedWritesThatOnlyANodeWithoutTablesHolds`. `Machine` gained `loseTables`.
+`DiskFaultScenarioTest.keepsAcknowledgedWritesThatOnlyANodeWithoutTablesHolds`. Without the fix, the last one lost acknowledged writes, and the second
+and third failed; the first needs its new methods. `Machine` gained `loseTables`.
 `DiskFaultIT` expected a node without tables to be stale, which was the bug. It now requires that the vote of such a node keeps
 the writes that only it holds.

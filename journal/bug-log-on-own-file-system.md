@@ -10,3 +10,4 @@ subdirectory `quarantine/`. A link whose target is missing stops the start befor
 another file system, snapshots are received inside it, because a rename installs them.
 
 **Test.** `NodeStorageTest` uses links to tmpfs, because mounting needs a privilege. The finder's script covered a real mount point.
+All of its cases failed without the fix.

@@ -13,3 +13,4 @@ because the device may return.
 
 **Tests.** `CompactionDamageIT`, with a new fault in `DiskFaultInjector`, and three cases in `DiskFaultTest`, with a new fault in
 `FaultyDisk`.
+All failed without the fix.

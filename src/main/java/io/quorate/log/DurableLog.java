@@ -14,6 +14,8 @@ import java.util.function.LongConsumer;
  * changes go to the {@link LogWriter}, and reads of old entries to the {@link EntryLoader}.
  */
 public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable {
+    private static final long MAX_UNSYNCED_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
     private final LogFiles files;
     private final SegmentChain chain;
     private final Executor replicationExecutor;
@@ -27,6 +29,8 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
     private long generation;
 
     private long appliedIndex = Long.MAX_VALUE;
+    private long appendedBytes;
+    private long syncedBytes;
 
     /** Uses {@code files} until closed, and passes the nanoseconds of each fsync to {@code latencyRecorder}. */
     public DurableLog(
@@ -45,6 +49,7 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
     public void appendEntry(LogEntry entry) {
         cache.appendEntry(entry);
         pendingEntries.add(entry);
+        appendedBytes += EntryLists.measureBytes(entry);
     }
 
     @Override
@@ -86,7 +91,9 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
         queuePendingEntries();
         long lastIndex = cache.getLastIndex();
         long requestGeneration = generation;
+        long requestBytes = appendedBytes;
         Runnable completion = () -> {
+            syncedBytes = requestBytes;
             if (requestGeneration == generation) {
                 cache.evictThrough(lastIndex, appliedIndex);
             }
@@ -101,6 +108,11 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
         appliedIndex = index;
     }
 
+    /** Returns whether the entries that await their fsync take so much memory that a primary must append no more. */
+    public boolean isBacklogFull() {
+        return appendedBytes - syncedBytes >= MAX_UNSYNCED_BYTES;
+    }
+
     /** Returns whether the log waits for free disk space. Thread-safe. */
     public boolean isDiskFull() {
         return files.getSpaceWaiter().isWaiting();
@@ -112,7 +124,7 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
         return chain.getSegments().stream().mapToLong(this::getSegmentBytes).sum();
     }
 
-    /** Gives the unused segment files, except one, to a flush that lacks space. Thread-safe; blocks. */
+    /** Deletes the unused segment files, except one. Thread-safe; blocks. */
     public void deleteSpareSegments() {
         chain.getPool().deleteSpareFiles();
     }

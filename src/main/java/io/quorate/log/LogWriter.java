@@ -21,7 +21,7 @@ final class LogWriter implements AutoCloseable {
     private final LogFiles files;
     private final Consumer<Exception> failureHandler;
     private final LongConsumer latencyRecorder;
-    /** Bounded by the protocol's send window on a replica, and by the number of client sessions on a primary. */
+    /** Bounded by the protocol's send window on a replica, and by {@link DurableLog#isBacklogFull} on a primary. */
     private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
 
     private final Thread thread;

@@ -47,6 +47,7 @@ final class BatchWriter {
     private final RocksDB rocksDb;
     private final String directory;
     private final WriteOptions options;
+    private final DiskSpaceRetry spaceRetry;
     private final BatchRecords ownPartition = new BatchRecords();
     private final List<BatchRecords> writerPartitions =
             Stream.generate(BatchRecords::new).limit(WRITER_COUNT).toList();
@@ -61,6 +62,11 @@ final class BatchWriter {
         this.rocksDb = rocksDb;
         this.directory = rocksDb.getName();
         this.options = options;
+        spaceRetry = new DiskSpaceRetry(directory);
+    }
+
+    DiskSpaceRetry getSpaceRetry() {
+        return spaceRetry;
     }
 
     /** Writes a batch of which a database may have only some changes when it is opened. Must precede other reads. */
@@ -145,7 +151,7 @@ final class BatchWriter {
 
     private void writeAtomically(BatchRecords records) {
         try (WriteBatch batch = new WriteBatch(records.drainBytes())) {
-            DiskSpaceRetry.writeWhenSpaceAllows(directory, () -> rocksDb.write(options, batch));
+            spaceRetry.writeWhenSpaceAllows(() -> rocksDb.write(options, batch));
         }
     }
 }

@@ -175,6 +175,19 @@ final class Database extends ReferenceCounted {
         flusher.flushThrough(sequence);
     }
 
+    /** Returns the size of the table files that no version uses while a compaction runs, and otherwise 0. */
+    long measureCompactionBytes() {
+        try {
+            if (rocksDb.getLongProperty("rocksdb.num-running-compactions") == 0) {
+                return 0;
+            }
+            long trackedBytes = options.getTrackedFileBytes();
+            return Math.max(0, trackedBytes - rocksDb.getAggregatedLongProperty("rocksdb.total-sst-files-size"));
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot measure the table files of " + this, e);
+        }
+    }
+
     /** Reads every file and throws if a block is damaged. */
     void verifyChecksums() {
         try {

@@ -1,8 +1,10 @@
 package io.quorate.store;
 
 import io.quorate.platform.Threads;
+import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.slf4j.Logger;
@@ -14,29 +16,55 @@ final class DiskSpaceRetry {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
+    /** Twice the largest memtables. With less, a restart could not flush either. */
+    private static final long SUFFICIENT_FREE_BYTES = 512L << 20;
+
     @FunctionalInterface
     interface Write {
         void run() throws IOException, RocksDBException;
     }
 
-    private DiskSpaceRetry() {}
+    private final String directory;
+    private final LongSupplier freeBytes;
+    private final Duration timeout;
+    private volatile boolean cancelled;
+
+    DiskSpaceRetry(String directory) {
+        this(directory, new File(directory)::getUsableSpace, TIMEOUT);
+    }
+
+    /** {@code timeout} limits only the time for which a write fails although {@code freeBytes} shows enough space. */
+    DiskSpaceRetry(String directory, LongSupplier freeBytes, Duration timeout) {
+        this.directory = directory;
+        this.freeBytes = freeBytes;
+        this.timeout = timeout;
+    }
 
     /** After a flush runs out of space, RocksDB rejects whole batches until it has found space and flushed again. */
-    static void writeWhenSpaceAllows(String directory, Write write) {
-        for (Duration waited = Duration.ZERO; ; waited = waited.plus(POLL_INTERVAL)) {
+    void writeWhenSpaceAllows(Write write) {
+        Duration waitedWithSpace = Duration.ZERO;
+        for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
             try {
                 write.run();
                 return;
             } catch (IOException | RocksDBException e) {
-                if (!isDiskFull(e) || waited.compareTo(TIMEOUT) >= 0) {
+                if (!isDiskFull(e) || cancelled || waitedWithSpace.compareTo(timeout) >= 0) {
                     throw new StoreException("cannot write to the store in " + directory, e);
                 }
-                if (waited.isZero()) {
-                    LOG.warn("apply waits up to {} s for disk space: {}", TIMEOUT.toSeconds(), e.getMessage());
+                if (isFirstAttempt) {
+                    LOG.warn("apply waits for disk space: {}", e.getMessage());
                 }
+                waitedWithSpace = freeBytes.getAsLong() < SUFFICIENT_FREE_BYTES
+                        ? Duration.ZERO
+                        : waitedWithSpace.plus(POLL_INTERVAL);
                 Threads.sleepUninterruptibly(POLL_INTERVAL);
             }
         }
+    }
+
+    /** Thread-safe. */
+    void cancelWaits() {
+        cancelled = true;
     }
 
     private static boolean isDiskFull(Exception failure) {

@@ -11,6 +11,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,8 @@ final class KeyspaceMaintenance implements AutoCloseable {
     private record PendingDrop(Database database, List<Keyspace> keyspaces, long dueNanos) {}
 
     private final Queue<PendingDrop> pendingDrops = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger unfinishedDropCount = new AtomicInteger();
+    private volatile @Nullable Long lastDropNanos;
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1,
             Thread.ofPlatform().name("store-maintenance").daemon().factory(),
@@ -51,6 +55,7 @@ final class KeyspaceMaintenance implements AutoCloseable {
 
     /** A drop is durable at once, so it follows a flush of the batch that made {@code keyspaces} unused. */
     void scheduleDrop(Database database, List<Keyspace> keyspaces) {
+        unfinishedDropCount.incrementAndGet();
         pendingDrops.add(new PendingDrop(database, keyspaces, System.nanoTime() + DELAY.toNanos()));
         var _ = executor.schedule(this::dropDueKeyspaces, DELAY.toNanos(), TimeUnit.NANOSECONDS);
     }
@@ -62,10 +67,12 @@ final class KeyspaceMaintenance implements AutoCloseable {
     /** The cost of a drop grows with the number of keyspaces, so a backlog would never shrink one drop at a time. */
     private void dropDueKeyspaces() {
         Map<Database, List<Keyspace>> dueKeyspaces = new HashMap<>();
+        int dropCount = 0;
         for (PendingDrop drop = pendingDrops.peek();
                 drop != null && System.nanoTime() - drop.dueNanos() >= 0;
                 drop = pendingDrops.peek()) {
             pendingDrops.remove();
+            dropCount++;
             dueKeyspaces
                     .computeIfAbsent(drop.database(), _ -> new ArrayList<>())
                     .addAll(drop.keyspaces());
@@ -74,6 +81,16 @@ final class KeyspaceMaintenance implements AutoCloseable {
             database.flush();
             database.getKeyspaces().dropKeyspaces(keyspaces, this::executeDeletion);
         }));
+        lastDropNanos = System.nanoTime();
+        unfinishedDropCount.addAndGet(-dropCount);
+    }
+
+    boolean hasRecentDrop(Duration duration) {
+        if (unfinishedDropCount.get() > 0) {
+            return true;
+        }
+        Long dropNanos = lastDropNanos;
+        return dropNanos != null && System.nanoTime() - dropNanos < duration.toNanos();
     }
 
     /** Runs {@code deletion} before {@link #close} returns or, after that, on the calling thread. */

@@ -166,6 +166,11 @@ final class RocksOptions implements AutoCloseable {
         filteredKeyspaceOptions.setMaxCompactionBytes(maxBytes);
     }
 
+    /** Returns the size of all finished table files, including outputs of running compactions and files being deleted. */
+    long getTrackedFileBytes() {
+        return fileManager.getTotalSize();
+    }
+
     WriteOptions getWriteOptions() {
         return writeOptions;
     }

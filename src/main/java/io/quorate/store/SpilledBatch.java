@@ -66,7 +66,7 @@ final class SpilledBatch {
     void appendPart(Batch batch) {
         byte[] part = batch.getRecords().drainBytes();
         long nextSequence = database.getRocksDb().getLatestSequenceNumber() + 1;
-        DiskSpaceRetry.writeWhenSpaceAllows(database.getDirectory().toString(), () -> {
+        database.getWriter().getSpaceRetry().writeWhenSpaceAllows(() -> {
             if (file == null) {
                 file = new RedoFile(database.getDirectory().resolve(RedoFile.NAME_PREFIX + nextSequence), 0);
             }

@@ -206,6 +206,26 @@ public final class Store implements AutoCloseable {
         }
     }
 
+    /** Returns a small file beside the table files that exists until a snapshot is installed. */
+    public Path getProbeFile() {
+        return generation.database().getDirectory().resolve("CURRENT");
+    }
+
+    /** Makes a write that waits for disk space fail, so that the apply thread can end. */
+    public void cancelSpaceWaits() {
+        generation.database().getWriter().getSpaceRetry().cancelWaits();
+    }
+
+    /** Returns the disk space that running compactions will return. */
+    public long measureCompactionBytes() {
+        return callDatabase(Database::measureCompactionBytes);
+    }
+
+    /** Returns whether a dropped keyspace still has its files, or lost them less than {@code duration} ago. */
+    public boolean hasRecentDrop(Duration duration) {
+        return maintenance.hasRecentDrop(duration);
+    }
+
     /** Waits briefly until the keyspaces for the next {@code count} indexes exist, so that apply need not create them. */
     public void createSpareKeyspaces(int count) {
         maintenance.waitForSpareCreation(generation, count);

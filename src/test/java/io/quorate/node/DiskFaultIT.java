@@ -193,6 +193,43 @@ class DiskFaultIT {
     }
 
     @Test
+    void primaryStepsDownWhileReadsOfItsTablesHang() throws Exception {
+        DiskFaultInjector injector = promoteFaultyNode(getDataDirectory().resolve("tables"));
+        injector.startFault(Fault.STALLED_READ);
+        try {
+            waitUntil(
+                    "another node is primary",
+                    () -> !CLUSTER.waitForPrimary(GROUP).equals(faultyNode));
+        } finally {
+            injector.endFault(Fault.STALLED_READ);
+        }
+        waitUntil(faultyNode + " can be promoted again", this::switchOverToFaultyNode);
+    }
+
+    @Test
+    void primarySurvivesLargeWritesWhileItsLogIsStalled() throws Exception {
+        DiskFaultInjector injector = promoteFaultyNode(getDataDirectory().resolve("log"));
+        injector.startFault(Fault.STALLED_FSYNC);
+        try (ExecutorService clients = Executors.newCachedThreadPool()) {
+            List<Future<Integer>> errorCodes = IntStream.rangeClosed(1, 4)
+                    .mapToObj(id -> clients.submit(() -> {
+                        try (Connection connection = CLUSTER.connectToNode(faultyNode)) {
+                            return repeatUntilError(
+                                    connection,
+                                    "UPDATE shop.items SET content = REPEAT(UUID(), 50000) WHERE id = " + id);
+                        }
+                    }))
+                    .toList();
+            for (Future<Integer> errorCode : errorCodes) {
+                assertThat(errorCode).succeedsWithin(ClusterFixture.TIMEOUT).isIn(1180, 1290);
+            }
+            assertThat(CLUSTER.getProcess(faultyNode).isRunning()).isTrue();
+        } finally {
+            injector.endFault(Fault.STALLED_FSYNC);
+        }
+    }
+
+    @Test
     void primaryAnswersEveryRequestThatWaitsForBlockedTables() throws Exception {
         DiskFaultInjector injector = promoteFaultyNode(getDataDirectory().resolve("tables"));
         try (ExecutorService clients = Executors.newCachedThreadPool();

@@ -17,6 +17,7 @@ final class DiskFaultInjector {
     enum Fault {
         FAILED_FSYNC,
         STALLED_FSYNC,
+        STALLED_READ,
         SLOW_REDO_FILE,
         FULL_DISK
     }

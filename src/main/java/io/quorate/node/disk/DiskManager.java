@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class DiskManager implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskManager.class);
     private static final Duration DECISION_INTERVAL = Duration.ofMillis(500);
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(2);
 
     /** The users of disk space besides the log and client writes.  */
@@ -49,6 +51,7 @@ public final class DiskManager implements AutoCloseable {
     private final Consumers consumers;
     private final DiskPolicy policy;
     private final TombstoneCompactor compactor;
+    private final TableDiskProbe probe;
     private final Map<NodeId, StorageReport> receivedReports = new ConcurrentHashMap<>();
     private final List<PeriodicTask> tasks = new ArrayList<>();
     private volatile @Nullable Measurement latest;
@@ -60,6 +63,8 @@ public final class DiskManager implements AutoCloseable {
         this.consumers = consumers;
         policy = new DiskPolicy(driver.getReplica().getNodeId());
         compactor = new TombstoneCompactor(store);
+        probe = new TableDiskProbe(store);
+        driver.setDiskStallCheck(probe::isStalled);
         consumers
                 .diskSpace()
                 .setAvailableBytes(meter.measureUsage(driver.getRetainedLog(), false)
@@ -73,22 +78,29 @@ public final class DiskManager implements AutoCloseable {
         tasks.add(PeriodicTask.start("divide the disk", DECISION_INTERVAL, this::runPolicy));
         tasks.add(PeriodicTask.start("maintain the storage", DECISION_INTERVAL, driver::maintainStorage));
         tasks.add(PeriodicTask.start("compact deleted rows", COMPACTION_INTERVAL, this::compactDeletedRows));
+        tasks.add(PeriodicTask.start("probe the disk of the tables", PROBE_INTERVAL, probe::readBlock));
     }
 
     private void runPolicy() {
         ReplicationStatus status = driver.getReplica().fetchStatus().join();
         long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-        // The reports are older than the new total of admitted bytes, so they are recorded first.
+        // The reports are older than the new total of applied bytes, so they are recorded first.
         for (NodeId sender : List.copyOf(receivedReports.keySet())) {
             policy.onReport(sender, requireNonNull(receivedReports.remove(sender)), nowMillis);
         }
-        long admittedBytes = driver.getWriteAdmission().getAdmittedBytes();
-        policy.setAdmittedBytes(admittedBytes);
+        long appliedBytes = driver.getWriteAdmission().getAppliedBytes();
+        policy.setAdmittedBytes(appliedBytes);
         boolean hasReports = store.getGroupVersion().isAtLeast(GroupVersion.V2);
         DiskUsage usage = meter.measureUsage(driver.getRetainedLog(), hasReports);
+        if (usage.tableSpace().isBelow(Threshold.RETENTION)) {
+            usage = usage.withCompactionBytes(store.measureCompactionBytes());
+        }
         DiskDecision decision = policy.makeDecision(status, usage, nowMillis);
 
-        driver.getWriteAdmission().setLimits(decision, admittedBytes);
+        driver.getWriteAdmission().setLimits(decision, appliedBytes);
+        if (usage.getLogSpace().isBelow(Threshold.BUILD_PROGRESS)) {
+            driver.deleteSpareSegments();
+        }
         driver.followDiskDecision(decision);
         consumers.installer().setAvailableBytes(decision.snapshotBytes());
         consumers.diskSpace().setAvailableBytes(decision.buildBytes());
@@ -140,7 +152,10 @@ public final class DiskManager implements AutoCloseable {
     }
 
     public List<NodeStatus.Alert> listAlerts() {
-        return Optional.ofNullable(latest).flatMap(DiskManager::describeShortage).stream()
+        return Stream.concat(
+                        Optional.ofNullable(latest).flatMap(DiskManager::describeShortage).stream(),
+                        Stream.of("the disk of the tables does not answer reads")
+                                .filter(_ -> probe.isStalled()))
                 .map(description -> new NodeStatus.Alert(description, null))
                 .toList();
     }

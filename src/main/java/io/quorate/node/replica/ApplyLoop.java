@@ -379,6 +379,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     @Override
     public void close() {
         closed = true;
+        store.cancelSpaceWaits();
         LockSupport.unpark(thread);
         if (!thread.isAlive()) {
             termination.complete(true);

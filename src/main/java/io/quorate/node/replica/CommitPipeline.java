@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,8 @@ final class CommitPipeline implements CommitService {
     private final Queue<WaitingRead> unconfirmedReads = new ArrayDeque<>();
     private final Queue<WaitingRead> confirmedReads = new ArrayDeque<>();
     private final Queue<WaitingRead> switchoverReads = new ArrayDeque<>();
+    private final Queue<Request> deferredWrites = new ArrayDeque<>();
+    private BooleanSupplier isLogBacklogFull = () -> false;
     private long lastAppendedIndex;
     private long nextBatchNanos;
     private boolean isPrimary;
@@ -217,9 +220,15 @@ final class CommitPipeline implements CommitService {
         long previousIndex = lastAppendedIndex;
         int requestCount = requests.size();
         for (int remaining = requestCount; remaining > 0; remaining--) {
-            submitRequest(requests.remove(), nowNanos);
+            Request request = requests.remove();
+            if (request.kind() == RequestKind.WRITE && (!deferredWrites.isEmpty() || mustDefer(request))) {
+                deferredWrites.add(request);
+            } else {
+                submitRequest(request, nowNanos);
+            }
         }
         if (lastAppendedIndex != previousIndex) {
+            admission.recordAppend(lastAppendedIndex);
             nextBatchNanos = nowNanos + requestCount * PACING_NANOS_PER_REQUEST;
             holdTimer = executor.scheduleInput(this::drainRequests, MAX_HOLD_NANOS);
             return;
@@ -228,6 +237,33 @@ final class CommitPipeline implements CommitService {
         drainExpected.set(false);
         if (!requests.isEmpty() && drainExpected.compareAndSet(false, true)) {
             executor.execute(this::drainRequests);
+        }
+    }
+
+    /**
+     * While {@code check} holds, writes wait and reads continue. The replicas can commit without this node's fsync, so
+     * nothing else bounds the entries that a slow log keeps in memory.
+     */
+    void setLogBacklogCheck(BooleanSupplier check) {
+        isLogBacklogFull = check;
+    }
+
+    /** A write of an epoch that has ended is refused at once. */
+    private boolean mustDefer(Request write) {
+        return isLogBacklogFull.getAsBoolean() && write.epoch() == getWritableEpoch();
+    }
+
+    private boolean canSubmitDeferredWrite() {
+        return !deferredWrites.isEmpty() && !mustDefer(deferredWrites.element());
+    }
+
+    private void submitDeferredWrites() {
+        long nowNanos = nanoClock.getAsLong();
+        while (canSubmitDeferredWrite()) {
+            submitRequest(deferredWrites.remove(), nowNanos);
+        }
+        if (isPrimary) {
+            admission.recordAppend(lastAppendedIndex);
         }
     }
 
@@ -248,6 +284,10 @@ final class CommitPipeline implements CommitService {
 
     /** Starts the next batch if the last one is committed, and completes the reads that {@code appliedIndex} covers. */
     void completePoll(long appliedIndex) {
+        admission.recordApply(appliedIndex, !requests.isEmpty() || !deferredWrites.isEmpty());
+        if (canSubmitDeferredWrite()) {
+            executor.runInput(this::submitDeferredWrites);
+        }
         if (holdTimer != null
                 && feeder.getCommitIndex() >= lastAppendedIndex
                 && nanoClock.getAsLong() - nextBatchNanos >= 0) {
@@ -300,6 +340,8 @@ final class CommitPipeline implements CommitService {
             stepDownNanos = nanoClock.getAsLong();
         }
         if (!isPrimary) {
+            // Another primary may replace the entries, so apply may never reach their indexes.
+            admission.recordApply(Long.MAX_VALUE, false);
             replies.handleStepDown(feeder.getCommitIndex(), "the primary stepped down (" + cause + ")");
             if (isDraining) {
                 unconfirmedReads.stream().filter(WaitingRead::isQuery).forEach(switchoverReads::add);

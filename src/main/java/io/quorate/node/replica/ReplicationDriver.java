@@ -74,6 +74,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private BooleanSupplier areWorkersSaturated = () -> false;
     private BooleanSupplier hasTableHolds = () -> false;
     private volatile BooleanSupplier isWarmingUp = () -> false;
+    private volatile BooleanSupplier isDiskStalled = () -> false;
     private volatile Participation participation = Participation.NORMAL;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
     private volatile boolean awaitingApply;
@@ -95,6 +96,7 @@ public final class ReplicationDriver implements AutoCloseable {
         protocol = new ReplicationEngine(
                 id, settings, recovered, log, transport, new ProtocolEffects(), new SecureRandom());
         commits = new CommitPipeline(protocol, executor, state, feeder, replies, System::nanoTime);
+        commits.setLogBacklogCheck(log::isBacklogFull);
         handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
         tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);
         retention = new LogRetention(
@@ -128,6 +130,11 @@ public final class ReplicationDriver implements AutoCloseable {
     /** While {@code check} holds, a failover prefers other nodes. */
     public void setWarmUpCheck(BooleanSupplier check) {
         isWarmingUp = check;
+    }
+
+    /** While {@code check} holds, the node cannot be primary. */
+    public void setDiskStallCheck(BooleanSupplier check) {
+        isDiskStalled = check;
     }
 
     public Replica getReplica() {
@@ -165,13 +172,15 @@ public final class ReplicationDriver implements AutoCloseable {
     /** The next {@link #maintainStorage} trims the log. */
     public void followDiskDecision(DiskDecision decision) {
         retention.setTrimIndex(decision.trimIndex());
-        if (decision.deletionBytes() < 0) {
-            log.deleteSpareSegments();
-        }
         if (participation != decision.participation()) {
             participation = decision.participation();
             executor.execute(() -> state.publishSuspension(findSuspensionReason()));
         }
+    }
+
+    /** See {@link DurableLog#deleteSpareSegments}. */
+    public void deleteSpareSegments() {
+        log.deleteSpareSegments();
     }
 
     /** Flushes the tables and trims the log as needed. Call it periodically, on a thread that may block. */
@@ -229,7 +238,11 @@ public final class ReplicationDriver implements AutoCloseable {
 
     /** Call it after reading the applied index, which the protocol must not take for servable while writes are staged. */
     private Readiness findReadiness() {
-        if (log.isDiskFull() || store.hasStagedWrites() || store.isApplyStopped() || findSuspensionReason() != null) {
+        if (log.isDiskFull()
+                || isDiskStalled.getAsBoolean()
+                || store.hasStagedWrites()
+                || store.isApplyStopped()
+                || findSuspensionReason() != null) {
             return Readiness.UNABLE;
         }
         if (participation == Participation.REPLICA_ONLY || applyLoop.isBlocked() || tableRepair.isApplyPaused()) {

@@ -5,20 +5,30 @@ import io.quorate.replication.LogEntry;
 import io.quorate.replication.budget.DiskDecision;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Refuses a transaction, before the log, if the disks of the group have no space for it, and
  * discards the entries that a replica has no space for. Thread-safe.
  */
 public final class WriteAdmission {
-    /** An entry is stored in the log and again in the tables. */
+    /** A replica assumes that an entry is stored in the log and again in the tables. */
     private static final int COPY_COUNT = 2;
 
-    /** Deletions up to this size fit in a prewritten log segment, and are never refused. */
-    private static final int SMALL_DELETION_BYTES = 256 << 10;
+    /** Deletions up to this size, with their tombstones, fit in a prewritten log segment and a memtable, and are never refused. */
+    private static final int SMALL_DELETION_BYTES = 512 << 10;
+
+    /** The value of {@code admittedBytes} when the entry at {@code index} was appended. */
+    private record AppendedTotal(long index, long admittedBytes) {}
 
     private final AtomicLong admittedBytes = new AtomicLong();
+
+    /** Confined to the replication thread. */
+    private final Queue<AppendedTotal> unappliedTotals = new ArrayDeque<>();
+
+    private volatile long appliedBytes;
 
     // Values of admittedBytes, so that a burst between two measurements cannot exceed the measured space.
     private volatile long growthLimit = Long.MAX_VALUE;
@@ -26,11 +36,28 @@ public final class WriteAdmission {
 
     private final AtomicLong replicationBytes = new AtomicLong(Long.MAX_VALUE);
 
-    public long getAdmittedBytes() {
-        return admittedBytes.get();
+    /** Returns the total of the admitted writes that are applied. A measurement of the disk includes no others. */
+    public long getAppliedBytes() {
+        return appliedBytes;
     }
 
-    /** {@code measuredAtBytes} is the value that {@link #getAdmittedBytes} had when the disk was measured. */
+    /** Records that the writes admitted so far end at {@code index}. For the replication thread. */
+    void recordAppend(long index) {
+        unappliedTotals.add(new AppendedTotal(index, admittedBytes.get()));
+    }
+
+    /** {@code hasQueuedWrites} is whether admitted writes have yet to be appended. For the replication thread. */
+    void recordApply(long appliedIndex, boolean hasQueuedWrites) {
+        while (!unappliedTotals.isEmpty() && unappliedTotals.element().index() <= appliedIndex) {
+            appliedBytes = unappliedTotals.remove().admittedBytes();
+        }
+        if (unappliedTotals.isEmpty() && !hasQueuedWrites) {
+            // Includes the writes that were rolled back or refused after their admission.
+            appliedBytes = admittedBytes.get();
+        }
+    }
+
+    /** {@code measuredAtBytes} is the value that {@link #getAppliedBytes} had when the disk was measured. */
     public void setLimits(DiskDecision decision, long measuredAtBytes) {
         growthLimit = measuredAtBytes + decision.growthBytes();
         deletionLimit = measuredAtBytes + decision.deletionBytes();
@@ -49,8 +76,15 @@ public final class WriteAdmission {
 
     void reserveSpace(int entryBytes, boolean addsData) {
         long requiredBytes = addsData ? (long) COPY_COUNT * entryBytes : entryBytes;
-        long availableBytes = (addsData ? growthLimit : deletionLimit) - admittedBytes.get();
-        if (requiredBytes > availableBytes && (addsData || entryBytes > SMALL_DELETION_BYTES)) {
+        long previousBytes;
+        do {
+            previousBytes = admittedBytes.get();
+            checkSpace(requiredBytes, (addsData ? growthLimit : deletionLimit) - previousBytes, addsData);
+        } while (!admittedBytes.compareAndSet(previousBytes, previousBytes + requiredBytes));
+    }
+
+    private static void checkSpace(long requiredBytes, long availableBytes, boolean addsData) {
+        if (requiredBytes > availableBytes && (addsData || requiredBytes > SMALL_DELETION_BYTES)) {
             throw new SqlException(
                     ErrorCode.DISK_FULL,
                     "Disk full: the transaction was rolled back; required_bytes=%d, available_bytes=%d; %s"
@@ -61,6 +95,5 @@ public final class WriteAdmission {
                                             ? "free space with DELETE, TRUNCATE or DROP, or enlarge the disks that 'quorate status' names"
                                             : "delete fewer rows in each transaction"));
         }
-        admittedBytes.addAndGet(requiredBytes);
     }
 }

@@ -24,7 +24,11 @@ public final class DiskPolicy {
     /** The build that a snapshot brings is kept for this long, while the replaced tables are deleted. */
     private static final long REPLACEMENT_DELAY_MILLIS = 60_000;
 
-    private record ReceivedReport(StorageReport report, long admittedBytes, long receiveMillis) {}
+    private record ReceivedReport(StorageReport report, long admittedBytes, long receiveMillis) {
+        boolean isRecent(long nowMillis) {
+            return nowMillis - receiveMillis <= REPORT_TIMEOUT_MILLIS;
+        }
+    }
 
     private final NodeId id;
     private final Map<NodeId, ReceivedReport> reports = new HashMap<>();
@@ -42,7 +46,7 @@ public final class DiskPolicy {
         this.id = id;
     }
 
-    /** Sets the total size of the writes that this node has admitted. A report does not reflect the later ones. */
+    /** Sets the total size of the writes that this node has admitted and applied. A report does not reflect the later ones. */
     public void setAdmittedBytes(long totalBytes) {
         admittedBytes = totalBytes;
     }
@@ -83,7 +87,7 @@ public final class DiskPolicy {
         long growthBytes = Math.min(headroomBytes, majorityBytes);
         return new DiskDecision(
                 report,
-                findTrimIndex(status, usage),
+                findTrimIndex(status, usage, nowMillis),
                 usage.getTableBytesAbove(Threshold.RETENTION) < 0,
                 participation == Participation.NORMAL && growthBytes < space.getMarginBytes(),
                 usage.getTableBytesAbove(requiresSnapshot ? Threshold.REPLICATION : Threshold.BUILD_PROGRESS),
@@ -101,12 +105,13 @@ public final class DiskPolicy {
     }
 
     /** Keeps what a member lacks if all of it is within the budget. A member that has not reported may lack anything. */
-    private long findTrimIndex(ReplicationStatus status, DiskUsage usage) {
+    private long findTrimIndex(ReplicationStatus status, DiskUsage usage, long nowMillis) {
         RetainedLog log = usage.log();
         long budgetBytes = Math.clamp(
                 log.getSizeBytes() + usage.getLogSpace().getBytesAbove(Threshold.RETENTION), 0, usage.maxLogBytes());
         long budgetIndex = Math.max(status.baseIndex(), log.findTrimIndex(budgetBytes));
         long trimIndex = Math.max(budgetIndex, log.findTrimIndex(usage.minLogBytes()));
+        long runningMemberIndex = Math.min(budgetIndex, findRunningMemberBudgetIndex(status, usage));
         for (Member member : status.membership().withoutMember(id).members()) {
             ReceivedReport received = reports.get(member.id());
             long storedIndex =
@@ -114,11 +119,21 @@ public final class DiskPolicy {
             if (storedIndex < budgetIndex) {
                 storedIndex = highestStoredIndexes.getOrDefault(member.id(), storedIndex);
             }
-            if (storedIndex >= budgetIndex) {
+            if (storedIndex >= (received != null && received.isRecent(nowMillis) ? runningMemberIndex : budgetIndex)) {
                 trimIndex = Math.min(trimIndex, storedIndex);
             }
         }
         return trimIndex;
+    }
+
+    /**
+     * A running member may lack up to one reserve of log although space is low. Its disk is probably as full as this
+     * one, so a snapshot would not fit there, and the retained log only stops growth until the member has caught up.
+     */
+    private static long findRunningMemberBudgetIndex(ReplicationStatus status, DiskUsage usage) {
+        FileSystemSpace space = usage.getLogSpace();
+        long budgetBytes = space.isBelow(Threshold.DELETIONS) ? 0 : Math.min(space.reserveBytes(), usage.maxLogBytes());
+        return Math.max(status.baseIndex(), usage.log().findTrimIndex(budgetBytes));
     }
 
     /** Returns the headroom that each voter of the best majority has, unless too few have reported recently. */
@@ -127,7 +142,7 @@ public final class DiskPolicy {
                 membership.members().stream().filter(Member::voter).toList();
         return voters.stream()
                 .flatMap(member -> Stream.ofNullable(reports.get(member.id())))
-                .filter(received -> nowMillis - received.receiveMillis() <= REPORT_TIMEOUT_MILLIS)
+                .filter(received -> received.isRecent(nowMillis))
                 .map(received -> received.report().headroomBytes() - (admittedBytes - received.admittedBytes()))
                 .sorted(Comparator.reverseOrder())
                 .skip(voters.size() / 2)

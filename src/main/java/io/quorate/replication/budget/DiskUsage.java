@@ -16,7 +16,17 @@ public record DiskUsage(
         RetainedLog log,
         long minLogBytes,
         long maxLogBytes) {
-    FileSystemSpace getLogSpace() {
+    /** See {@link FileSystemSpace#compactionBytes}. */
+    public DiskUsage withCompactionBytes(long byteCount) {
+        return new DiskUsage(
+                new FileSystemSpace(tableSpace.freeBytes(), tableSpace.reserveBytes(), byteCount),
+                separateLogSpace,
+                log,
+                minLogBytes,
+                maxLogBytes);
+    }
+
+    public FileSystemSpace getLogSpace() {
         return separateLogSpace == null ? tableSpace : separateLogSpace;
     }
 

@@ -4,8 +4,9 @@ package io.quorate.replication.budget;
  * The free space of one file system.
  *
  * @param reserveBytes the space that is kept for flushes, compactions and the log entries of deletions
+ * @param compactionBytes the space that running compactions hold, and return when they end
  */
-public record FileSystemSpace(long freeBytes, long reserveBytes) {
+public record FileSystemSpace(long freeBytes, long reserveBytes, long compactionBytes) {
     private static final long MAX_RESERVE_BYTES = 16L << 30;
 
     /** The uses of space in the order in which they end, each with the free space, in reserves, at which it does. */
@@ -24,6 +25,10 @@ public record FileSystemSpace(long freeBytes, long reserveBytes) {
         }
     }
 
+    public FileSystemSpace(long freeBytes, long reserveBytes) {
+        this(freeBytes, reserveBytes, 0);
+    }
+
     /** docs/disk-space.md has examples of the reserve. */
     public static FileSystemSpace of(long freeBytes, long totalBytes, long minReserveBytes) {
         long compactionBytes = Math.clamp(totalBytes / 16, minReserveBytes, 4 * minReserveBytes);
@@ -36,9 +41,10 @@ public record FileSystemSpace(long freeBytes, long reserveBytes) {
         return reserveBytes / 4;
     }
 
-    /** Returns a negative number below {@code threshold}. */
+    /** Returns a negative number below {@code threshold}. A compaction may use half of the reserve without stopping growth. */
     public long getBytesAbove(Threshold threshold) {
-        return freeBytes - (long) (threshold.reserveFactor * reserveBytes);
+        long creditBytes = threshold == Threshold.GROWTH ? Math.min(compactionBytes, reserveBytes / 2) : 0;
+        return freeBytes + creditBytes - (long) (threshold.reserveFactor * reserveBytes);
     }
 
     public boolean isBelow(Threshold threshold) {

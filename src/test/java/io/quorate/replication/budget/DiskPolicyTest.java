@@ -11,6 +11,7 @@ import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import io.quorate.replication.TrustState;
 import io.quorate.replication.budget.DiskDecision.Participation;
+import io.quorate.replication.budget.FileSystemSpace.Threshold;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -44,6 +45,19 @@ class DiskPolicyTest {
     }
 
     @Test
+    void keepsUpToOneReserveOfLogForARunningMemberWhileSpaceIsLow() {
+        baseIndex = LAST_INDEX - 600;
+        reportStoredIndexes(LAST_INDEX - 500, LAST_INDEX, LAST_INDEX, LAST_INDEX);
+        assertThat(makeDecision(900).trimIndex()).isEqualTo(LAST_INDEX - 500);
+        assertThat(makeDecision(200).trimIndex())
+                .as("without space for deletions")
+                .isEqualTo(LAST_INDEX);
+
+        nowMillis += 6000;
+        assertThat(makeDecision(900).trimIndex()).as("for an absent member").isEqualTo(LAST_INDEX);
+    }
+
+    @Test
     void releasesTheLogBeforePausingBuildsAndDeletesABuildLast() {
         reportStoredIndexes(0, LAST_INDEX, LAST_INDEX, LAST_INDEX);
         DiskDecision first = makeDecision(1100);
@@ -74,6 +88,16 @@ class DiskPolicyTest {
         appliedIndex = LAST_INDEX;
         nowMillis += 30_000;
         assertThat(makeDecision(600).deletesBuild()).isFalse();
+    }
+
+    @Test
+    void countsUpToHalfOfTheReserveThatACompactionHoldsAsSpaceForGrowth() {
+        assertThat(new FileSystemSpace(800, RESERVE_BYTES, 300).getBytesAbove(Threshold.GROWTH))
+                .isEqualTo(100);
+        assertThat(new FileSystemSpace(400, RESERVE_BYTES, 900).getBytesAbove(Threshold.GROWTH))
+                .isEqualTo(-100);
+        assertThat(new FileSystemSpace(400, RESERVE_BYTES, 900).getBytesAbove(Threshold.REPLICATION))
+                .isEqualTo(-100);
     }
 
     @Test
