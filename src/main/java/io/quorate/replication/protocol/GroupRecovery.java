@@ -7,6 +7,7 @@ import io.quorate.replication.Member;
 import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.OperationResult;
+import io.quorate.replication.Readiness;
 import io.quorate.replication.Succession;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message.FromPrimary;
@@ -63,6 +64,10 @@ final class GroupRecovery {
         Member member = node.getMembership().findMember(node.id);
         if (member == null || node.isAwaitingSnapshot()) {
             return "node " + node.id + " has no complete copy of the data";
+        }
+        if (node.getReadiness() == Readiness.UNABLE) {
+            return "node %s cannot become the primary: it is quarantined, has a full or stalled disk, or awaits a build"
+                    .formatted(node.id);
         }
         if (successorMember != null) {
             return "the group has already been recovered; node " + successorMember + " is a member";

@@ -71,6 +71,16 @@ class MembershipScenarioTest extends GroupScenario {
     }
 
     @Test
+    void refusesRecoveryFromNodeThatCannotBePrimary() {
+        group.isolateMachines(n5);
+        n5.setDiskFault(Machine.DiskFault.FULL);
+
+        assertThat(group.runOperation(n5, ReplicationProtocol::recoverGroup).detail())
+                .contains("cannot become the primary");
+        assertThat(n5.durableLog.state.groupId()).isEqualTo(n1.durableLog.state.groupId());
+    }
+
+    @Test
     void ignoresHigherEpochRangeOfNodeThatIsNoMember() {
         n5.crash();
         changeMembership(new MembershipChange.Remove(n5.id));
