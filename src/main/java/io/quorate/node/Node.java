@@ -49,6 +49,7 @@ import io.quorate.replication.budget.TransferPacer;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.SqlEngine;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.KeyspaceMover;
 import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
@@ -127,7 +128,11 @@ public final class Node implements AutoCloseable {
         // Opened last, because its libraries are still being loaded in the background.
         tls = resources.register(TlsContexts.open(options.credentials(), config));
         network = new PeerNetwork(
-                NettyTransport.createEventLoopGroup("replication", 1).next(), tls, config.group());
+                NettyTransport.createEventLoopGroup("replication", 1).next(),
+                tls,
+                config.group(),
+                config.peerAddress(),
+                () -> storage.getStore().getGroupVersion().isAtLeast(GroupVersion.V3));
         applyLoop = new ApplyLoop(store, pacer, this::haltOnFailure);
         TransferContext transfers =
                 new TransferContext(store, storage.getLogFiles()::getGroupId, network, transferPacer);
@@ -271,7 +276,7 @@ public final class Node implements AutoCloseable {
         resources.register(driver);
         driver.start(engine::isMemoryUsageHigh, engine::areWorkersSaturated, engine::hasTableHolds);
         resources.register(GroupUpgrader.start(store, driver.getReplica(), driver.getCommitService(), network));
-        network.startListening(options.config().peerAddress());
+        network.startListening();
         if (options.memoryProfile() == MemoryProfile.SMALL) {
             BackgroundScheduler.shortenHeartbeatTimeSlices();
         }

@@ -1,5 +1,7 @@
 package io.quorate.node.peer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -8,6 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.quorate.cluster.Address;
 import io.quorate.cluster.security.TlsContexts;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.NodeId;
@@ -53,6 +56,9 @@ final class PeerConnection extends ByteToMessageDecoder {
 
         /** The peer is authenticated and belongs to the group. */
         default void onEstablished(PeerConnection connection) {}
+
+        /** The peer listens on {@code address}. Its other frames follow; a peer of an earlier release announces nothing. */
+        default void onAddressAnnounced(PeerConnection connection, String address) {}
 
         /** {@code body} is valid only during the call. */
         void onFrame(PeerConnection connection, byte type, ByteBuf body);
@@ -119,6 +125,11 @@ final class PeerConnection extends ByteToMessageDecoder {
                 Unpooled.buffer(PREFIX_BYTES).writeInt(body.readableBytes()).writeByte(type), body));
         writtenSinceCheck = true;
         flushFrames();
+    }
+
+    /** Uses the body of a ping, which earlier releases ignore. */
+    void announceAddress(Address address) {
+        sendFrame(PING_FRAME, address.toString().getBytes(UTF_8));
     }
 
     void flushFrames() {
@@ -215,6 +226,8 @@ final class PeerConnection extends ByteToMessageDecoder {
             listener.onFrame(this, type, body);
         } else if (listener == null || type != PING_FRAME) {
             throw new MalformedDataException("unexpected frame type=" + type);
+        } else if (body.isReadable()) {
+            listener.onAddressAnnounced(this, body.toString(UTF_8));
         }
     }
 

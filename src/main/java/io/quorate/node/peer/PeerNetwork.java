@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,12 +44,22 @@ public final class PeerNetwork {
     private final EventLoop requestLoop;
     private final TlsContexts tls;
     private final String group;
+    private final Address ownAddress;
+    private final BooleanSupplier requiresAddressAnnouncement;
     private final Map<String, Supplier<PeerConnection.Listener>> services = new ConcurrentHashMap<>();
     private final Map<NodeId, Address> addresses = new ConcurrentHashMap<>();
     private volatile Set<NodeId> blockedPeers = Set.of();
     private volatile int minBlockedMessageBytes;
 
-    public PeerNetwork(EventLoop eventLoop, TlsContexts tls, String group) {
+    /** {@code requiresAddressAnnouncement} returns whether every member runs a release that announces its address. */
+    public PeerNetwork(
+            EventLoop eventLoop,
+            TlsContexts tls,
+            String group,
+            Address ownAddress,
+            BooleanSupplier requiresAddressAnnouncement) {
+        this.ownAddress = ownAddress;
+        this.requiresAddressAnnouncement = requiresAddressAnnouncement;
         this.eventLoop = eventLoop;
         this.tls = tls;
         this.group = group;
@@ -59,10 +70,10 @@ public final class PeerNetwork {
     }
 
     /** Accepts connections until the event loop shuts down. */
-    public void startListening(Address address) {
+    public void startListening() {
         NettyTransport.bindListener(
                 new ServerBootstrap().group(eventLoop).childHandler(createInitializer(null, this::createListener)),
-                address);
+                ownAddress);
     }
 
     public void setPeerAddress(NodeId peer, Address address) {
@@ -91,6 +102,14 @@ public final class PeerNetwork {
 
     public EventLoop getEventLoop() {
         return eventLoop;
+    }
+
+    Address getOwnAddress() {
+        return ownAddress;
+    }
+
+    boolean requiresAddressAnnouncement() {
+        return requiresAddressAnnouncement.getAsBoolean();
     }
 
     EventLoop getRequestLoop() {

@@ -1,5 +1,7 @@
 package io.quorate.node.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ConnectTimeoutException;
@@ -7,13 +9,13 @@ import io.quorate.cluster.Address;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.Transport;
 import io.quorate.replication.message.Envelope;
+import io.quorate.replication.message.Message;
 import io.quorate.replication.message.MessageCodec;
 import java.net.ConnectException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -21,37 +23,55 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a connection to each peer and carries protocol and application messages over it. Either side connects when it
  * has no connection; if both do, both connections stay and the newer one is used. Except for its messengers, it is confined to the event loop.
+ *
+ * <p>A process that has a member's name but another address appears to the protocol under an alias, which is no member.
+ * It is the old node of a replacement, or the new one if this node's membership is outdated. So its replies never count,
+ * and it is still followed if it is the primary.
  */
 public final class PeerTransport implements Transport {
     private static final String SERVICE = "replication";
+    private static final String ALIAS_SUFFIX = " at another address";
     private static final int MAX_RECONNECT_DELAY_MILLIS = 250;
 
     private final PeerNetwork network;
     private final PeerListener listener;
     private final Map<NodeId, Link> links = new LinkedHashMap<>();
-    private final PeerConnection.Listener connectionListener = new ConnectionListener();
 
-    private Set<NodeId> peers = Set.of();
     private final Messenger applicationMessenger = new Messenger(PeerConnection.APPLICATION_FRAME);
     private final Messenger storageMessenger = new Messenger(PeerConnection.STORAGE_FRAME);
 
     public PeerTransport(PeerNetwork network, PeerListener listener) {
         this.network = network;
         this.listener = listener;
-        network.addService(SERVICE, () -> connectionListener);
+        network.addService(SERVICE, () -> new ConnectionListener(null));
     }
 
     /** Sets the nodes to stay connected to. Other nodes of the group may still connect, and can be answered. */
     public void setPeers(Map<NodeId, Address> addresses) {
         addresses.forEach(network::setPeerAddress);
-        peers = Set.copyOf(addresses.keySet());
-        peers.forEach(peer -> getLink(peer).scheduleConnect());
+        addresses.keySet().forEach(this::getLink);
+        for (Link link : List.copyOf(links.values())) {
+            link.connections.setMemberAddress(addresses.get(link.peer));
+            link.scheduleConnect();
+        }
     }
 
     /** Buffers the message until {@link #flushMessages}. */
     @Override
     public void send(NodeId recipient, Envelope envelope) {
-        PeerConnection connection = findWritableConnection(recipient);
+        String name = recipient.name();
+        if (name.endsWith(ALIAS_SUFFIX)) {
+            NodeId peer = new NodeId(name.substring(0, name.length() - ALIAS_SUFFIX.length()));
+            writeEnvelope(findWritableConnection(peer, false), envelope);
+            return;
+        }
+        writeEnvelope(findWritableConnection(recipient, true), envelope);
+        if (envelope.message() instanceof Message.AppendReply) {
+            writeEnvelope(findWritableConnection(recipient, false), envelope);
+        }
+    }
+
+    private static void writeEnvelope(@Nullable PeerConnection connection, Envelope envelope) {
         if (connection == null) {
             return;
         }
@@ -67,7 +87,7 @@ public final class PeerTransport implements Transport {
     public void flushMessages() {
 
         for (Link link : links.values()) {
-            link.connections.forEach(PeerConnection::flushFrames);
+            link.connections.flushFrames();
         }
     }
 
@@ -84,9 +104,9 @@ public final class PeerTransport implements Transport {
         return links.computeIfAbsent(peer, Link::new);
     }
 
-    private @Nullable PeerConnection findWritableConnection(NodeId peer) {
+    private @Nullable PeerConnection findWritableConnection(NodeId peer, boolean ofMember) {
         Link link = links.get(peer);
-        PeerConnection connection = link == null ? null : link.connections.peekLast();
+        PeerConnection connection = link == null ? null : link.connections.findNewest(ofMember);
         return connection != null && connection.isWritable() ? connection : null;
     }
 
@@ -104,7 +124,7 @@ public final class PeerTransport implements Transport {
                 return;
             }
             network.getEventLoop().execute(() -> {
-                PeerConnection connection = findWritableConnection(recipient);
+                PeerConnection connection = findWritableConnection(recipient, true);
                 if (connection != null) {
                     connection.sendFrame(frameType, message);
                 }
@@ -117,25 +137,58 @@ public final class PeerTransport implements Transport {
         }
     }
 
+    /** Receives the events of one connection. */
     private final class ConnectionListener implements PeerConnection.Listener {
+        private final @Nullable Address dialedAddress;
+        private PeerConnections.@Nullable Entry entry;
+
+        ConnectionListener(@Nullable Address dialedAddress) {
+            this.dialedAddress = dialedAddress;
+        }
+
         @Override
         public void onEstablished(PeerConnection connection) {
+            connection.announceAddress(network.getOwnAddress());
+            entry = new PeerConnections.Entry(connection, dialedAddress);
             Link link = getLink(connection.getPeer());
-            link.connections.add(connection);
+            link.connections.addEntry(entry);
             link.reconnectDelayMillis = 0;
-            listener.onPeerConnected(connection.getPeer());
+            if (isMember(connection)) {
+                listener.onPeerConnected(link.peer);
+            }
+        }
+
+        @Override
+        public void onAddressAnnounced(PeerConnection connection, String address) {
+            Link link = getLink(connection.getPeer());
+            PeerConnection previous = link.connections.findNewest(true);
+            link.connections.recordAnnouncement(requireNonNull(entry), address);
+            if (!Objects.equals(previous, link.connections.findNewest(true))) {
+                link.handleConnectionChange();
+            }
+        }
+
+        private boolean isMember(PeerConnection connection) {
+            return entry != null && getLink(connection.getPeer()).connections.isMember(entry);
         }
 
         @Override
         public void onFrame(PeerConnection connection, byte type, ByteBuf body) {
-            if (network.isMessageBlocked(connection.getPeer(), body.readableBytes())) {
+            NodeId peer = connection.getPeer();
+            if (network.isMessageBlocked(peer, body.readableBytes())) {
                 return;
             }
             if (type == PeerConnection.PROTOCOL_FRAME) {
-                listener.onMessage(connection.getPeer(), MessageCodec.decode(body.nioBuffer()));
-            } else {
+                Envelope envelope = MessageCodec.decode(body.nioBuffer());
+                Message message = envelope.message();
+                if (isMember(connection) || message instanceof Message.FromPrimary) {
+                    listener.onMessage(peer, envelope);
+                } else if (message instanceof Message.Probe || message instanceof Message.Fence) {
+                    listener.onMessage(new NodeId(peer.name() + ALIAS_SUFFIX), envelope);
+                }
+            } else if (isMember(connection)) {
                 Messenger messenger = type == PeerConnection.STORAGE_FRAME ? storageMessenger : applicationMessenger;
-                messenger.handler.accept(connection.getPeer(), ByteBufUtil.getBytes(body));
+                messenger.handler.accept(peer, ByteBufUtil.getBytes(body));
             }
         }
 
@@ -148,11 +201,10 @@ public final class PeerTransport implements Transport {
 
         @Override
         public void onClosed(PeerConnection connection) {
-            Link link = getLink(connection.getPeer());
-            link.connections.remove(connection);
-            link.scheduleConnect();
-            if (!link.connections.isEmpty()) {
-                listener.onPeerConnected(connection.getPeer());
+            if (entry != null) {
+                Link link = getLink(connection.getPeer());
+                link.connections.removeEntry(entry);
+                link.handleConnectionChange();
             }
         }
     }
@@ -160,7 +212,7 @@ public final class PeerTransport implements Transport {
     /** The established connections to one peer, and the state of reconnecting to it. */
     private final class Link {
         private final NodeId peer;
-        private final Deque<PeerConnection> connections = new ArrayDeque<>();
+        private final PeerConnections connections = new PeerConnections(network::requiresAddressAnnouncement);
         /** Whether an outgoing connection is scheduled, under way or open. */
         private boolean outgoing;
 
@@ -168,6 +220,13 @@ public final class PeerTransport implements Transport {
 
         Link(NodeId peer) {
             this.peer = peer;
+        }
+
+        void handleConnectionChange() {
+            scheduleConnect();
+            if (connections.findNewest(true) != null) {
+                listener.onPeerConnected(peer);
+            }
         }
 
         void scheduleConnect() {
@@ -179,15 +238,18 @@ public final class PeerTransport implements Transport {
         }
 
         private boolean needsConnection() {
-            return connections.isEmpty()
-                    && peers.contains(peer)
+            return connections.findNewest(true) == null
+                    && connections.getMemberAddress() != null
                     && !network.getEventLoop().isShuttingDown();
         }
 
         private void connect() {
             outgoing = needsConnection();
             if (outgoing) {
-                network.connect(new PeerConnection.Target(peer, SERVICE), connectionListener, this::handleEnd);
+                network.connect(
+                        new PeerConnection.Target(peer, SERVICE),
+                        new ConnectionListener(connections.getMemberAddress()),
+                        this::handleEnd);
             }
         }
 

@@ -36,14 +36,21 @@ public final class PeerFixture implements AutoCloseable {
 
     /** Returns a listening network that knows the address of every node. */
     public PeerNetwork startNetwork(NodeId node) {
-        eventLoops.put(node, NettyTransport.createEventLoopGroup(node.name(), 1));
+        return startNetwork(node, node);
+    }
+
+    /** Returns a network with the certificate of {@code node}, at the address of {@code host}. */
+    PeerNetwork startNetwork(NodeId node, NodeId host) {
+        eventLoops.put(host, NettyTransport.createEventLoopGroup(node.name(), 1));
         tlsContexts.add(TlsContexts.open(credentials, node.name()));
         PeerNetwork network = new PeerNetwork(
-                eventLoops.get(node).next(),
+                eventLoops.get(host).next(),
                 tlsContexts.getLast(),
-                cluster.getNode(node.name()).group());
+                cluster.getNode(node.name()).group(),
+                getAddress(host),
+                () -> true);
         cluster.listNodes().forEach(peer -> network.setPeerAddress(new NodeId(peer.id()), peer.peerAddress()));
-        network.startListening(getAddress(node));
+        network.startListening();
         return network;
     }
 
