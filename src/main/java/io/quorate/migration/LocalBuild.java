@@ -1,5 +1,7 @@
 package io.quorate.migration;
 
+import io.quorate.store.GroupVersion;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.migration.pacing.RowLimits;
 import io.quorate.migration.shadow.ShadowBuilder;
 import io.quorate.migration.shadow.ShadowPlan;
@@ -23,6 +25,7 @@ final class LocalBuild {
 
     private final Stage.Running stage;
     private final ZoneId zone;
+    private final ConversionVersion conversionVersion;
     private final Function<ShadowPlan, ShadowBuilder> builderFactory;
 
     private final long startNanos = System.nanoTime();
@@ -38,7 +41,8 @@ final class LocalBuild {
     private long cutOverNanos;
     private boolean awaitsSnapshot;
 
-    LocalBuild(Migration migration, Stage.Running stage, Function<ShadowPlan, ShadowBuilder> builderFactory) {
+    LocalBuild(Migration migration, Stage.Running stage, GroupVersion groupVersion, Function<ShadowPlan, ShadowBuilder> builderFactory) {
+ this.conversionVersion = stage.plan().selectConversionVersion(groupVersion);
         this.stage = stage;
         this.zone = migration.spec().zone();
         this.controls = migration.controls();
@@ -51,7 +55,7 @@ final class LocalBuild {
                 stage.plan().source(),
                 stage.plan().target(),
                 zone,
-                stage.plan().hasRule(MigrationPlan.Rule.EXACT_VALUES)));
+                stage.plan().hasRule(MigrationPlan.Rule.EXACT_VALUES), conversionVersion));
         setControls(controls);
     }
 

@@ -40,6 +40,9 @@ public sealed interface MigrationEntry {
     /** Starts a migration that is first in its table's queue. */
     record Start(String id, MigrationPlan plan) implements MigrationEntry {}
 
+    /** Discards the build {@code buildId}, so that the migration is planned again. Needs group version 3. */
+    record Requeue(String id, long buildId) implements MigrationEntry {}
+
     /** Records that a routed statement waits for the migration, so that its repetition finds the outcome. */
     record Attach(String id, String statementId) implements MigrationEntry {}
 

@@ -36,6 +36,7 @@ final class MigrationEntryCodec {
     private static final int EXTENDED = 9;
 
     private static final int NUMBERING_CHECKPOINT = 10;
+    private static final int REQUEUE = 20;
     private static final int FENCE = 11;
     private static final int FENCED = 12;
 
@@ -72,6 +73,10 @@ final class MigrationEntryCodec {
             case Start start -> {
                 writeHeader(START, start.id(), writer);
                 writePlan(start.plan(), extended, writer);
+            }
+            case MigrationEntry.Requeue requeue -> {
+                writeHeader(REQUEUE, requeue.id(), writer);
+                writer.writeVarLong(requeue.buildId());
             }
             case Control control -> {
                 writeHeader(CONTROL, control.id(), writer);
@@ -143,7 +148,8 @@ final class MigrationEntryCodec {
                 new MigrationEntry.NumberingCheckpoint(body.readString(), body.readVarInt(), body.readSizedBytes());
             case PREPARE -> new Prepare(body.readString(), readPlan(body, extended));
             case START -> new Start(body.readString(), readPlan(body, extended));
-            case CONTROL ->
+            case REQUEUE -> new MigrationEntry.Requeue(body.readString(), body.readVarLong());
+ case CONTROL ->
                 new Control(body.readString(), Controls.Action.valueOf(body.readString()), body.readVarLong());
             case RETRY -> new Retry(body.readString(), body.readVarInt(), readTime(body));
             case CUT_OVER ->

@@ -1,5 +1,7 @@
 package io.quorate.migration;
 
+import io.quorate.store.GroupVersion;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableChange;
@@ -23,7 +25,9 @@ public record MigrationPlan(
         /** A row does not fit if its conversion would change a value. */
         EXACT_VALUES,
         /** The table's counter restarts at {@code autoIncrement} or above the largest value, even if that lowers it. */
-        RESET_AUTO_INCREMENT
+        RESET_AUTO_INCREMENT,
+        /** Rows are converted under {@link ConversionVersion#V3}. Every plan made at group version 3 has this rule. */
+        VERSION_3_CONVERSION
     }
 
     public MigrationPlan(long layoutVersion, TableDefinition source, TableDefinition target, long autoIncrement) {
@@ -38,6 +42,37 @@ public record MigrationPlan(
         Set<Rule> extended = EnumSet.of(rule);
         extended.addAll(rules);
         return new MigrationPlan(layoutVersion, source, target, autoIncrement, Set.copyOf(extended));
+    }
+
+    /** Returns this new plan with the rules of {@code groupVersion}. Throws error 1235 if a member could damage the table. */
+    public MigrationPlan adaptToGroupVersion(GroupVersion groupVersion) {
+        if (mayDamageTable()) {
+            groupVersion.requireAtLeast(GroupVersion.V3, "This change of a key, generated column or CHECK constraint");
+        }
+        return groupVersion.isAtLeast(GroupVersion.V3) ? withRule(Rule.VERSION_3_CONVERSION) : this;
+    }
+
+    /** Returns the rules on which all nodes agree for a build that is opened at {@code groupVersion}. */
+    public ConversionVersion selectConversionVersion(GroupVersion groupVersion) {
+        if (hasRule(Rule.VERSION_3_CONVERSION)) {
+            return ConversionVersion.V3;
+        }
+        return groupVersion.isAtLeast(GroupVersion.V2) ? ConversionVersion.V2 : ConversionVersion.V1;
+    }
+
+    /** Returns whether this plan predates group version 3, and it or the builds of an earlier release can damage the table. */
+    public boolean mayDamageTable() {
+        return !hasRule(Rule.VERSION_3_CONVERSION) && new TableChange(source, target).needsVersion3();
+    }
+
+    /**
+     * Returns whether a group at {@code groupVersion} must plan the migration again before a cut-over. Besides damage, an
+     * older plan can have the row numbers of another migration, or builds that print numbers in two ways.
+     */
+    public boolean needsReplacement(GroupVersion groupVersion) {
+        return groupVersion.isAtLeast(GroupVersion.V3)
+                && !hasRule(Rule.VERSION_3_CONVERSION)
+                && (mayDamageTable() || usesRowNumbers() || new TableChange(source, target).printsDoubles());
     }
 
     /** How much work a change needs. */

@@ -45,7 +45,8 @@ public final class MigrationStateMachine {
             case Prepare prepare -> applyPrepare(index, prepare);
             case MigrationEntry.NumberingCheckpoint checkpoint -> applyNumberingCheckpoint(checkpoint);
             case Start start -> startMigration(index, getStartableMigration(start.id(), start.plan()), start.plan());
-            case MigrationEntry.Attach attach -> applyAttach(attach);
+            case MigrationEntry.Requeue requeue -> applyRequeue(requeue);
+ case MigrationEntry.Attach attach -> applyAttach(attach);
             case Control control -> applyControl(control);
             case Retry retry -> applyRetry(index, retry);
             case Rollback rollback -> applyRollback(index, rollback);
@@ -168,6 +169,14 @@ public final class MigrationStateMachine {
         environment.openBuild(migration, running);
     }
 
+    private void applyRequeue(MigrationEntry.Requeue requeue) {
+        Migration migration = getMigration("requeue", requeue.id());
+        if (migration.stage() instanceof Stage.Running running && running.buildId() == requeue.buildId()) {
+            environment.discardBuild(running);
+            saveMigration(migration.withStage(new Stage.Queued()));
+        }
+    }
+
     private void applyControl(Control control) {
         String operation = control.action().name().toLowerCase(Locale.ROOT);
         Migration migration = getMigration(operation, control.id());
@@ -196,6 +205,9 @@ public final class MigrationStateMachine {
         }
         if (!migration.controls().allowsCutOver()) {
             throw createRefusal("cut over", cutOver.id(), "it was paused after the primary's decision");
+        }
+        if (running.plan().needsReplacement(environment.getGroupVersion())) {
+            throw createRefusal("cut over", cutOver.id(), "its plan predates group version 3");
         }
         if (!environment.prepareCutOver(running, index)) {
             return ApplyResult.BLOCKED;

@@ -70,7 +70,8 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     /** Returns the encoded primary key at which a queued migration continues to number rows, or null for the first. */
     public byte @Nullable [] findNumberingKey(String id) {
-        return store.readMetadata(NUMBERING_KEY_PREFIX + id);
+        byte[] key = store.readMetadata(NUMBERING_KEY_PREFIX + id);
+        return key == null || key.length == 0 ? null : key;
     }
 
     /** Returns the revision of the highest written {@link MigrationEntry.Fence} of {@code id}, or 0. Thread-safe. */

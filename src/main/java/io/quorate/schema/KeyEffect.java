@@ -6,7 +6,7 @@ public enum KeyEffect {
     SAME_BYTES,
     /** Key bytes change, but keys stay distinct and in the same order. */
     ORDER_PRESERVED,
-    /** Distinct keys stay distinct. */
+    /** Distinct keys stay distinct, also those of rows that exist at different times. */
     DISTINCT,
     /** Distinct keys can become equal. */
     MAY_COLLIDE;

@@ -23,22 +23,32 @@ public record RowExpressions(List<Column> generatedColumns, List<CheckConstraint
 
     /** Returns the expressions of {@code target} whose results do not follow from a row's validity in {@code source}. */
     public static RowExpressions ofChange(TableDefinition source, TableDefinition target) {
+        return ofChange(source, target, ConversionVersion.LATEST);
+    }
+
+    public static RowExpressions ofChange(TableDefinition source, TableDefinition target, ConversionVersion version) {
         RowExpressions all = of(target);
         if (all.isEmpty()) {
             return all;
         }
+        boolean isVersion3 = version.isAtLeast(ConversionVersion.V3);
+        // The text of an expression refers to its operands by name, so equal texts can differ after a rename.
         Set<Integer> changedIds = new HashSet<>();
+        Set<Integer> retypedIds = new HashSet<>();
         for (Column column : target.columns()) {
-            if (source.findColumnById(column.id())
-                    .filter(old -> new ColumnChange(old, column).keepsOperandValues())
-                    .isEmpty()) {
+            Column old = source.findColumnById(column.id()).orElse(null);
+            boolean keepsValues = old != null && new ColumnChange(old, column).keepsOperandValues();
+            if (old == null || !keepsValues || (isVersion3 && !old.name().equals(column.name()))) {
                 changedIds.add(column.id());
+            }
+            // The old type may have trimmed or truncated a result that the new one stores whole.
+            if (old == null || !keepsValues || (isVersion3 && !old.type().equals(column.type()))) {
+                retypedIds.add(column.id());
             }
         }
         List<Column> computed = new ArrayList<>();
         for (Column column : all.generatedColumns) {
-            if (changedIds.contains(column.id())
-                    || !source.findColumnById(column.id())
+            if (retypedIds.contains(column.id()) || !source.findColumnById(column.id())
                             .flatMap(Column::findExpression)
                             .equals(column.findExpression())
                     || !Collections.disjoint(

@@ -1,5 +1,6 @@
 package io.quorate.schema;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * removes it.
  */
 public final class RowNumberColumn {
+    /** The number of every row that is numbered after the counter has reached its maximum. */
+    public static final BigInteger EXHAUSTED_VALUE = BigInteger.TWO.pow(Long.SIZE).subtract(BigInteger.ONE);
+
     /** The name of a user's column cannot end with a space. */
     private static final String NAME = "row number ";
 
@@ -25,20 +29,39 @@ public final class RowNumberColumn {
                 .filter(column -> column.name().equals(NAME));
     }
 
-    /** Returns {@code table} with the column, which it may already have. It is NULL in a row that has no number yet. */
+    /** Returns {@code table} with the column, which it may already have. */
     public static TableDefinition addTo(TableDefinition table) {
-        return appendColumn(table, null);
+        return findIn(table).isPresent() ? table : addTo(table, "");
     }
 
-    /** Like {@link #addTo}, but a row without a number has the number 1. For checks of the other columns. */
+    /**
+     * Returns {@code table} with the column of the migration {@code migrationId}, which its comment names. That replaces
+     * the column of another migration. It is NULL in a row that has no number yet.
+     */
+    public static TableDefinition addTo(TableDefinition table, String migrationId) {
+        return findIn(table).filter(column -> column.comment().equals(migrationId)).isPresent()
+                ? table
+                : appendColumn(
+                        table,
+                        new Column(
+                                table.nextColumnId(),
+                                NAME,
+                                ColumnType.BIGINT_UNSIGNED,
+                                true,
+                                new ColumnDefault.None(),
+                                false,
+                                migrationId,
+                                null));
+    }
+
+    /** Returns {@code table}, which has the column, with the number 1 in each row without one. For checks of the other columns. */
     public static TableDefinition addWithPlaceholder(TableDefinition table) {
-        return appendColumn(table, 1L);
+        return appendColumn(table, findIn(table).orElseThrow().withInitialValue(1L));
     }
 
-    private static TableDefinition appendColumn(TableDefinition table, @Nullable Long initialValue) {
-        int id = findIn(table).map(Column::id).orElse(table.nextColumnId());
+    private static TableDefinition appendColumn(TableDefinition table, Column column) {
         List<Column> columns = new ArrayList<>(removeFrom(table).columns());
-        columns.add(Column.of(id, NAME, ColumnType.BIGINT_UNSIGNED, true).withInitialValue(initialValue));
+        columns.add(column);
         return table.withColumns(columns);
     }
 

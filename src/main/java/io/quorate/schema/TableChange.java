@@ -1,5 +1,6 @@
 package io.quorate.schema;
 
+import io.quorate.schema.codec.KeyPart;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,7 +43,8 @@ public record TableChange(TableDefinition source, TableDefinition target) {
     /** Returns the effect on the primary key, which may have different columns in the two layouts. */
     public KeyEffect getPrimaryKeyEffect() {
         if (containsRowNumber(target.primaryKey())) {
-            return KeyEffect.DISTINCT;
+            // A number moves with its row, so one write can give it to a source key before another takes it away.
+            return KeyEffect.MAY_COLLIDE;
         }
         if (RowIdColumn.isIn(target) && !RowIdColumn.isIn(source)) {
             return KeyEffect.ORDER_PRESERVED;
@@ -83,13 +85,40 @@ public record TableChange(TableDefinition source, TableDefinition target) {
 
     /** Returns the effect on the columns of {@code index}, without the primary key that follows them. */
     public KeyEffect getKeyEffect(IndexDefinition index) {
-        if (index.columnIds().stream().anyMatch(this::computesColumn)) {
+        if (index.columnIds().stream().anyMatch(this::computesColumn) || changesTruncation(index)) {
             return KeyEffect.MAY_COLLIDE;
         }
         return index.columnIds().stream()
                 .map(id -> findColumnChange(id).map(ColumnChange::getKeyEffect).orElse(KeyEffect.MAY_COLLIDE))
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
+    }
+
+    /** Returns whether a prefix part of {@code index} cuts the same string differently in the two layouts. */
+    private boolean changesTruncation(IndexDefinition index) {
+        return index.parts().stream()
+                .anyMatch(part -> findColumnChange(part.columnId())
+                        .filter(change -> change.getKeyEffect() == KeyEffect.SAME_BYTES)
+                        .filter(change -> !new KeyPart(change.source().type(), part, index.unique())
+                                .hasSameTruncation(new KeyPart(change.target().type(), part, index.unique())))
+                        .isPresent());
+    }
+
+    /** Returns whether the releases before {@link ConversionVersion#V3} can lose rows or keep invalid data. */
+    public boolean needsVersion3() {
+        return containsRowNumber(target.primaryKey())
+                || target.indexes().stream().anyMatch(this::changesTruncation)
+                || !RowExpressions.ofChange(source, target, ConversionVersion.V2)
+                        .equals(RowExpressions.ofChange(source, target, ConversionVersion.V3));
+    }
+
+    /** Returns whether a conversion prints DOUBLE values, as that to JSON does for the numbers in a text. */
+    public boolean printsDoubles() {
+        return listColumnChanges().anyMatch(change -> {
+            TypeKind from = change.source().type().kind();
+            TypeKind to = change.target().type().kind();
+            return (from == TypeKind.DOUBLE && to.isString()) || (from != TypeKind.JSON && to == TypeKind.JSON);
+        });
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.quorate.migration;
 
+import io.quorate.sql.ddl.DdlParser;
+import io.quorate.schema.RowNumberColumn;
 import static io.quorate.store.StoreFixture.assertRejected;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -337,6 +339,32 @@ class StoredMigrationsTest implements ApplyExecutor {
         tasks.clear();
         fixture.crashAndReopen();
         registerMigrations();
+    }
+
+    @Test
+    void cutsOverAnOutdatedPlanOnlyAfterItsReplacement() {
+        TableDefinition table = fixture.getTable();
+        TableDefinition numbered = RowNumberColumn.addTo(table, "m1");
+        TableDefinition target = DdlParser.parseAlterTable(
+                        "ALTER TABLE items DROP PRIMARY KEY, MODIFY id BIGINT, ADD number INT AUTO_INCREMENT PRIMARY KEY", "shop")
+                .planChange(RowNumberColumn.removeFrom(numbered), TIME, ZoneOffset.UTC)
+                .target();
+        MigrationPlan outdated = new MigrationPlan(
+                createPlan(true).layoutVersion(), numbered, RowNumberColumn.linkAutoIncrementColumn(numbered, target), 0);
+        applyEntry(new Submit(createSpec("m1"), THROTTLED, TIME, outdated));
+        long buildId = fixture.getStore().getAppliedIndex();
+        fixture.applyPayload(GroupVersion.V3.encodeEntry());
+
+        assertThat(applyEntry(new CutOver("m1", buildId, TIME, List.of()))).isInstanceOf(ApplyResult.Rejected.class);
+        applyEntry(new MigrationEntry.Requeue("m1", buildId));
+
+        assertThat(getStage("m1")).isInstanceOf(Stage.Queued.class);
+        waitUntilSpaceIsReclaimed();
+        applyEntry(new MigrationEntry.Start("m1", createPlan(true)));
+        CutOver cutOver = new CutOver("m1", fixture.getStore().getAppliedIndex(), TIME, List.of());
+        applyEntry(new MigrationEntry.Requeue("m1", buildId));
+        applyWhenUnblocked(cutOver);
+        assertThat(getStage("m1")).isInstanceOf(Stage.Completed.class);
     }
 
     private MigrationSpec createSpec(String id) {

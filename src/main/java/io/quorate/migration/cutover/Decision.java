@@ -10,6 +10,9 @@ public sealed interface Decision {
     /** Plan the migration, and append the entry that starts it, prepares its row numbers or rolls it back. */
     record Start() implements Decision {}
 
+    /** Append the entry that discards the running build, so that the migration starts with a new plan. */
+    record Requeue() implements Decision {}
+
     /** Number the next batch of rows. */
     record NumberRows(long maxRowsPerSecond) implements Decision {}
 

@@ -1,5 +1,6 @@
 package io.quorate.migration.cutover;
 
+import io.quorate.store.GroupVersion;
 import io.quorate.migration.Controls;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
@@ -34,9 +35,10 @@ public final class MigrationController {
      * @param voters all voters, the primary included, if the migration is running
      * @param hasUnnumberedRows whether this primary has begun to number the rows and has not finished
      * @param elapsedTime the time since the submission
+     * @param groupVersion the applied version
      */
     public record Observation(
-            Migration migration, List<VoterState> voters, boolean hasUnnumberedRows, Duration elapsedTime) {}
+            Migration migration, List<VoterState> voters, boolean hasUnnumberedRows, Duration elapsedTime, GroupVersion groupVersion) {}
 
     private final String primaryNode;
     private final CutOverDecider decider;
@@ -102,6 +104,13 @@ public final class MigrationController {
                     ErrorCode.NOT_SUPPORTED,
                     "release 0.1.0 started this revert, which could round later writes; upgrade every node, then run 'quorate migration retry "
                             + migration.getId() + "'");
+        }
+        if (plan.needsReplacement(observation.groupVersion())) {
+            conflicts = List.of();
+            return new Decision.Requeue();
+        }
+        if (plan.mayDamageTable()) {
+            return new Decision.Wait("this change starts again at group version=3; upgrade every node of the group");
         }
         if (plan.getMethod() == MigrationPlan.Method.METADATA) {
             return controls.allowsCutOver()

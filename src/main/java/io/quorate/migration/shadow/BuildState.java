@@ -39,7 +39,12 @@ record BuildState(long attemptId, Frontier captured, List<PartState> parts) {
                         .toList());
     }
 
+    /** A build that differs between releases has a key of its own, so that neither resumes the other's. */
     static String getMetadataKey(ShadowPlan plan) {
+        return getDefaultMetadataKey(plan) + (plan.differsInEarlierReleases() ? "/v3" : "");
+    }
+
+    static String getDefaultMetadataKey(ShadowPlan plan) {
         return "shadow/" + plan.migrationId();
     }
 

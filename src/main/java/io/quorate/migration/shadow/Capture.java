@@ -36,6 +36,8 @@ final class Capture implements CaptureHook {
     private final ConflictSet conflicts;
     private final DigestComparison digests;
     private final WriteVerifier verifier;
+    private final OverwriteDetector overwriteDetector;
+    private final String stateKey;
     private final EvaluationBudget evaluationBudget;
     private final RowEntries oldEntries;
     private final RowEntries newEntries;
@@ -66,7 +68,9 @@ final class Capture implements CaptureHook {
         verifier = new WriteVerifier(layout, keyspaces, () -> this.state);
         conflicts = new ConflictSet(
                 store, layout, keyspaces, verifier, environment.limits().maxConflicts());
-        digests = new DigestComparison(store, layout);
+        overwriteDetector = new OverwriteDetector(store, layout, keyspaces);
+ stateKey = BuildState.getMetadataKey(layout.plan());
+ digests = new DigestComparison(store, layout);
         recorder = new ChangeRecorder(layout, keyspaces, conflicts::addSuspect);
         evaluationBudget = new EvaluationBudget(layout.plan());
         oldEntries = new RowEntries(layout);
@@ -82,8 +86,12 @@ final class Capture implements CaptureHook {
 
     /** Keeps a restart from resuming the build of {@code plan}. */
     static void deleteState(ShadowPlan plan, Batch batch) {
-        batch.deleteLocalMetadata(BuildState.getMetadataKey(plan));
-        batch.deleteLocalMetadata(DigestComparison.getMetadataKey(plan));
+        Stream.of(BuildState.getMetadataKey(plan), BuildState.getDefaultMetadataKey(plan))
+                .distinct()
+                .forEach(stateKey -> {
+                    batch.deleteLocalMetadata(stateKey);
+                    batch.deleteLocalMetadata(DigestComparison.getMetadataKey(stateKey));
+                });
     }
 
     /** Stops recording, and deletes the state, because the shadow table no longer follows the source. */
@@ -229,7 +237,8 @@ final class Capture implements CaptureHook {
             if (after != null && added == null) {
                 conflicts.addSuspect(Suspect.forUnfitRow(primaryKey), batch);
             }
-            recorder.recordChange(state, removed, added, batch);
+            overwriteDetector.checkChange(state, primaryKey, removed, added);
+ recorder.recordChange(state, removed, added, batch);
             verifier.expectChange(removed, added);
             verifier.checkWrites();
         } catch (RuntimeException e) {
@@ -239,7 +248,8 @@ final class Capture implements CaptureHook {
 
     @Override
     public void finishBatch(Batch batch) {
-        runStep(batch, verifier::checkWrites);
+        overwriteDetector.finishBatch();
+ runStep(batch, verifier::checkWrites);
         if (failure != null) {
             return;
         }
@@ -343,7 +353,7 @@ final class Capture implements CaptureHook {
     }
 
     private void writeState(BuildState nextState, Batch batch) {
-        batch.putLocalMetadata(BuildState.getMetadataKey(environment.plan()), nextState.encode());
+        batch.putLocalMetadata(stateKey, nextState.encode());
         state = nextState;
         batch.runAfterWrite(() -> visibleState = nextState);
     }

@@ -56,7 +56,7 @@ final class DigestComparison {
     private boolean isModified;
 
     DigestComparison(Store store, ShadowLayout layout) {
-        metadataKey = getMetadataKey(layout.plan());
+        metadataKey = getMetadataKey(BuildState.getMetadataKey(layout.plan()));
         partCount = layout.parts().size();
         passes = Stream.<List<OpenTask>>generate(ArrayList::new)
                 .limit(partCount + 2L)
@@ -77,8 +77,8 @@ final class DigestComparison {
         }
     }
 
-    static String getMetadataKey(ShadowPlan plan) {
-        return BuildState.getMetadataKey(plan) + "/digests";
+    static String getMetadataKey(String stateKey) {
+ return stateKey + "/digests";
     }
 
     /** Makes the unmerged ones of {@code results}, which are all that the manifest has, the open tasks, and returns them. */

@@ -115,6 +115,10 @@ final class RowEntries {
         return frontier.coversKey(entries.array(), offsets[partNumber], getKeyEnd(partNumber));
     }
 
+    byte[] copyKey(int partNumber) {
+        return Arrays.copyOfRange(entries.array(), offsets[partNumber], getKeyEnd(partNumber));
+    }
+
     void appendKey(int partNumber, ByteWriter output) {
         output.writeBytes(entries.array(), offsets[partNumber], keyLengths[partNumber]);
     }

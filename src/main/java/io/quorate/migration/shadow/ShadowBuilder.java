@@ -85,7 +85,10 @@ public final class ShadowBuilder implements AutoCloseable {
                 .daemon()
                 .factory());
         byte[] storedState = environment.store().readLocalMetadata(BuildState.getMetadataKey(environment.plan()));
-        if (storedState != null) {
+        if (hasStateOfEarlierRelease()) {
+            LOG.info("migration {}: restarting the build of an earlier release", environment.plan().migrationId());
+            invalidateAttempt(environment.store().getApplier().getBatch());
+        } else if (storedState != null) {
             resumeAttempt(storedState);
         }
         buildThread.execute(this::runUntilCancelled);
@@ -331,6 +334,11 @@ public final class ShadowBuilder implements AutoCloseable {
 
     private TaskManifest openManifest(BuildState state) throws IOException {
         return new TaskManifest(directory.resolve(state.getDirectoryName()), fileLock);
+    }
+
+    private boolean hasStateOfEarlierRelease() {
+        return environment.plan().differsInEarlierReleases()
+                && environment.store().readLocalMetadata(BuildState.getDefaultMetadataKey(environment.plan())) != null;
     }
 
     private void resumeAttempt(byte[] storedState) {

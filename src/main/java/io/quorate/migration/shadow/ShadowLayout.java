@@ -75,10 +75,11 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
                                             .map(existing -> new KeyspaceName.Index(existing.keyspaceId()))
                                             .orElse(null)));
         }
-        if (!parts.isEmpty() && parts.getFirst().kind() == Kind.ROWS) {
+        boolean rewritesRows = !parts.isEmpty() && parts.getFirst().kind() == Kind.ROWS;
+        if (rewritesRows) {
             addKeptIndexes(change, sourceKeyspaceIds, parts);
         }
-        if (keyEffect == KeyEffect.MAY_COLLIDE) {
+        if (rewritesRows && keyEffect == KeyEffect.MAY_COLLIDE) {
             KeyspaceName name = new KeyspaceName.Local(plan.migrationId(), "key-owners");
             parts.add(new Part(parts.size(), Kind.KEY_OWNERS, 0, name, false, true, null));
         }

@@ -102,7 +102,7 @@ final class MigrationDriver {
                 : List.of();
         PacedNumbering current = numbering;
         MigrationController.Observation observation = new MigrationController.Observation(
-                migration, voters, current != null && !current.isComplete(), migration.getElapsedTime(Instant.now()));
+                migration, voters, current != null && !current.isComplete(), migration.getElapsedTime(Instant.now()), services.migrations().getGroupVersion());
         controller
                 .decideNextStep(observation, System.nanoTime())
                 .ifPresent(decision -> executeDecision(decision, migration));
@@ -113,6 +113,11 @@ final class MigrationDriver {
         switch (decision) {
             case Decision.Wait(String reason) -> waitReason = reason;
             case Decision.Start() -> trackStep(startMigration(migration));
+            case Decision.Requeue() -> {
+                LOG.info("migration {}: starting again, because its plan predates group version=3", migration.getId());
+                trackStep(commitEntry(
+                        new MigrationEntry.Requeue(migration.getId(), ((Stage.Running) migration.stage()).buildId())));
+            }
             case Decision.NumberRows(long maxRowsPerSecond) ->
                 trackStep(requireNonNull(numbering).numberBatch(maxRowsPerSecond));
             case Decision.CheckConflicts(int limit) -> {
@@ -142,7 +147,7 @@ final class MigrationDriver {
 
     private CompletableFuture<?> startMigration(Migration migration) {
         try {
-            MigrationPlan plan = services.planner().planStart(migration.spec(), Instant.now());
+            MigrationPlan plan = services.planner().planStart(migration.spec(), Instant.now()).adaptToGroupVersion(services.migrations().getGroupVersion());
             return plan.usesRowNumbers() && numbering == null
                     ? startNumbering(migration, plan)
                     : commitEntry(new MigrationEntry.Start(migration.getId(), plan));
@@ -168,6 +173,8 @@ final class MigrationDriver {
                                         table, epoch, services.migrations().findNumberingKey(migration.getId())),
                         nextKey -> commitNumberingCheckpoint(migration, nextKey)));
     }
+
+    
 
     private CompletableFuture<?> commitNumberingCheckpoint(Migration migration, byte[] nextKey) {
         return services.migrations().getGroupVersion().isAtLeast(GroupVersion.V2)

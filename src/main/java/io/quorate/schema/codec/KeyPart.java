@@ -65,6 +65,13 @@ public final class KeyPart {
                         table.findColumnById(part.columnId()).orElseThrow().type(), part, index.unique()));
     }
 
+    /** Returns whether {@code other} cuts every string to the same prefix as this part. */
+    public boolean hasSameTruncation(KeyPart other) {
+        return truncation == other.truncation
+                && prefixLength == other.prefixLength
+                && (truncation != Truncation.CHARACTERS || trimsPrefix == other.trimsPrefix);
+    }
+
     public ColumnType getType() {
         return type;
     }

@@ -1,5 +1,9 @@
 package io.quorate.schema.codec;
 
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.RowNumberColumn;
+import io.quorate.schema.value.ValueFormat;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnChange;
@@ -53,6 +57,7 @@ public final class RowConverter {
     private final Step[] steps;
     private final @Nullable RowCompletion completion;
     private final ZoneId zone;
+    private final ConversionVersion version;
     private final @Nullable Consumer<ValueChange> changeHandler;
 
     /** Creates a converter that uses {@code zone} for conversions to and from TIMESTAMP. */
@@ -66,10 +71,20 @@ public final class RowConverter {
             TableDefinition target,
             ZoneId zone,
             @Nullable Consumer<ValueChange> changeHandler) {
+        this(source, target, zone, ConversionVersion.LATEST, changeHandler);
+    }
+
+    public RowConverter(
+            TableDefinition source,
+            TableDefinition target,
+            ZoneId zone,
+            ConversionVersion version,
+            @Nullable Consumer<ValueChange> changeHandler) {
         this.zone = zone;
+        this.version = version;
         this.changeHandler = changeHandler;
         row = new ParsedRow(source, RowCodec.countFields(source.columns()));
-        RowExpressions expressions = RowExpressions.ofChange(source, target);
+        RowExpressions expressions = RowExpressions.ofChange(source, target, version);
         completion = expressions.isEmpty() ? null : new RowCompletion(source, target, expressions, changeHandler);
         List<Step> planned = new ArrayList<>();
         int fieldCount = RowCodec.countFields(target.columns());
@@ -158,9 +173,25 @@ public final class RowConverter {
         if (field[offset] == Fields.NULL || (Fields.isLong(field, offset) && Fields.readLong(field, offset) == 0)) {
             throw ColumnConversion.createNumberingError(convert.target);
         }
+        if (version.isAtLeast(ConversionVersion.V3)
+                && convert.source.isHidden()
+                && RowNumberColumn.EXHAUSTED_VALUE.equals(row.readValue(convert.source))) {
+            throw new SqlException(
+                    ErrorCode.AUTO_INCREMENT_EXHAUSTED,
+                    "Failed to read auto-increment value from storage engine: column '%s' has no value left"
+                            .formatted(convert.target.name()));
+        }
     }
 
     private void convertValue(ConvertValue convert, ByteWriter output) {
+        if (version == ConversionVersion.V1) {
+            ValueFormat.runWithVersion1Format(() -> writeConvertedValue(convert, output));
+        } else {
+            writeConvertedValue(convert, output);
+        }
+    }
+
+    private void writeConvertedValue(ConvertValue convert, ByteWriter output) {
         Object value = row.readValue(convert.source);
         Object converted = ColumnConversion.convertValue(value, convert.source.type(), convert.target, zone);
         if (changeHandler != null && value != null && converted != null && !isReversible(convert, value, converted)) {

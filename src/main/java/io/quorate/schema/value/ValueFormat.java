@@ -27,6 +27,8 @@ public final class ValueFormat {
     static final int MAX_COMPUTED_DOUBLE_LENGTH = 22;
     private static final int MAX_COLUMN_DOUBLE_LENGTH = 24;
 
+    private static final ScopedValue<Boolean> KEEPS_TWO_DIGITS = ScopedValue.newInstance();
+
     private ValueFormat() {}
 
     /** Returns the bytes of a string value, or the formatted form of any other. The result must not be modified. */
@@ -124,9 +126,14 @@ public final class ValueFormat {
         return excessLength <= 0 ? scientific : formatScientific(roundDigits(value, digits.precision() - excessLength));
     }
 
+    /** Runs {@code action} with the format of {@link io.quorate.schema.ConversionVersion#V1}. */
+    public static void runWithVersion1Format(Runnable action) {
+        ScopedValue.where(KEEPS_TWO_DIGITS, true).run(action);
+    }
+
     /** Java prints at least two digits, although one can identify a subnormal number. */
     private static BigDecimal findShortestDigits(double value) {
-        return Math.abs(value) < Double.MIN_NORMAL && roundDigits(value, 1).doubleValue() == value
+        return Math.abs(value) < Double.MIN_NORMAL && !KEEPS_TWO_DIGITS.isBound() && roundDigits(value, 1).doubleValue() == value
                 ? roundDigits(value, 1)
                 : BigDecimal.valueOf(value);
     }

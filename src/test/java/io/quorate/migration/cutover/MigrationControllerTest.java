@@ -1,5 +1,9 @@
 package io.quorate.migration.cutover;
 
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.RowNumberColumn;
+import io.quorate.store.GroupVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.migration.BuildReport;
@@ -40,9 +44,24 @@ class MigrationControllerTest {
                 .isInstanceOf(Decision.Rollback.class);
     }
 
+    @ParameterizedTest
+    @CsvSource({"V2, Wait", "V3, Requeue"})
+    void neverCutsOverAnOldPlanThatMayDamageTheTable(GroupVersion groupVersion, String expectedDecision) {
+        TableDefinition source = RowNumberColumn.addTo(StoreFixture.ITEMS.assignKeyspaceIds(() -> 1), "m1");
+        IndexDefinition key = new IndexDefinition(
+                2, IndexDefinition.PRIMARY_NAME, true, List.of(source.columns().getLast().id()));
+        Migration migration = createMigration(null, false, new MigrationPlan(1, source, source.withIndexes(List.of(key)), 0));
+        MigrationController.Observation observation = new MigrationController.Observation(
+                migration, List.of(createVoter("n1", ShadowProgress.Phase.READY, 0)), false, Duration.ZERO, groupVersion);
+
+        assertThat(new MigrationController("n1", migration, () -> 1, 0).decideNextStep(observation, 0))
+                .map(decision -> decision.getClass().getSimpleName())
+                .contains(expectedDecision);
+    }
+
     private static Decision decideFirstStep(Migration migration, List<VoterState> voters) {
         return new MigrationController("n1", migration, () -> 1, 0)
-                .decideNextStep(new MigrationController.Observation(migration, voters, false, Duration.ofHours(10)), 0)
+                .decideNextStep(new MigrationController.Observation(migration, voters, false, Duration.ofHours(10), GroupVersion.LATEST), 0)
                 .orElseThrow();
     }
 
@@ -53,9 +72,13 @@ class MigrationControllerTest {
     }
 
     private static Migration createMigration(String revertedId, boolean wasPostponed) {
+        return createMigration(revertedId, wasPostponed, new MigrationPlan(1, StoreFixture.ITEMS.assignKeyspaceIds(() -> 1), StoreFixture.ITEMS, 0));
+    }
+
+    private static Migration createMigration(String revertedId, boolean wasPostponed, MigrationPlan plan) {
         MigrationSpec spec = new MigrationSpec(
                 "m1", 1, "shop", "items", "ALTER TABLE items FORCE", "shop", ZoneOffset.UTC, revertedId, false);
-        MigrationPlan plan = new MigrationPlan(1, StoreFixture.ITEMS.assignKeyspaceIds(() -> 1), StoreFixture.ITEMS, 0);
+        
         return new Migration(
                 spec, 1, 1, Instant.EPOCH, Controls.DEFAULT, new Stage.Running(1, plan), wasPostponed, List.of());
     }

@@ -1,5 +1,6 @@
 package io.quorate.replication.simulation;
 
+import io.quorate.store.GroupVersion;
 import io.quorate.migration.BuildReport;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
@@ -143,7 +144,7 @@ final class SimulatedMigrationDriver {
                 new ControllerKey(epoch, migration.attemptIndex()),
                 _ -> new MigrationController(machine.id.name(), migration, () -> ++roundCount, nowNanos));
         Decision decision = controller
-                .decideNextStep(new MigrationController.Observation(migration, states, false, Duration.ZERO), nowNanos)
+                .decideNextStep(new MigrationController.Observation(migration, states, false, Duration.ZERO, GroupVersion.LATEST), nowNanos)
                 .orElse(null);
         if (decision == null) {
             return;
@@ -153,7 +154,8 @@ final class SimulatedMigrationDriver {
                 process.clients.submitWrite(
                         new MigrationEntry.Start(migration.getId(), MigrationOperator.createPlan(layout)).encode());
             case Decision.NumberRows _ -> throw new AssertionError("the simulated table has no rows to number");
-            case Decision.CheckConflicts _ ->
+            case Decision.Requeue _ -> throw new AssertionError("the simulated change has one conversion version");
+ case Decision.CheckConflicts _ ->
                 controller.onConflictsFound(layout.hasConflict() ? List.of(CONFLICT) : List.of());
             case Decision.Wait _ -> {}
             case Decision.Reconfirm(long number) ->

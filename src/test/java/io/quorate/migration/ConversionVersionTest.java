@@ -1,0 +1,121 @@
+package io.quorate.migration;
+
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.migration.shadow.ShadowPlan;
+import io.quorate.schema.ByteWriter;
+import io.quorate.schema.Collation;
+import io.quorate.schema.ConversionVersion;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowNumberColumn;
+import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.ddl.CreateTable;
+import io.quorate.sql.ddl.DdlParser;
+import io.quorate.store.GroupVersion;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the changes that the releases plan or convert differently. */
+class ConversionVersionTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            s CHAR(20), PRIMARY KEY (s(4))                     | MODIFY s VARCHAR(40)               | REWRITE     | true
+            s CHAR(20), PRIMARY KEY (s(4))                     | MODIFY s TEXT                      | REWRITE     | true
+            s CHAR(20), PRIMARY KEY (s(4))                     | MODIFY s CHAR(40)                  | METADATA    | false
+            s CHAR(20), PRIMARY KEY (s)                        | MODIFY s VARCHAR(40)               | METADATA    | false
+            s CHAR(20) COLLATE utf8mb4_bin, UNIQUE (s(4))      | MODIFY s TEXT COLLATE utf8mb4_bin  | METADATA    | false
+            s CHAR(20), UNIQUE (s(4))                          | MODIFY s VARCHAR(40)               | INDEX_BUILD | true
+            s CHAR(20), KEY (s(4))                             | MODIFY s VARCHAR(40)               | METADATA    | false
+            s TEXT, g CHAR(9) AS (LEFT(s, 4))                  | MODIFY g VARCHAR(9) AS (LEFT(s, 4)) | REWRITE    | true
+            s TEXT, g VARCHAR(4) AS (s) STORED                 | MODIFY g VARCHAR(9) AS (s) STORED  | REWRITE     | true
+            s CHAR(4), g CHAR(9) AS (s)                        | MODIFY s VARCHAR(9)                | METADATA    | false
+            a INT, b INT, CONSTRAINT c CHECK (a < b) | DROP CHECK c, CHANGE a b INT, CHANGE b a INT, ADD CHECK (a < b) | REWRITE | true
+            """)
+    void buildsWhatCanChange(String elements, String clauses, MigrationPlan.Method expectedMethod, boolean needsVersion3) {
+        MigrationPlan plan = planChange(createTable(elements), clauses);
+
+        assertThat(plan.getMethod()).isEqualTo(expectedMethod);
+        assertThat(plan.mayDamageTable()).isEqualTo(needsVersion3);
+        assertThat(plan.needsReplacement(GroupVersion.V3)).isEqualTo(needsVersion3);
+        assertThat(plan.needsReplacement(GroupVersion.V2)).isFalse();
+        assertThat(plan.adaptToGroupVersion(GroupVersion.V3).needsReplacement(GroupVersion.V3)).isFalse();
+        assertThat(catchThrowable(() -> plan.adaptToGroupVersion(GroupVersion.V2)) instanceof SqlException).isEqualTo(needsVersion3);
+    }
+
+    @Test
+    void keepsNoPrefixIndexWhoseEntriesChangeInARewrite() {
+        MigrationPlan plan = planChange(
+                createTable("id INT PRIMARY KEY, n DECIMAL(4), s CHAR(20), UNIQUE (s(4)), KEY plain (s(5))"),
+                "MODIFY s VARCHAR(40), MODIFY n DECIMAL(9,2)");
+
+        assertThat(plan.listBuiltIndexes()).extracting(IndexDefinition::name).containsExactly("PRIMARY", "s");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V2, New", "V3, 'New '"})
+    void computesAWidenedGeneratedColumnFromVersion3(ConversionVersion version, String expectedValue) {
+        MigrationPlan plan = planChange(
+                createTable("s VARCHAR(9) PRIMARY KEY, g CHAR(9) AS (LEFT(s, 4))"), "MODIFY g VARCHAR(9) AS (LEFT(s, 4))");
+
+        assertThat(convertRow(plan, version, Text.of("New York"), Text.of("New"))[1])
+                .isEqualTo(Text.of(expectedValue));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V1, 4.9e-324", "V2, 5e-324", "V3, 5e-324"})
+    void printsASubnormalNumberAsTheOldestReleaseOfTheGroupDoes(GroupVersion groupVersion, String expectedText) {
+        MigrationPlan plan = planChange(
+                createTable("id INT PRIMARY KEY, d DOUBLE, s TEXT"), "MODIFY d VARCHAR(40), MODIFY s JSON");
+
+        assertThat(convertRow(plan, plan.selectConversionVersion(groupVersion), 1L, Double.MIN_VALUE, Text.of("5e-324")))
+                .containsExactly(1L, Text.of(expectedText), Text.of(expectedText));
+        assertThat(plan.mayDamageTable()).isFalse();
+        assertThat(plan.needsReplacement(groupVersion)).isEqualTo(groupVersion == GroupVersion.V3);
+    }
+
+    @Test
+    void rejectsARowThatWasNumberedByAnExhaustedCounter() {
+        TableDefinition source = RowNumberColumn.addTo(createTable("code INT PRIMARY KEY"), "m1");
+        TableDefinition target = planChange(
+                        RowNumberColumn.removeFrom(source), "ADD id BIGINT UNSIGNED AUTO_INCREMENT UNIQUE")
+                .target();
+        MigrationPlan plan = new MigrationPlan(1, source, RowNumberColumn.linkAutoIncrementColumn(source, target), 0);
+
+        assertThatThrownBy(() -> convertRow(plan, ConversionVersion.V3, 1L, RowNumberColumn.EXHAUSTED_VALUE))
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.AUTO_INCREMENT_EXHAUSTED));
+    }
+
+    private static Object[] convertRow(MigrationPlan plan, ConversionVersion version, Object... values) {
+        byte[] row = new RowCodec(plan.source()).encodeRow(values);
+        ByteWriter converted = new ByteWriter();
+        new ShadowPlan(1, plan.source(), plan.target(), ZoneOffset.UTC, false, version)
+                .createConverter()
+                .convertRow(row, 0, row.length, converted);
+        return new RowCodec(plan.target()).decodeRow(converted.toByteArray());
+    }
+
+    private static TableDefinition createTable(String elements) {
+        return ((CreateTable) DdlParser.parseStatement("CREATE TABLE t (" + elements + ")", "test"))
+                .buildDefinition(Collation.DEFAULT, ZoneOffset.UTC)
+                .assignKeyspaceIds(new AtomicLong(1)::getAndIncrement);
+    }
+
+    private static MigrationPlan planChange(TableDefinition source, String clauses) {
+        TableDefinition target = DdlParser.parseAlterTable("ALTER TABLE t " + clauses, "test")
+                .planChange(source, Instant.EPOCH, ZoneOffset.UTC)
+                .target();
+        return new MigrationPlan(1, source, target, 0);
+    }
+}
