@@ -108,16 +108,14 @@ class MigrationSequencePropertyTest {
                 this::getLayoutVersion,
                 payload -> assertThat(node.commitPayload(payload)).isEqualTo(ApplyResult.APPLIED),
                 _ -> true);
+ writer.enableKeyMoves();
     }
 
     private MigrationPlan planRandomChange(RandomAlterations alterations) {
         try {
             AlterPlan plan = DdlParser.parseAlterTable(alterations.generateStatement(getTable()), TestNode.DATABASE)
                     .planChange(getTable(), TIME, ZoneOffset.UTC);
-            // The model has no hidden row ids.
-            return RowIdColumn.isIn(plan.target())
-                    ? planRandomChange(alterations)
-                    : createPlan(plan.target(), plan.autoIncrement());
+            return createPlan(plan.target(), plan.autoIncrement());
         } catch (SqlException invalidStatement) {
             assertThat(invalidStatement.getCode())
                     .as(invalidStatement.getMessage())

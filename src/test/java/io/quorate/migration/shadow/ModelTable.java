@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.schema.value.Binary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,7 +41,7 @@ record ModelTable(TableDefinition definition) {
         Map<Integer, String> converted = new HashMap<>();
         for (Column column : definition.columns()) {
             String value = source.definition.findColumnById(column.id()).isEmpty()
-                    ? String.valueOf(ADDED_COLUMN_VALUE)
+                    ? source.formatAddedValue(row, column)
                     : source.formatValue(row, column);
             if (!acceptsValue(column, value)) {
                 return Optional.empty();
@@ -50,6 +51,13 @@ record ModelTable(TableDefinition definition) {
             }
         }
         return Optional.of(converted);
+    }
+
+    /** A row id is in hexadecimal. That of an existing row is a zero byte and its former key. */
+    private String formatAddedValue(Map<Integer, String> row, Column added) {
+        return added.isHidden()
+                ? "00" + HexFormat.of().formatHex(new KeyCodec(definition, definition.primaryKey()).encodeKey(toValues(row)))
+                : String.valueOf(ADDED_COLUMN_VALUE);
     }
 
     /** Returns the text of a value of {@code row} for {@code target}. Only a string shows the fraction of a decimal. */
@@ -66,6 +74,7 @@ record ModelTable(TableDefinition definition) {
         boolean isNumber = value.matches(column.type().unsigned() ? "\\d+" : "-?\\d+");
         return switch (column.type().kind()) {
             case ENUM -> column.type().enumValues().contains(value);
+ case VARBINARY -> true;
             case CHAR, VARCHAR -> value.length() <= column.type().length();
             case SMALLINT -> isNumber && Long.parseLong(value) == (short) Long.parseLong(value);
             default -> isNumber;
@@ -153,7 +162,8 @@ record ModelTable(TableDefinition definition) {
         return switch (column.type().kind()) {
             case ENUM -> EnumValue.of(column.type(), column.type().enumValues().indexOf(text) + 1);
             case CHAR, VARCHAR -> new Text(text.getBytes(UTF_8));
-            case DECIMAL -> new BigDecimal(text).setScale(column.type().scale());
+            case VARBINARY -> new Binary(HexFormat.of().parseHex(text));
+ case DECIMAL -> new BigDecimal(text).setScale(column.type().scale());
             default -> Long.valueOf(text);
         };
     }

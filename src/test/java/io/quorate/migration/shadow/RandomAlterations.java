@@ -28,9 +28,9 @@ final class RandomAlterations {
     }
 
     private String generateClause(TableDefinition table) {
-        Column column = selectElement(table.columns());
+        Column column = selectElement(table.declaredColumns());
         IndexDefinition index = selectElement(table.indexes());
-        return switch (random.nextInt(14)) {
+        return switch (random.nextInt(16)) {
             case 0, 1 ->
                 "ADD COLUMN %s INT NOT NULL DEFAULT %d%s"
                         .formatted(generateName(), ModelTable.ADDED_COLUMN_VALUE, generatePosition());
@@ -45,7 +45,8 @@ final class RandomAlterations {
             case 10 -> "DROP KEY `" + index.name() + "`";
             case 11 -> "RENAME KEY `" + index.name() + "` TO " + generateName();
             case 12 -> "DROP PRIMARY KEY, ADD PRIMARY KEY " + generateParts(table);
-            default -> "AUTO_INCREMENT = " + random.nextInt(1, 1000);
+            case 13, 14 -> table.primaryKey().isDeclaredPrimary() ? "DROP PRIMARY KEY" : "ADD PRIMARY KEY " + generateParts(table);
+ default -> "AUTO_INCREMENT = " + random.nextInt(1, 1000);
         };
     }
 
@@ -80,7 +81,7 @@ final class RandomAlterations {
     }
 
     private String generateParts(TableDefinition table) {
-        return Stream.generate(() -> selectElement(table.columns()).name() + (random.nextInt(4) == 0 ? " DESC" : ""))
+        return Stream.generate(() -> selectElement(table.declaredColumns()).name() + (random.nextInt(4) == 0 ? " DESC" : ""))
                 .limit(1 + random.nextInt(2))
                 .collect(Collectors.joining(", ", "(", ")"));
     }

@@ -1,5 +1,9 @@
 package io.quorate.migration.shadow;
 
+import java.util.stream.Stream;
+import java.util.HexFormat;
+import java.util.Collections;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.Column;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -27,6 +31,8 @@ final class RandomWriter {
     private Map<Integer, String> lastDeletedRow;
     private ModelTable table;
     private WriteEntryBuilder transaction;
+    private long lastHiddenNumber;
+    private boolean movesKeys;
 
     RandomWriter(
             Random random,
@@ -39,6 +45,11 @@ final class RandomWriter {
         this.committer = committer;
         this.rowFilter = rowFilter;
         table = new ModelTable(definition);
+    }
+
+    /** Lets a third of the later transactions shift, swap or replace the primary keys of several rows. */
+    void enableKeyMoves() {
+        movesKeys = true;
     }
 
     List<Map<Integer, String>> findConflictingRows(TableDefinition target) {
@@ -72,6 +83,9 @@ final class RandomWriter {
     }
 
     void writeTransaction() {
+        if (movesKeys && !rows.isEmpty() && !RowIdColumn.isIn(table.definition()) && random.nextInt(3) == 0) {
+            moveKeys();
+        }
         for (int remaining = 1 + random.nextInt(3); remaining > 0; remaining--) {
             switch (rows.isEmpty() ? 0 : random.nextInt(8)) {
                 case 0 -> changeRow(null, generateRow());
@@ -79,7 +93,7 @@ final class RandomWriter {
                     lastDeletedRow = selectRow();
                     changeRow(lastDeletedRow, null);
                 }
-                case 2 -> changeRow(null, lastDeletedRow);
+                case 2 -> changeRow(null, lastDeletedRow == null ? null : assignHiddenValues(lastDeletedRow));
                 case 3 -> swapValues(selectRow(), selectRow(), selectColumn());
                 case 4 -> insertSimilarRow(selectRow(), selectColumn());
                 default -> {
@@ -90,6 +104,71 @@ final class RandomWriter {
             }
         }
         commitChanges();
+    }
+
+    /** Each selected row takes the key of the next. The last one takes that of the first or a new key, or is deleted. */
+    private void moveKeys() {
+        List<Map<Integer, String>> oldRows = Stream.generate(this::selectRow)
+                .limit(1 + random.nextInt(5))
+                .distinct()
+                .toList();
+        List<Map<Integer, String>> newRows = new ArrayList<>();
+        for (int index = 0; index + 1 < oldRows.size(); index++) {
+            newRows.add(replaceKey(oldRows.get(index), oldRows.get(index + 1)));
+        }
+        int choice = random.nextInt(3);
+        if (choice > 0) {
+            newRows.add(replaceKey(oldRows.getLast(), choice == 1 ? oldRows.getFirst() : generateRow()));
+        }
+        List<List<String>> oldKeys = listUniqueKeys(oldRows);
+        List<List<String>> newKeys = listUniqueKeys(newRows);
+        if (newRows.stream().allMatch(rowFilter)
+                && Set.copyOf(newKeys).size() == newKeys.size()
+                && newKeys.stream().noneMatch(key -> uniqueKeys.contains(key) && !oldKeys.contains(key))) {
+            oldKeys.forEach(uniqueKeys::remove);
+            uniqueKeys.addAll(newKeys);
+            rows.removeAll(oldRows);
+            rows.addAll(newRows);
+            addNetChanges(oldRows, newRows);
+        }
+    }
+
+    /** As a transaction does, adds one change for each primary key. Their order is random. */
+    private void addNetChanges(List<Map<Integer, String>> oldRows, List<Map<Integer, String>> newRows) {
+        Map<List<String>, Map<Integer, String>> before = new HashMap<>();
+        Map<List<String>, Map<Integer, String>> after = new HashMap<>();
+        oldRows.forEach(row -> before.put(table.listUniqueKeys(row).getFirst(), row));
+        newRows.forEach(row -> after.put(table.listUniqueKeys(row).getFirst(), row));
+        List<List<String>> keys = new ArrayList<>(Stream.concat(before.keySet().stream(), after.keySet().stream())
+                .distinct()
+                .toList());
+        Collections.shuffle(keys, random);
+        keys.forEach(key -> addChange(table.encodeRow(before.get(key)), table.encodeRow(after.get(key))));
+    }
+
+    private List<List<String>> listUniqueKeys(List<Map<Integer, String>> selectedRows) {
+        return selectedRows.stream()
+                .flatMap(row -> table.listUniqueKeys(row).stream())
+                .toList();
+    }
+
+    private Map<Integer, String> replaceKey(Map<Integer, String> row, Map<Integer, String> keySource) {
+        Map<Integer, String> changed = new HashMap<>(row);
+        table.definition().primaryKey().columnIds().forEach(id -> changed.put(id, keySource.get(id)));
+        return changed;
+    }
+
+    /** An inserted row gets a new row id and a new row number. */
+    private Map<Integer, String> assignHiddenValues(Map<Integer, String> row) {
+        Map<Integer, String> assigned = new HashMap<>(row);
+        for (Column column : table.definition().columns()) {
+            if (column.name().equals(RowIdColumn.NAME)) {
+                assigned.put(column.id(), HexFormat.of().formatHex(RowIdColumn.encodeNumber(++lastHiddenNumber).bytes()));
+            } else if (column.isHidden()) {
+                assigned.put(column.id(), String.valueOf(++lastHiddenNumber));
+            }
+        }
+        return assigned;
     }
 
     private void swapValues(Map<Integer, String> first, Map<Integer, String> second, Column column) {
@@ -156,10 +235,10 @@ final class RandomWriter {
 
     private Map<Integer, String> generateRow() {
         Map<Integer, String> row = Map.of();
-        for (Column column : table.definition().columns()) {
+        for (Column column : table.definition().declaredColumns()) {
             row = replaceValue(row, column, generateValue(column));
         }
-        return row;
+        return assignHiddenValues(row);
     }
 
     private String generateValue(Column column) {
@@ -178,7 +257,7 @@ final class RandomWriter {
     }
 
     private Column selectColumn() {
-        List<Column> columns = table.definition().columns();
+        List<Column> columns = table.definition().declaredColumns();
         return columns.get(random.nextInt(columns.size()));
     }
 }

@@ -1,5 +1,7 @@
 package io.quorate.migration.shadow;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.quorate.schema.RowNumberColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.migration.pacing.Pacer;
@@ -42,6 +44,7 @@ class ShadowBuilderPropertyTest {
     private int crashCount;
     private int remainingExports;
     private long maxRowsPerSecond;
+    private boolean movesKeys;
 
     static LongStream generateSeeds() {
         long firstSeed = Long.getLong("shadow.first.seed", 1);
@@ -112,6 +115,55 @@ class ShadowBuilderPropertyTest {
         runMigrationWithIdenticalIndex(seed, true);
     }
 
+    @ParameterizedTest
+    @MethodSource("generateFewSeeds")
+    void matchesModelWhenKeysMove(long seed) throws IOException {
+        configureKeyMoves(seed);
+        runMigration(random.nextBoolean());
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateFewSeeds")
+    void matchesModelWhenRowNumbersBecomeThePrimaryKey(long seed) throws IOException {
+        configureKeyMoves(seed + (1 << 20));
+        runAlteration(
+                RowNumberColumn.addTo(new RandomLayouts(random).generateSource(), "m1"),
+                "DROP PRIMARY KEY, ADD id BIGINT AUTO_INCREMENT PRIMARY KEY FIRST, ADD UNIQUE (c0, c1, c2)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1 | false | false | DROP PRIMARY KEY
+            2 | false | false | DROP PRIMARY KEY, DROP c0, ADD KEY (c1)
+            3 | true  | false | ADD PRIMARY KEY (c1, c0)
+            4 | true  | false | ADD UNIQUE (c3), FORCE
+            5 | false | true  | ADD id BIGINT AUTO_INCREMENT UNIQUE
+            6 | false | true  | DROP PRIMARY KEY, ADD id BIGINT AUTO_INCREMENT, ADD KEY (id)
+            7 | false | true  | DROP PRIMARY KEY, ADD id BIGINT AUTO_INCREMENT UNIQUE
+            8 | false | true  | DROP PRIMARY KEY, ADD id BIGINT AUTO_INCREMENT, ADD PRIMARY KEY (id, c1)
+            9 | true  | true  | ADD id BIGINT AUTO_INCREMENT PRIMARY KEY
+            """)
+    void matchesModelWithHiddenColumns(long seed, boolean hasRowIds, boolean hasRowNumbers, String clauses)
+            throws IOException {
+        configureKeyMoves(seed + (Long.getLong("shadow.first.seed", 1) << 24));
+        TableDefinition generated = new RandomLayouts(random).generateSource();
+        TableDefinition table = generated.withIndexes(List.of(generated.primaryKey()));
+        table = hasRowIds ? TestAlterations.alterTable(table, "DROP PRIMARY KEY") : table;
+        runAlteration(hasRowNumbers ? RowNumberColumn.addTo(table, "m1") : table, clauses);
+    }
+
+    private void configureKeyMoves(long seed) {
+        random = new Random((seed << 8) * 0x9E3779B97F4A7C15L);
+        workerCount = 3;
+        maxStepsPerCrash = 100;
+        remainingExports = random.nextInt(2);
+        movesKeys = true;
+    }
+
+    private void runAlteration(TableDefinition table, String clauses) throws IOException {
+        runMigration(random.nextBoolean(), table, source -> TestAlterations.planTarget(source, clauses));
+    }
+
     private void runMigrationWithIdenticalIndex(long seed, boolean keepsIndexes) throws IOException {
         random = new Random(~seed * 0x9E3779B97F4A7C15L);
         workerCount = 1;
@@ -171,7 +223,10 @@ class ShadowBuilderPropertyTest {
                 queuesSuspectsEarly ? 2 : 1000,
                 random.nextBoolean() ? 3 : 1000,
                 table.columns().size() % 2 == 0 ? 0 : Long.MAX_VALUE);
-        scenario.writer.insertRows(random.nextInt(10) == 0 ? 0 : 800);
+        if (movesKeys) {
+ scenario.writer.enableKeyMoves();
+ }
+ scenario.writer.insertRows(random.nextInt(10) == 0 ? 0 : 800);
         scenario.node.getStore().flush();
         openBuilder();
 
