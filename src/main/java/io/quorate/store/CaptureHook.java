@@ -16,10 +16,15 @@ public interface CaptureHook {
     default void finishBatch(Batch batch) {}
 
     /**
-     * Returns the definition of a shadow table that holds exactly the rows captured so far, with no conflict, or null.
+     * Returns the definition of a shadow table that holds exactly the rows captured so far, with no known conflict, or null.
      * Called after every batch; read views of that batch can then read the table in that layout too.
      */
     default @Nullable TableDefinition getCompleteTarget() {
+        return null;
+    }
+
+    /** Returns null unless the last batch has left writes to the complete target that may be conflicts. */
+    default @Nullable PendingCheck createPendingCheck() {
         return null;
     }
 }

@@ -1,5 +1,8 @@
 package io.quorate.store;
 
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.List;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +14,8 @@ import org.rocksdb.Snapshot;
  */
 public final class ReadView implements AutoCloseable {
     private final StoreVersion version;
-    private boolean closed;
+    private @Nullable Map<PendingCheck, Boolean> checkResults;
+ private boolean closed;
 
     /** Takes over one reference to {@code version}. */
     ReadView(StoreVersion version) {
@@ -28,7 +32,23 @@ public final class ReadView implements AutoCloseable {
 
     /** Returns whether this view holds the data of {@code table}, a definition that may come from a later catalog. */
     public boolean canRead(TableDefinition table) {
-        return table.indexes().stream().allMatch(index -> version.keyspaces.contains(index.keyspaceId()));
+        return table.indexes().stream().allMatch(index -> version.keyspaces.contains(index.keyspaceId()))
+                && version.pendingChecks.stream()
+                        .filter(check -> check.target().id() == table.id() && readsShadowKeyspace(table))
+                        .allMatch(this::runCheckOnce);
+    }
+
+    private boolean readsShadowKeyspace(TableDefinition table) {
+        TableDefinition stored = version.catalog.findTable(table.id());
+        return stored == null
+                || !KeyspaceSet.listNames(List.of(stored)).containsAll(KeyspaceSet.listNames(List.of(table)));
+    }
+
+    private boolean runCheckOnce(PendingCheck check) {
+        if (checkResults == null) {
+            checkResults = new IdentityHashMap<>();
+        }
+        return checkResults.computeIfAbsent(check, _ -> check.isValid().test(this));
     }
 
     /** Returns a keyspace that is valid until this view is closed. */

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.List;
 import io.quorate.store.cache.RowKey;
 import io.quorate.store.catalog.Catalog;
 import java.nio.charset.StandardCharsets;
@@ -17,14 +18,17 @@ final class StoreVersion extends ReferenceCounted {
     final KeyspaceSet keyspaces;
     final Catalog catalog;
     final long appliedIndex;
-    final Snapshot snapshot;
+    final List<PendingCheck> pendingChecks;
+ final Snapshot snapshot;
     private final long sequence;
     private final ReadOptions readOptions;
 
-    StoreVersion(Database database, KeyspaceSet keyspaces, Catalog catalog, long appliedIndex) {
+    StoreVersion(Database database, KeyspaceSet keyspaces, Catalog catalog, long appliedIndex, List<PendingCheck> pendingChecks) {
         database.retain();
         keyspaces.retain();
-        this.database = database;
+        pendingChecks.forEach(check -> check.keyspaces().forEach(Keyspace::retain));
+ this.pendingChecks = pendingChecks;
+ this.database = database;
         this.keyspaces = keyspaces;
         this.catalog = catalog;
         this.appliedIndex = appliedIndex;
@@ -78,7 +82,8 @@ final class StoreVersion extends ReferenceCounted {
     void dispose() {
         readOptions.close();
         database.getRocksDb().releaseSnapshot(snapshot);
-        keyspaces.release();
+        pendingChecks.forEach(check -> check.keyspaces().forEach(Keyspace::release));
+ keyspaces.release();
         database.release();
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.schema.ByteReader;
@@ -204,10 +205,12 @@ final class Tables {
     /** Returns the state after the batch that was just written. */
     StoreVersion createVersion(long appliedIndex) {
         List<TableDefinition> targets = new ArrayList<>();
+ List<PendingCheck> pendingChecks = new ArrayList<>();
         for (CaptureHook hook : hooks.values()) {
             TableDefinition target = hook.getCompleteTarget();
             if (target != null) {
                 targets.add(target);
+ Optional.ofNullable(hook.createPendingCheck()).ifPresent(pendingChecks::add);
             }
         }
         if (!targets.equals(completeTargets)) {
@@ -219,14 +222,14 @@ final class Tables {
                 readableKeyspaces.getKeyspace(table.primaryKey().keyspaceId()).enableRowCache();
             }
         }
-        return new StoreVersion(database, readableKeyspaces, catalog, appliedIndex);
+        return new StoreVersion(database, readableKeyspaces, catalog, appliedIndex, pendingChecks);
     }
 
     /** Returns a version without tables from before {@code cutOver}, because a restart has lost the real one. */
     StoreVersion createEmptyVersion(StagedWrites.CutOver cutOver) {
         KeyspaceSet keyspaces = new KeyspaceSet(database, List.of());
         StoreVersion version = new StoreVersion(
-                database, keyspaces, new Catalog(cutOver.schemaVersion(), Map.of(), Map.of()), cutOver.logIndex() - 1);
+                database, keyspaces, new Catalog(cutOver.schemaVersion(), Map.of(), Map.of()), cutOver.logIndex() - 1, List.of());
         keyspaces.release();
         return version;
     }

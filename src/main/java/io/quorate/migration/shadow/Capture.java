@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.store.PendingCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.shadow.ShadowLayout.Part;
@@ -267,7 +268,17 @@ final class Capture implements CaptureHook {
 
     @Override
     public @Nullable TableDefinition getCompleteTarget() {
-        return verified && conflicts.isEmpty() ? environment.plan().target() : null;
+        return isReady() ? environment.plan().target() : null;
+    }
+
+    @Override
+    public @Nullable PendingCheck createPendingCheck() {
+        return conflicts.isEmpty() ? null : conflicts.createPendingCheck();
+    }
+
+    /** Returns whether the shadow table is verified, and has no suspect left. */
+    boolean isComplete() {
+        return verified && conflicts.isEmpty();
     }
 
     void addSuspects(List<Suspect> suspects, Batch batch) {

@@ -1,5 +1,7 @@
 package io.quorate.migration.shadow;
 
+import java.util.function.Function;
+import io.quorate.store.PendingCheck;
 import io.quorate.store.Batch;
 import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
@@ -21,7 +23,8 @@ final class ConflictSet {
 
     private final Store store;
     private final ShadowLayout layout;
-    private final Keyspace keyspace;
+    private final ShadowKeyspaces keyspaces;
+ private final Keyspace keyspace;
     private final SuspectChecker checker;
     private final ChangeRecorder recorder;
     private final WriteVerifier verifier;
@@ -39,7 +42,8 @@ final class ConflictSet {
         this.store = store;
         this.layout = layout;
         this.capacity = capacity;
-        keyspace = keyspaces.conflicts();
+        this.keyspaces = keyspaces;
+ keyspace = keyspaces.conflicts();
         checker = new SuspectChecker(layout, keyspaces);
         try (ReadView view = store.openLatestView();
                 Cursor cursor = view.openCursor(keyspace, null, new byte[] {(byte) SuspectQueue.MIN_PREFIX}, false)) {
@@ -58,6 +62,21 @@ final class ConflictSet {
 
     boolean isEmpty() {
         return getQueuedCount() == 0 && confirmed.isEmpty();
+    }
+
+    /** Returns the check of all present suspects, for the views of the last written batch. */
+    PendingCheck createPendingCheck() {
+        boolean hasConfirmed = !confirmed.isEmpty();
+        List<Function<ReadView, List<SuspectQueue.Element>>> readers =
+                List.of(unchecked.createReader(), vacatedKeys.createReader());
+        return new PendingCheck(
+                layout.plan().target(), List.of(keyspace, keyspaces.parts().getLast()), view -> {
+                    SuspectChecker viewChecker = new SuspectChecker(layout, keyspaces);
+                    return !hasConfirmed
+                            && readers.stream()
+                                    .flatMap(reader -> reader.apply(view).stream())
+                                    .noneMatch(element -> viewChecker.makesTableInvalid(element.suspect(), view));
+                });
     }
 
     int getConfirmedCount() {

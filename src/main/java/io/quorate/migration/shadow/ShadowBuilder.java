@@ -168,7 +168,7 @@ public final class ShadowBuilder implements AutoCloseable {
         Attempt current = attempt;
         return current != null
                 && findConflicts(1).isEmpty()
-                && current.capture().getCompleteTarget() != null;
+                && current.capture().isComplete();
     }
 
     /** Returns up to {@code limit} conflicts that hold at the applied index. The batch must be written. */

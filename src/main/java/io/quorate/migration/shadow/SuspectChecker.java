@@ -38,6 +38,22 @@ final class SuspectChecker {
         };
     }
 
+    /** Returns whether {@code suspect} is a conflict in {@code view}, or a key whose repair is both pending and needed. */
+    boolean makesTableInvalid(Suspect suspect, ReadView view) {
+        if (suspect.kind() != Suspect.Kind.VACATED) {
+            return mayHold(suspect, view);
+        }
+        return findOwners(suspect.key(), view).stream().anyMatch(sourceKey -> {
+            convertSourceRow(sourceKey, view);
+            return layout.parts().stream().anyMatch(part -> !hasEntry(part, view));
+        });
+    }
+
+    private boolean hasEntry(Part part, ReadView view) {
+        byte[] value = view.get(keyspaces.getKeyspace(part), entries.copyKey(part.number()));
+        return value != null && Digest.hashBytes(value, 0, value.length) == entries.hashValue(part.number());
+    }
+
     /** Passes the entries of the first two source rows with the new primary key {@code key} to {@code visitor}. */
     void visitOwners(byte[] key, ReadView view, Consumer<RowEntries> visitor) {
         for (byte[] sourceKey : findOwners(key, view)) {

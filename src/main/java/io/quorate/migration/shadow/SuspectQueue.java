@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import java.util.function.Function;
 import io.quorate.store.Batch;
 import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
@@ -27,8 +28,8 @@ final class SuspectQueue {
     SuspectQueue(ReadView view, Keyspace keyspace, int prefix) {
         this.keyspace = keyspace;
         this.prefix = prefix;
-        readElements(view, 1, true).forEach(last -> tail.set(last.position() + 1));
-        readElements(view, 1, false).forEach(first -> head.set(first.position()));
+        readElements(view, 0, 1, true).forEach(last -> tail.set(last.position() + 1));
+        readElements(view, 0, 1, false).forEach(first -> head.set(first.position()));
     }
 
     long getLength() {
@@ -52,12 +53,19 @@ final class SuspectQueue {
 
     /** Returns up to {@code limit} of the oldest elements that are in {@code view} and still queued. */
     List<Element> listOldest(ReadView view, int limit) {
-        return getLength() == 0 ? List.of() : readElements(view, limit, false);
+        return getLength() == 0 ? List.of() : readElements(view, head.get(), limit, false);
     }
 
-    private List<Element> readElements(ReadView view, int limit, boolean descending) {
+    /** Returns a thread-safe reader of the present elements, for the views of the last written batch. */
+    Function<ReadView, List<Element>> createReader() {
+        long position = head.get();
+        int length = (int) getLength();
+        return view -> readElements(view, position, length, false);
+    }
+
+    private List<Element> readElements(ReadView view, long position, int limit, boolean descending) {
         List<Element> elements = new ArrayList<>();
-        try (Cursor cursor = view.openCursor(keyspace, encodeKey(head.get()), encodeKey(Long.MAX_VALUE), descending)) {
+        try (Cursor cursor = view.openCursor(keyspace, encodeKey(position), encodeKey(Long.MAX_VALUE), descending)) {
             while (elements.size() < limit && cursor.next()) {
                 elements.add(
                         new Element(ByteBuffer.wrap(cursor.getKey()).getLong(1), Suspect.decode(cursor.getValue())));

@@ -1,5 +1,7 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.store.payload.WriteEntryBuilder;
+import io.quorate.store.Applier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -320,6 +322,35 @@ class ShadowBuilderTest {
                 new TaskManifest(node.getBuildDirectory().resolve("build-7"), new ReentrantLock())) {
             manifest.runStep(isVerified ? "verify-8" : "verify-6", _ -> {});
             return manifest.getDirectory();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, true", "7, false"})
+    void servesASnapshotWithAnUncheckedWriteUnlessThatIsAConflict(int value, boolean expectedReadable) {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+
+        // One task of the apply thread, so that no check of suspects precedes the view.
+        try (ReadView view = node.submit(_ -> {
+                    WriteEntryBuilder entry = new WriteEntryBuilder();
+                    entry.startTable(node.getSource().id(), node.getLayoutVersion(), 0);
+                    entry.addRowChange(null, encodeRow(5000, value));
+                    Applier applier = node.getStore().getApplier();
+                    applier.apply(applier.getCurrentIndex(), entry.build(null));
+                    applier.writeBatch();
+                    return node.getStore().openReadView();
+                })
+                .join()) {
+            node.submit(batch -> {
+                        node.getBuilder().finishCutOver(batch);
+                        return true;
+                    })
+                    .join();
+            scenario.waitUntil(node.getBuilder()::isCleanedUp);
+
+            assertThat(view.canRead(scenario.plan.target())).isEqualTo(expectedReadable);
+            assertThat(view.canRead(node.getSource())).isTrue();
         }
     }
 
