@@ -25,8 +25,8 @@ public final class MigrationController {
     private static final Duration CONFLICT_CHECK_INTERVAL = Duration.ofMillis(250);
     /** Bounds the share of time for which failed cut-over attempts hold the table's writes. */
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
-    /** An operator who completes a postponed migration expects the cut-over soon, however long it has been ready. */
-    private static final Duration MAX_POSTPONED_GRACE_PERIOD = Duration.ofMinutes(1);
+    /** Bounds the delay that a lagging replica causes, however long the migration has run. */
+    private static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(1);
 
     /**
      * What the primary knows.
@@ -50,10 +50,7 @@ public final class MigrationController {
     /** {@code roundNumbers} gives increasing positive numbers; all controllers of one epoch share it. */
     public MigrationController(String primaryNode, Migration migration, LongSupplier roundNumbers, long nowNanos) {
         this.primaryNode = primaryNode;
-        decider = new CutOverDecider(
-                primaryNode,
-                roundNumbers,
-                migration.wasPostponed() ? MAX_POSTPONED_GRACE_PERIOD : ChronoUnit.FOREVER.getDuration());
+        decider = new CutOverDecider(primaryNode, roundNumbers, MAX_GRACE_PERIOD);
         nextStepNanos = nowNanos;
         nextConflictCheckNanos = nowNanos;
     }

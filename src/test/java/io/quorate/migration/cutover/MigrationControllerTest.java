@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MigrationControllerTest {
     @ParameterizedTest
-    @CsvSource({"false,29,true", "false,31,false", "true,1,true", "true,2,false"})
-    void grantsGraceInProportionToLongCopyUnlessPostponed(
+    @CsvSource({"false,1,true", "false,2,false", "false,29,false", "true,1,true", "true,2,false"})
+    void grantsAtMostOneMinuteOfGraceAfterALongCopy(
             boolean wasPostponed, long remainingMinutes, boolean expectedGrace) {
         Migration migration = createMigration(null, wasPostponed);
         List<VoterState> voters = List.of(
