@@ -1,5 +1,6 @@
 package io.quorate.migration.cutover;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.Controls;
@@ -35,6 +36,9 @@ public final class CutOverDecider {
     /** The wait for a primary without an estimate. A build reports no progress while it copies a large statement's changes. */
     static final Duration STALLED_PRIMARY_TIMEOUT = Duration.ofMinutes(2);
 
+    /** Bounds the wait for a primary whose apply lag, or an estimate that is too low, keeps the other timers from expiring. */
+    static final Duration BUSY_PRIMARY_TIMEOUT = Duration.ofMinutes(5);
+
     /** From this apply lag, the primary's build waits for large writes, which would delay a new primary as well. */
     static final Duration BUSY_PRIMARY_APPLY_LAG = Duration.ofMillis(250);
 
@@ -57,7 +61,9 @@ public final class CutOverDecider {
     private OptionalLong silentVoterRequiredNanos = OptionalLong.empty();
     private OptionalLong primaryFarBehindNanos = OptionalLong.empty();
     private OptionalLong primaryDelayedNanos = OptionalLong.empty();
-    private @Nullable Round round;
+    private OptionalLong primaryBusyNanos = OptionalLong.empty();
+ private final List<String> switchoverTargets = new ArrayList<>();
+ private @Nullable Round round;
 
     /** {@code roundNumbers} gives increasing positive numbers; all deciders of one epoch share it. */
     public CutOverDecider(String primaryNode, LongSupplier roundNumbers, Duration maxGracePeriod) {
@@ -97,7 +103,8 @@ public final class CutOverDecider {
             majorityReadyNanos = OptionalLong.of(nowNanos);
             primaryFarBehindNanos = OptionalLong.empty();
             primaryDelayedNanos = OptionalLong.empty();
-        }
+ primaryBusyNanos = OptionalLong.empty();
+ }
         Duration waitedTime = Duration.ofNanos(nowNanos - majorityReadyNanos.orElseThrow());
         Duration gracePeriod = computeGracePeriod(elapsedTime);
         VoterState primary = voters.stream()
@@ -148,7 +155,10 @@ public final class CutOverDecider {
         boolean isSlow = isFarBehind && primary.applyLag().compareTo(BUSY_PRIMARY_APPLY_LAG) < 0;
         primaryFarBehindNanos = updateTimer(primaryFarBehindNanos, isSlow, nowNanos);
         primaryDelayedNanos = updateTimer(primaryDelayedNanos, isSlow || remainingTime == null, nowNanos);
+        primaryBusyNanos = updateTimer(primaryBusyNanos, isFarBehind, nowNanos);
         return nowNanos - primaryFarBehindNanos.orElse(nowNanos) >= SWITCHOVER_THRESHOLD.toNanos()
+                || nowNanos - primaryBusyNanos.orElse(nowNanos) >= BUSY_PRIMARY_TIMEOUT.toNanos()
+                || nowNanos - majorityReadyNanos.orElseThrow() >= threshold.plus(BUSY_PRIMARY_TIMEOUT).toNanos()
                 || nowNanos - primaryDelayedNanos.orElse(nowNanos) >= STALLED_PRIMARY_TIMEOUT.toNanos();
     }
 
@@ -167,8 +177,15 @@ public final class CutOverDecider {
             return new Decision.Wait("a majority is ready, but the primary " + primaryNode + " is not");
         }
         majorityReadyNanos = OptionalLong.empty();
-        return new Decision.Switchover(Collections.min(ready, Comparator.comparing(VoterState::applyLag))
-                .node());
+        // This node is still the primary, so the earlier targets have refused, as a drained node does.
+        String target = Collections.min(
+                        ready,
+                        Comparator.comparingInt((VoterState voter) -> switchoverTargets.indexOf(voter.node()))
+                                .thenComparing(VoterState::applyLag))
+                .node();
+        switchoverTargets.remove(target);
+        switchoverTargets.add(target);
+        return new Decision.Switchover(target);
     }
 
     /** A node reaches the cut-over entry only after its apply lag, and continues its build until then. */

@@ -151,6 +151,27 @@ class CutOverDeciderTest {
         assertThat(decideAfter(15_000)).isEqualTo(new Decision.Switchover("n2"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"600,300,300000", "10,0,315000"})
+    void switchesOverFromPrimaryWithConstantApplyLagOrEstimate(long remainingSeconds, long lagMillis, long timeoutMillis) {
+        reportReady(0, "n2", "n3", "n4");
+        report("n1", Phase.MERGE, Duration.ofSeconds(remainingSeconds), 0, Duration.ofMillis(lagMillis));
+
+        assertThat(decideAfter(0)).isInstanceOf(Decision.Wait.class);
+        assertThat(decideAfter(timeoutMillis - 1)).isInstanceOf(Decision.Wait.class);
+        assertThat(decideAfter(1)).isEqualTo(new Decision.Switchover("n2"));
+    }
+
+    @Test
+    void triesEachReadyNodeAsTheTargetOfASwitchover() {
+        reportReady(0, "n3", "n4", "n5");
+        report("n1", Phase.FAILED, null, 0, Duration.ZERO);
+
+        assertThat(Stream.generate(() -> decideAfter(100)).limit(4))
+                .containsExactlyElementsOf(
+                        Stream.of("n3", "n4", "n5", "n3").map(Decision.Switchover::new).toList());
+    }
+
     @Test
     void switchesOverFromFailedPrimaryAndRollsBackOnceAMajorityHasFailed() {
         reportReady(0, "n3", "n4", "n5");
