@@ -366,6 +366,9 @@ public final class LocalBuilds implements AutoCloseable {
 
     void setControls(Stage.Running stage, Controls controls) {
         findBuild(stage).ifPresent(build -> build.setControls(controls));
+        if (controls.allowsCutOver()) {
+            findBuild(stage).flatMap(LocalBuild::findBuilder).ifPresent(ShadowBuilder::requestRetry);
+        }
     }
 
     /** Returns whether the committed cut-over at {@code index} can be applied now. */

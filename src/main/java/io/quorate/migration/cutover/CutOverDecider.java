@@ -87,6 +87,11 @@ public final class CutOverDecider {
         return reconfirmMajority(voters, nowNanos);
     }
 
+    /** Returns whether builds have failed, so that only a voter without a report could complete a majority. */
+    boolean isWaitingForSilentVoter() {
+        return silentVoterRequiredNanos.isPresent();
+    }
+
     private @Nullable Decision checkPreconditions(
             List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {
         Decision failureDecision = decideForFailedBuilds(voters, controls, elapsedTime, nowNanos);

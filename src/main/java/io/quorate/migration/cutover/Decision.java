@@ -25,6 +25,9 @@ public sealed interface Decision {
     /** Hold the table's writes, confirm the primary's own readiness, and append the cut-over entry. */
     record CutOver(List<String> leftOutNodes) implements Decision {}
 
+    /** Append a {@code COMPLETE} control. It changes no state, but every node whose build has failed then repeats it. */
+    record RetryBuilds() implements Decision {}
+
     record Switchover(String target) implements Decision {}
 
     record Rollback(ErrorCode code, String reason) implements Decision {}

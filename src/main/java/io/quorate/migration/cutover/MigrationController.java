@@ -25,6 +25,7 @@ public final class MigrationController {
     private static final Duration CONFLICT_CHECK_INTERVAL = Duration.ofMillis(250);
     /** Bounds the share of time for which failed cut-over attempts hold the table's writes. */
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+    
     /** Bounds the delay that a lagging replica causes, however long the migration has run. */
     private static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(1);
 
@@ -46,6 +47,7 @@ public final class MigrationController {
     private long nextStepNanos;
     private long nextConflictCheckNanos;
     private List<Conflict> conflicts = List.of();
+ private boolean hasRetriedBuilds;
 
     /** {@code roundNumbers} gives increasing positive numbers; all controllers of one epoch share it. */
     public MigrationController(String primaryNode, Migration migration, LongSupplier roundNumbers, long nowNanos) {
@@ -72,6 +74,9 @@ public final class MigrationController {
     public void onStepEnded(boolean succeeded, long nowNanos) {
         if (!succeeded || runningStep instanceof Decision.Switchover) {
             nextStepNanos = nowNanos + RETRY_INTERVAL.toNanos();
+        } else if (runningStep instanceof Decision.RetryBuilds) {
+            hasRetriedBuilds = true;
+            
         }
         runningStep = null;
     }
@@ -136,9 +141,16 @@ public final class MigrationController {
             nextConflictCheckNanos = nowNanos + CONFLICT_CHECK_INTERVAL.toNanos();
             return new Decision.CheckConflicts(waitOnConflict ? MAX_LISTED_CONFLICTS : 1);
         }
-        return conflicts.isEmpty()
-                ? decider.decideNextStep(
-                        observation.voters(), migration.controls(), observation.elapsedTime(), nowNanos)
-                : new Decision.Wait("rows do not fit the new layout");
+        if (!conflicts.isEmpty()) {
+            return new Decision.Wait("rows do not fit the new layout");
+        }
+        Decision decision =
+                decider.decideNextStep(observation.voters(), migration.controls(), observation.elapsedTime(), nowNanos);
+        // The rollback after that wait would discard the other builds, although the cause of a failure may have passed.
+        boolean shouldRetry = !hasRetriedBuilds
+                && migration.controls().allowsCutOver()
+                && decision instanceof Decision.Wait
+                && decider.isWaitingForSilentVoter();
+        return shouldRetry ? new Decision.RetryBuilds() : decision;
     }
 }

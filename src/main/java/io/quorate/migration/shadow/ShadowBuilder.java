@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Builds the shadow table of one migration on this node, in the background, and keeps it equal to the converted source
  * until the cut-over. A build resumes after a restart. After an I/O error it repeats only its open tasks. A build whose
- * data is invalid is discarded and repeated once, and again for as long as a committed cut-over waits for it.
+ * data is invalid is discarded and repeated once, again on request, and for as long as a committed cut-over waits for it.
  *
  * <p>Methods are for the apply thread unless they say otherwise.
  */
@@ -46,6 +46,7 @@ public final class ShadowBuilder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShadowBuilder.class);
     private static final int MAX_ATTEMPTS = 2;
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
+ private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(100);
 
     /** The delays after consecutive I/O errors. After the last one the build reports a failure, but goes on trying. */
     private static final List<Duration> EARLY_RETRY_DELAYS =
@@ -67,6 +68,7 @@ public final class ShadowBuilder implements AutoCloseable {
     private volatile ProgressTracker progress;
     private volatile @Nullable String failure;
     private volatile boolean isStateDurable;
+ private volatile boolean isRetryRequested;
 
     /** Held to add to the manifest, to ingest files and to export them. */
     private final ReentrantLock fileLock = new ReentrantLock();
@@ -117,6 +119,11 @@ public final class ShadowBuilder implements AutoCloseable {
     /** See {@link Throttle#setControls}. Thread-safe. */
     public void setControls(boolean paused, long maxRowsPerSecond, boolean urgent) {
         environment.throttle().setControls(paused, maxRowsPerSecond, urgent);
+    }
+
+    /** Repeats the build if it has failed. Thread-safe. */
+    public void requestRetry() {
+        isRetryRequested = true;
     }
 
     /** Lets the build exceed its row limit by {@code rateFactor} until it has reached {@code leader}. Thread-safe. */
@@ -240,15 +247,22 @@ public final class ShadowBuilder implements AutoCloseable {
         try {
             while (true) {
                 runAttempts();
-                progress.startPhase(Phase.FAILED);
-                // If the nodes that were ready have lost their shadow tables, no snapshot can replace this build.
-                do {
-                    environment.throttle().sleep(RETRY_INTERVAL.toNanos());
-                } while (!environment.throttle().isUrgent());
+ isRetryRequested = false;
+ progress.startPhase(Phase.FAILED);
+                waitForRetry();
                 progress = new ProgressTracker(environment);
             }
         } catch (CancellationException e) {
             LOG.debug("migration {}: the build has ended", environment.plan().migrationId());
+        }
+    }
+
+    /** If the nodes that were ready have lost their shadow tables, no snapshot can replace an urgent build. */
+    private void waitForRetry() {
+        long startNanos = System.nanoTime();
+        while (!isRetryRequested
+                && !(environment.throttle().isUrgent() && System.nanoTime() - startNanos >= RETRY_INTERVAL.toNanos())) {
+            environment.throttle().sleep(RETRY_POLL_INTERVAL.toNanos());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.node.migration;
 
+import io.quorate.migration.Controls;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.LocalBuilds;
@@ -131,6 +132,8 @@ final class MigrationDriver {
             case Decision.CutOver(List<String> leftOutNodes) ->
                 trackStep(cutOver(migration, (Stage.Running) migration.stage(), leftOutNodes));
             case Decision.Rollback(ErrorCode code, String reason) -> trackStep(rollBack(migration, code, reason));
+            case Decision.RetryBuilds() ->
+                trackStep(commitEntry(new MigrationEntry.Control(migration.getId(), Controls.Action.COMPLETE, 0)));
             case Decision.Switchover(String target) -> {
                 LOG.info(
                         "migration {}: switching over to {}, because this node is far behind a ready majority",

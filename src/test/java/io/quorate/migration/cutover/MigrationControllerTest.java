@@ -1,5 +1,6 @@
 package io.quorate.migration.cutover;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.RowNumberColumn;
@@ -57,6 +58,23 @@ class MigrationControllerTest {
         assertThat(new MigrationController("n1", migration, () -> 1, 0).decideNextStep(observation, 0))
                 .map(decision -> decision.getClass().getSimpleName())
                 .contains(expectedDecision);
+    }
+
+    @Test
+    void retriesFailedBuildsOnceBeforeItDiscardsTheOthers() {
+        Migration migration = createMigration(null, false);
+        MigrationController controller = new MigrationController("n1", migration, () -> 1, 0);
+        List<VoterState> voters = List.of(
+                createVoter("n1", ShadowProgress.Phase.READY, 0),
+                createVoter("n2", ShadowProgress.Phase.FAILED, 0),
+                new VoterState("n3", null, 0, Duration.ZERO));
+        MigrationController.Observation observation =
+                new MigrationController.Observation(migration, voters, false, Duration.ZERO, GroupVersion.LATEST);
+
+        assertThat(controller.decideNextStep(observation, 0)).contains(new Decision.RetryBuilds());
+        controller.onStepEnded(true, 0);
+        assertThat(controller.decideNextStep(observation, SECONDS.toNanos(4))).containsInstanceOf(Decision.Wait.class);
+        assertThat(controller.decideNextStep(observation, SECONDS.toNanos(5))).containsInstanceOf(Decision.Rollback.class);
     }
 
     private static Decision decideFirstStep(Migration migration, List<VoterState> voters) {

@@ -355,6 +355,17 @@ class ShadowBuilderTest {
     }
 
     @Test
+    void repeatsAFailedBuildOnRequest() {
+        openBuilder(createCorruptingListener(Corruption.EXTRA_ROW, 2));
+        waitForPhase(Phase.FAILED);
+
+        node.getBuilder().requestRetry();
+
+        scenario.waitUntil(node::confirmReady);
+        assertThat(countShadowRows()).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
     void failsAndReclaimsSpaceAfterSecondMismatch() {
         openBuilder(createCorruptingListener(Corruption.EXTRA_ROW, 2));
         waitForPhase(Phase.FAILED);

@@ -157,7 +157,8 @@ final class SimulatedMigrationDriver {
             case Decision.Requeue _ -> throw new AssertionError("the simulated change has one conversion version");
  case Decision.CheckConflicts _ ->
                 controller.onConflictsFound(layout.hasConflict() ? List.of(CONFLICT) : List.of());
-            case Decision.Wait _ -> {}
+            // A simulated build that has failed fails again.
+ case Decision.Wait _, Decision.RetryBuilds _ -> {}
             case Decision.Reconfirm(long number) ->
                 voters.forEach(voter -> sendMessage(voter.id(), driver -> driver.lastRound = new Round(epoch, number)));
             case Decision.Rollback(ErrorCode _, String reason) -> rollBack(migration, reason);
