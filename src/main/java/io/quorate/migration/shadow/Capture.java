@@ -30,6 +30,9 @@ final class Capture implements CaptureHook {
     /** Bounds the time for which one check of suspects or conflicts holds up apply. */
     static final int MAX_CHECKS_PER_STEP = 1024;
 
+    /** Bounds the checks that a confirmation of readiness makes. It covers the bulk writes between two steps. */
+    static final int MAX_READY_BACKLOG = 16 * MAX_CHECKS_PER_STEP;
+
     private final BuildEnvironment environment;
     private final ShadowKeyspaces keyspaces;
     private final Applier applier;
@@ -118,9 +121,14 @@ final class Capture implements CaptureHook {
         return readers.values();
     }
 
-    /** Returns whether the shadow table is verified, and one step can confirm that it has no conflict. Thread-safe. */
+    /** Returns whether the shadow table is verified, and one call can confirm that it has no conflict. Thread-safe. */
     boolean isReady() {
-        return verified && conflictCount == 0 && conflicts.getQueuedCount() <= MAX_CHECKS_PER_STEP;
+        return verified && conflictCount == 0 && conflicts.getQueuedCount() <= MAX_READY_BACKLOG;
+    }
+
+    /** Returns the number of queued suspects that can be checked. Thread-safe. */
+    long getBacklog() {
+        return listCheckableQueues().stream().mapToLong(SuspectQueue::getLength).sum();
     }
 
     /** Thread-safe. */
@@ -287,10 +295,17 @@ final class Capture implements CaptureHook {
 
     /** Returns true only if no suspect holds at the applied index. The batch must be written, and is afterwards. */
     boolean confirmNoConflicts(Batch batch) {
-        if (conflictCount == 0 && conflicts.getQueuedCount() <= MAX_CHECKS_PER_STEP) {
-            checkOldestSuspects(batch);
+        if (conflictCount == 0 && conflicts.getQueuedCount() <= MAX_READY_BACKLOG) {
+            reduceBacklog(0, batch);
         }
         return conflicts.isEmpty();
+    }
+
+    /** Checks suspects until at most {@code maxBacklog} remain, or one is a conflict. The batch must be written. */
+    void reduceBacklog(long maxBacklog, Batch batch) {
+        while (isCurrent && failure == null && conflictCount == 0 && getBacklog() > maxBacklog) {
+            checkOldestSuspects(batch);
+        }
     }
 
     /** The batch must be written, and is afterwards. */

@@ -11,12 +11,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the conflict set current on a thread of its own. It dismisses most suspects on a snapshot, so that their seeks
- * do not delay apply, and removes the conflicts that clients have resolved.
+ * do not delay apply, and removes the conflicts that clients have resolved. If suspects keep arriving faster than that,
+ * apply checks the excess, which slows the writers.
  */
 final class ConflictMonitor implements AutoCloseable {
     private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
     private static final int SUSPECTS_PER_JOB = 128;
     private static final int CONFLICTS_PER_STEP = 25;
+
+    /** A backlog that has grown over this interval starts an overload. That of a single large write shrinks. */
+    private static final long GROWTH_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
+
+    /** An overload lasts until the backlog has been small for this long, so that readiness does not alternate. */
+    private static final long OVERLOAD_RETENTION_NANOS = MILLISECONDS.toNanos(10_000);
+
+    /** By how much each round of an overload reduces the backlog. */
+    private static final int OVERLOAD_REDUCTION = 4 * Capture.MAX_CHECKS_PER_STEP;
 
     private final BuildEnvironment environment;
     private final Capture capture;
@@ -25,6 +35,11 @@ final class ConflictMonitor implements AutoCloseable {
             Thread.ofPlatform().name("conflict-check").daemon().factory());
     private volatile @Nullable RuntimeException failure;
     private volatile boolean closed;
+
+    // Only the monitor's thread uses these.
+    private long sampleNanos = System.nanoTime();
+    private long sampledBacklog;
+    private long overloadEndNanos = sampleNanos;
 
     ConflictMonitor(BuildContext context) {
         environment = context.environment();
@@ -49,15 +64,35 @@ final class ConflictMonitor implements AutoCloseable {
     private void runUntilClosed() {
         try {
             while (!closed) {
-                boolean hasMoreWork = removeResolvedConflicts();
+                long backlog = capture.getBacklog();
+ boolean hasMoreWork = removeResolvedConflicts();
                 for (SuspectQueue queue : capture.listCheckableQueues()) {
                     hasMoreWork |= !capture.isConflictSetFull() && screenSuspects(queue);
+                }
+                if (updateOverload(backlog)) {
+                    environment.runOnApplyThread(
+                            batch -> capture.reduceBacklog(Math.max(0, backlog - OVERLOAD_REDUCTION), batch));
                 }
                 environment.throttle().sleep(hasMoreWork ? 0 : POLL_NANOS);
             }
         } catch (RuntimeException e) {
             failure = e;
         }
+    }
+
+    /** Returns whether apply must help to check the suspects. */
+    private boolean updateOverload(long backlog) {
+        long nowNanos = System.nanoTime();
+        boolean isOverloaded = overloadEndNanos - nowNanos > 0;
+        if (nowNanos - sampleNanos >= GROWTH_INTERVAL_NANOS) {
+            isOverloaded |= sampledBacklog > Capture.MAX_CHECKS_PER_STEP && backlog >= sampledBacklog;
+            sampleNanos = nowNanos;
+            sampledBacklog = backlog;
+        }
+        if (isOverloaded && capture.getBacklog() > Capture.MAX_CHECKS_PER_STEP) {
+            overloadEndNanos = nowNanos + OVERLOAD_RETENTION_NANOS;
+        }
+        return isOverloaded;
     }
 
     private boolean removeResolvedConflicts() {

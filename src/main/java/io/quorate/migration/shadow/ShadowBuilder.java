@@ -175,7 +175,8 @@ public final class ShadowBuilder implements AutoCloseable {
         Attempt current = attempt;
         return current != null
                 && findConflicts(1).isEmpty()
-                && current.capture().isComplete();
+                && current.capture().confirmNoConflicts(environment.store().getApplier().getBatch())
+ && current.capture().isComplete();
     }
 
     /** Returns up to {@code limit} conflicts that hold at the applied index. The batch must be written. */

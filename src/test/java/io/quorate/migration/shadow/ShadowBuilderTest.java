@@ -1,5 +1,7 @@
 package io.quorate.migration.shadow;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
 import io.quorate.store.payload.WriteEntryBuilder;
 import io.quorate.store.Applier;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -363,6 +365,55 @@ class ShadowBuilderTest {
 
         scenario.waitUntil(node::confirmReady);
         assertThat(countShadowRows()).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void becomesReadyWhileBulkWritesOfUniqueKeysContinue() {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+        byte[] largeWrite = encodeUpdates(4 * Capture.MAX_READY_BACKLOG / ROW_COUNT);
+        byte[] bulkWrite = encodeUpdates(8);
+        Applier applier = node.getStore().getApplier();
+        AtomicReference<byte[]> nextWrite = new AtomicReference<>(largeWrite);
+        CompletableFuture<Boolean> readiness = new CompletableFuture<>();
+
+        // Each write queues the next, so the monitor gets only one task of the apply thread between two of them.
+        repeatUntilTrue(readiness, () -> {
+            applier.apply(applier.getCurrentIndex(), nextWrite.getAndSet(bulkWrite));
+            applier.writeBatch();
+            return node.getBuilder().confirmReady();
+        });
+
+        try {
+            scenario.waitUntil(readiness::isDone);
+        } finally {
+            readiness.complete(false);
+        }
+        assertThat(readiness).isCompletedWithValue(true);
+    }
+
+    private void repeatUntilTrue(CompletableFuture<Boolean> result, BooleanSupplier step) {
+        var _ = node.submit(_ -> {
+            if (!result.isDone() && step.getAsBoolean()) {
+                result.complete(true);
+            } else if (!result.isDone()) {
+                repeatUntilTrue(result, step);
+            }
+            return true;
+        });
+    }
+
+    /** Returns an entry that changes the value of every row {@code roundCount} times, and ends with the initial ones. */
+    private byte[] encodeUpdates(int roundCount) {
+        WriteEntryBuilder entry = new WriteEntryBuilder();
+        entry.startTable(node.getSource().id(), node.getLayoutVersion(), 0);
+        for (int round = 0; round < roundCount; round++) {
+            for (int id = 0; id < ROW_COUNT; id++) {
+                entry.addRowChange(
+                        encodeRow(id, id + round * ROW_COUNT), encodeRow(id, id + (round + 1) % roundCount * ROW_COUNT));
+            }
+        }
+        return entry.build(null);
     }
 
     @Test
