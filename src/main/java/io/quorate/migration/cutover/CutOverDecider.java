@@ -63,6 +63,7 @@ public final class CutOverDecider {
     private OptionalLong primaryDelayedNanos = OptionalLong.empty();
     private OptionalLong primaryBusyNanos = OptionalLong.empty();
  private final List<String> switchoverTargets = new ArrayList<>();
+ private Duration inheritedTime = Duration.ZERO;
  private @Nullable Round round;
 
     /** {@code roundNumbers} gives increasing positive numbers; all deciders of one epoch share it. */
@@ -85,6 +86,11 @@ public final class CutOverDecider {
             return alternative;
         }
         return reconfirmMajority(voters, nowNanos);
+    }
+
+    /** Sets the part of the elapsed time that wall clocks have measured. It never extends the wait for the primary. */
+    void setInheritedTime(Duration time) {
+        inheritedTime = time;
     }
 
     /** Returns whether builds have failed, so that only a voter without a report could complete a majority. */
@@ -116,7 +122,7 @@ public final class CutOverDecider {
                 .filter(voter -> voter.node().equals(primaryNode))
                 .findAny()
                 .orElseThrow();
-        boolean staysBehind = trackPrimaryDelay(primary, elapsedTime.minus(waitedTime), nowNanos);
+        boolean staysBehind = trackPrimaryDelay(primary, elapsedTime.minus(inheritedTime).minus(waitedTime), nowNanos);
         if (!primary.isReady()) {
             return decideForUnreadyPrimary(primary, ready, staysBehind);
         }

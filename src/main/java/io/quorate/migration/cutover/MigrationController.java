@@ -1,5 +1,7 @@
 package io.quorate.migration.cutover;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import java.util.OptionalLong;
 import io.quorate.store.GroupVersion;
 import io.quorate.migration.Controls;
 import io.quorate.migration.Migration;
@@ -35,7 +37,7 @@ public final class MigrationController {
      * @param migration first in its table's queue
      * @param voters all voters, the primary included, if the migration is running
      * @param hasUnnumberedRows whether this primary has begun to number the rows and has not finished
-     * @param elapsedTime the time since the submission
+     * @param elapsedTime the time since the submission, by wall clocks; only the first value counts
      * @param groupVersion the applied version
      */
     public record Observation(
@@ -48,6 +50,7 @@ public final class MigrationController {
     private long nextConflictCheckNanos;
     private List<Conflict> conflicts = List.of();
  private boolean hasRetriedBuilds;
+ private OptionalLong submissionNanos = OptionalLong.empty();
 
     /** {@code roundNumbers} gives increasing positive numbers; all controllers of one epoch share it. */
     public MigrationController(String primaryNode, Migration migration, LongSupplier roundNumbers, long nowNanos) {
@@ -63,6 +66,10 @@ public final class MigrationController {
 
     /** Returns nothing while a step is running or is being delayed. Call it after each event and periodically. */
     public Optional<Decision> decideNextStep(Observation observation, long nowNanos) {
+        if (submissionNanos.isEmpty()) {
+            submissionNanos = OptionalLong.of(nowNanos - NANOSECONDS.convert(observation.elapsedTime()));
+            decider.setInheritedTime(observation.elapsedTime());
+        }
         if (runningStep != null || nowNanos - nextStepNanos < 0) {
             return Optional.empty();
         }
@@ -145,7 +152,7 @@ public final class MigrationController {
             return new Decision.Wait("rows do not fit the new layout");
         }
         Decision decision =
-                decider.decideNextStep(observation.voters(), migration.controls(), observation.elapsedTime(), nowNanos);
+                decider.decideNextStep(observation.voters(), migration.controls(), Duration.ofNanos(nowNanos - submissionNanos.orElseThrow()), nowNanos);
         // The rollback after that wait would discard the other builds, although the cause of a failure may have passed.
         boolean shouldRetry = !hasRetriedBuilds
                 && migration.controls().allowsCutOver()

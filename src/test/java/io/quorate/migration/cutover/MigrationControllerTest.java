@@ -77,6 +77,24 @@ class MigrationControllerTest {
         assertThat(controller.decideNextStep(observation, SECONDS.toNanos(5))).containsInstanceOf(Decision.Rollback.class);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 24", "24, 24"})
+    void replacesASlowPrimaryDespiteAJumpOrOffsetOfItsClock(long initialHours, long laterHours) {
+        Migration migration = createMigration(null, false);
+        MigrationController controller = new MigrationController("n1", migration, () -> 1, 0);
+        VoterState primary = createVoter("n1", ShadowProgress.Phase.MERGE, 10);
+        List<VoterState> voters = List.of(
+                primary, createVoter("n2", ShadowProgress.Phase.READY, 0), createVoter("n3", ShadowProgress.Phase.READY, 0));
+        MigrationController.Observation first = new MigrationController.Observation(
+                migration, List.of(primary), false, Duration.ofHours(initialHours), GroupVersion.LATEST);
+        MigrationController.Observation later = new MigrationController.Observation(
+                migration, voters, false, Duration.ofHours(laterHours), GroupVersion.LATEST);
+
+        assertThat(controller.decideNextStep(first, 0)).containsInstanceOf(Decision.Wait.class);
+        assertThat(controller.decideNextStep(later, SECONDS.toNanos(40))).containsInstanceOf(Decision.Wait.class);
+        assertThat(controller.decideNextStep(later, SECONDS.toNanos(55))).contains(new Decision.Switchover("n2"));
+    }
+
     private static Decision decideFirstStep(Migration migration, List<VoterState> voters) {
         return new MigrationController("n1", migration, () -> 1, 0)
                 .decideNextStep(new MigrationController.Observation(migration, voters, false, Duration.ofHours(10), GroupVersion.LATEST), 0)
