@@ -1,11 +1,11 @@
 package io.quorate.migration;
 
-import io.quorate.store.GroupVersion;
-import io.quorate.schema.ConversionVersion;
 import io.quorate.migration.pacing.RowLimits;
 import io.quorate.migration.shadow.ShadowBuilder;
 import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.schema.ConversionVersion;
+import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Optional;
@@ -41,8 +41,12 @@ final class LocalBuild {
     private long cutOverNanos;
     private boolean awaitsSnapshot;
 
-    LocalBuild(Migration migration, Stage.Running stage, GroupVersion groupVersion, Function<ShadowPlan, ShadowBuilder> builderFactory) {
- this.conversionVersion = stage.plan().selectConversionVersion(groupVersion);
+    LocalBuild(
+            Migration migration,
+            Stage.Running stage,
+            GroupVersion groupVersion,
+            Function<ShadowPlan, ShadowBuilder> builderFactory) {
+        this.conversionVersion = stage.plan().selectConversionVersion(groupVersion);
         this.stage = stage;
         this.zone = migration.spec().zone();
         this.controls = migration.controls();
@@ -55,7 +59,8 @@ final class LocalBuild {
                 stage.plan().source(),
                 stage.plan().target(),
                 zone,
-                stage.plan().hasRule(MigrationPlan.Rule.EXACT_VALUES), conversionVersion));
+                stage.plan().hasRule(MigrationPlan.Rule.EXACT_VALUES),
+                conversionVersion));
         setControls(controls);
     }
 

@@ -355,7 +355,9 @@ public final class LocalBuilds implements AutoCloseable {
             Path buildDirectory = resolveDirectory(stage.buildId());
             LocalBuild build = new LocalBuild(
                     migration,
-                    stage, store.getApplier().getGroupVersion(), plan -> ShadowBuilder.open(store, applyExecutor, pacer, buildDirectory, plan, changeListener));
+                    stage,
+                    store.getApplier().getGroupVersion(),
+                    plan -> ShadowBuilder.open(store, applyExecutor, pacer, buildDirectory, plan, changeListener));
             if (isNew) {
                 build.startTiming();
             }

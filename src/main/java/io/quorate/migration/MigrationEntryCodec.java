@@ -149,7 +149,7 @@ final class MigrationEntryCodec {
             case PREPARE -> new Prepare(body.readString(), readPlan(body, extended));
             case START -> new Start(body.readString(), readPlan(body, extended));
             case REQUEUE -> new MigrationEntry.Requeue(body.readString(), body.readVarLong());
- case CONTROL ->
+            case CONTROL ->
                 new Control(body.readString(), Controls.Action.valueOf(body.readString()), body.readVarLong());
             case RETRY -> new Retry(body.readString(), body.readVarInt(), readTime(body));
             case CUT_OVER ->

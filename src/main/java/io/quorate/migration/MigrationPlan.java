@@ -1,11 +1,11 @@
 package io.quorate.migration;
 
-import io.quorate.store.GroupVersion;
 import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
+import io.quorate.store.GroupVersion;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;

@@ -46,7 +46,7 @@ public final class MigrationStateMachine {
             case MigrationEntry.NumberingCheckpoint checkpoint -> applyNumberingCheckpoint(checkpoint);
             case Start start -> startMigration(index, getStartableMigration(start.id(), start.plan()), start.plan());
             case MigrationEntry.Requeue requeue -> applyRequeue(requeue);
- case MigrationEntry.Attach attach -> applyAttach(attach);
+            case MigrationEntry.Attach attach -> applyAttach(attach);
             case Control control -> applyControl(control);
             case Retry retry -> applyRetry(index, retry);
             case Rollback rollback -> applyRollback(index, rollback);

@@ -48,7 +48,8 @@ public record RowExpressions(List<Column> generatedColumns, List<CheckConstraint
         }
         List<Column> computed = new ArrayList<>();
         for (Column column : all.generatedColumns) {
-            if (retypedIds.contains(column.id()) || !source.findColumnById(column.id())
+            if (retypedIds.contains(column.id())
+                    || !source.findColumnById(column.id())
                             .flatMap(Column::findExpression)
                             .equals(column.findExpression())
                     || !Collections.disjoint(

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The hidden column from which a new AUTO_INCREMENT column takes its values. Nodes convert rows independently and in
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowNumberColumn {
     /** The number of every row that is numbered after the counter has reached its maximum. */
-    public static final BigInteger EXHAUSTED_VALUE = BigInteger.TWO.pow(Long.SIZE).subtract(BigInteger.ONE);
+    public static final BigInteger EXHAUSTED_VALUE =
+            BigInteger.TWO.pow(Long.SIZE).subtract(BigInteger.ONE);
 
     /** The name of a user's column cannot end with a space. */
     private static final String NAME = "row number ";
@@ -39,7 +39,9 @@ public final class RowNumberColumn {
      * the column of another migration. It is NULL in a row that has no number yet.
      */
     public static TableDefinition addTo(TableDefinition table, String migrationId) {
-        return findIn(table).filter(column -> column.comment().equals(migrationId)).isPresent()
+        return findIn(table)
+                        .filter(column -> column.comment().equals(migrationId))
+                        .isPresent()
                 ? table
                 : appendColumn(
                         table,

@@ -1,10 +1,9 @@
 package io.quorate.store;
 
-import java.util.IdentityHashMap;
-import java.util.Map;
-import java.util.List;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
+import java.util.IdentityHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 
@@ -14,8 +13,8 @@ import org.rocksdb.Snapshot;
  */
 public final class ReadView implements AutoCloseable {
     private final StoreVersion version;
-    private @Nullable Map<PendingCheck, Boolean> checkResults;
- private boolean closed;
+    private @Nullable IdentityHashMap<PendingCheck, Boolean> checkResults;
+    private boolean closed;
 
     /** Takes over one reference to {@code version}. */
     ReadView(StoreVersion version) {

@@ -1,9 +1,9 @@
 package io.quorate.store;
 
-import java.util.List;
 import io.quorate.store.cache.RowKey;
 import io.quorate.store.catalog.Catalog;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -19,16 +19,21 @@ final class StoreVersion extends ReferenceCounted {
     final Catalog catalog;
     final long appliedIndex;
     final List<PendingCheck> pendingChecks;
- final Snapshot snapshot;
+    final Snapshot snapshot;
     private final long sequence;
     private final ReadOptions readOptions;
 
-    StoreVersion(Database database, KeyspaceSet keyspaces, Catalog catalog, long appliedIndex, List<PendingCheck> pendingChecks) {
+    StoreVersion(
+            Database database,
+            KeyspaceSet keyspaces,
+            Catalog catalog,
+            long appliedIndex,
+            List<PendingCheck> pendingChecks) {
         database.retain();
         keyspaces.retain();
         pendingChecks.forEach(check -> check.keyspaces().forEach(Keyspace::retain));
- this.pendingChecks = pendingChecks;
- this.database = database;
+        this.pendingChecks = pendingChecks;
+        this.database = database;
         this.keyspaces = keyspaces;
         this.catalog = catalog;
         this.appliedIndex = appliedIndex;
@@ -83,7 +88,7 @@ final class StoreVersion extends ReferenceCounted {
         readOptions.close();
         database.getRocksDb().releaseSnapshot(snapshot);
         pendingChecks.forEach(check -> check.keyspaces().forEach(Keyspace::release));
- keyspaces.release();
+        keyspaces.release();
         database.release();
     }
 }

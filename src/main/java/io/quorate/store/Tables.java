@@ -1,6 +1,5 @@
 package io.quorate.store;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.schema.ByteReader;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -205,12 +205,12 @@ final class Tables {
     /** Returns the state after the batch that was just written. */
     StoreVersion createVersion(long appliedIndex) {
         List<TableDefinition> targets = new ArrayList<>();
- List<PendingCheck> pendingChecks = new ArrayList<>();
+        List<PendingCheck> pendingChecks = new ArrayList<>();
         for (CaptureHook hook : hooks.values()) {
             TableDefinition target = hook.getCompleteTarget();
             if (target != null) {
                 targets.add(target);
- Optional.ofNullable(hook.createPendingCheck()).ifPresent(pendingChecks::add);
+                Optional.ofNullable(hook.createPendingCheck()).ifPresent(pendingChecks::add);
             }
         }
         if (!targets.equals(completeTargets)) {
@@ -229,7 +229,11 @@ final class Tables {
     StoreVersion createEmptyVersion(StagedWrites.CutOver cutOver) {
         KeyspaceSet keyspaces = new KeyspaceSet(database, List.of());
         StoreVersion version = new StoreVersion(
-                database, keyspaces, new Catalog(cutOver.schemaVersion(), Map.of(), Map.of()), cutOver.logIndex() - 1, List.of());
+                database,
+                keyspaces,
+                new Catalog(cutOver.schemaVersion(), Map.of(), Map.of()),
+                cutOver.logIndex() - 1,
+                List.of());
         keyspaces.release();
         return version;
     }

@@ -1,8 +1,8 @@
 package io.quorate.migration;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.schema.ByteWriter;
@@ -41,15 +41,18 @@ class ConversionVersionTest {
             s CHAR(4), g CHAR(9) AS (s)                        | MODIFY s VARCHAR(9)                | METADATA    | false
             a INT, b INT, CONSTRAINT c CHECK (a < b) | DROP CHECK c, CHANGE a b INT, CHANGE b a INT, ADD CHECK (a < b) | REWRITE | true
             """)
-    void buildsWhatCanChange(String elements, String clauses, MigrationPlan.Method expectedMethod, boolean needsVersion3) {
+    void buildsWhatCanChange(
+            String elements, String clauses, MigrationPlan.Method expectedMethod, boolean needsVersion3) {
         MigrationPlan plan = planChange(createTable(elements), clauses);
 
         assertThat(plan.getMethod()).isEqualTo(expectedMethod);
         assertThat(plan.mayDamageTable()).isEqualTo(needsVersion3);
         assertThat(plan.needsReplacement(GroupVersion.V3)).isEqualTo(needsVersion3);
         assertThat(plan.needsReplacement(GroupVersion.V2)).isFalse();
-        assertThat(plan.adaptToGroupVersion(GroupVersion.V3).needsReplacement(GroupVersion.V3)).isFalse();
-        assertThat(catchThrowable(() -> plan.adaptToGroupVersion(GroupVersion.V2)) instanceof SqlException).isEqualTo(needsVersion3);
+        assertThat(plan.adaptToGroupVersion(GroupVersion.V3).needsReplacement(GroupVersion.V3))
+                .isFalse();
+        assertThat(catchThrowable(() -> plan.adaptToGroupVersion(GroupVersion.V2)) instanceof SqlException)
+                .isEqualTo(needsVersion3);
     }
 
     @Test
@@ -65,7 +68,8 @@ class ConversionVersionTest {
     @CsvSource({"V2, New", "V3, 'New '"})
     void computesAWidenedGeneratedColumnFromVersion3(ConversionVersion version, String expectedValue) {
         MigrationPlan plan = planChange(
-                createTable("s VARCHAR(9) PRIMARY KEY, g CHAR(9) AS (LEFT(s, 4))"), "MODIFY g VARCHAR(9) AS (LEFT(s, 4))");
+                createTable("s VARCHAR(9) PRIMARY KEY, g CHAR(9) AS (LEFT(s, 4))"),
+                "MODIFY g VARCHAR(9) AS (LEFT(s, 4))");
 
         assertThat(convertRow(plan, version, Text.of("New York"), Text.of("New"))[1])
                 .isEqualTo(Text.of(expectedValue));
@@ -74,10 +78,11 @@ class ConversionVersionTest {
     @ParameterizedTest
     @CsvSource({"V1, 4.9e-324", "V2, 5e-324", "V3, 5e-324"})
     void printsASubnormalNumberAsTheOldestReleaseOfTheGroupDoes(GroupVersion groupVersion, String expectedText) {
-        MigrationPlan plan = planChange(
-                createTable("id INT PRIMARY KEY, d DOUBLE, s TEXT"), "MODIFY d VARCHAR(40), MODIFY s JSON");
+        MigrationPlan plan =
+                planChange(createTable("id INT PRIMARY KEY, d DOUBLE, s TEXT"), "MODIFY d VARCHAR(40), MODIFY s JSON");
 
-        assertThat(convertRow(plan, plan.selectConversionVersion(groupVersion), 1L, Double.MIN_VALUE, Text.of("5e-324")))
+        assertThat(convertRow(
+                        plan, plan.selectConversionVersion(groupVersion), 1L, Double.MIN_VALUE, Text.of("5e-324")))
                 .containsExactly(1L, Text.of(expectedText), Text.of(expectedText));
         assertThat(plan.mayDamageTable()).isFalse();
         assertThat(plan.needsReplacement(groupVersion)).isEqualTo(groupVersion == GroupVersion.V3);

@@ -1,7 +1,5 @@
 package io.quorate.migration;
 
-import io.quorate.sql.ddl.DdlParser;
-import io.quorate.schema.RowNumberColumn;
 import static io.quorate.store.StoreFixture.assertRejected;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,8 +11,10 @@ import io.quorate.migration.MigrationEntry.Start;
 import io.quorate.migration.MigrationEntry.Submit;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.ddl.DdlParser;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.Batch;
@@ -346,11 +346,15 @@ class StoredMigrationsTest implements ApplyExecutor {
         TableDefinition table = fixture.getTable();
         TableDefinition numbered = RowNumberColumn.addTo(table, "m1");
         TableDefinition target = DdlParser.parseAlterTable(
-                        "ALTER TABLE items DROP PRIMARY KEY, MODIFY id BIGINT, ADD number INT AUTO_INCREMENT PRIMARY KEY", "shop")
+                        "ALTER TABLE items DROP PRIMARY KEY, MODIFY id BIGINT, ADD number INT AUTO_INCREMENT PRIMARY KEY",
+                        "shop")
                 .planChange(RowNumberColumn.removeFrom(numbered), TIME, ZoneOffset.UTC)
                 .target();
         MigrationPlan outdated = new MigrationPlan(
-                createPlan(true).layoutVersion(), numbered, RowNumberColumn.linkAutoIncrementColumn(numbered, target), 0);
+                createPlan(true).layoutVersion(),
+                numbered,
+                RowNumberColumn.linkAutoIncrementColumn(numbered, target),
+                0);
         applyEntry(new Submit(createSpec("m1"), THROTTLED, TIME, outdated));
         long buildId = fixture.getStore().getAppliedIndex();
         fixture.applyPayload(GroupVersion.V3.encodeEntry());

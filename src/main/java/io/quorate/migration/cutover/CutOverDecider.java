@@ -1,11 +1,11 @@
 package io.quorate.migration.cutover;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.Controls;
 import io.quorate.schema.ErrorCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -62,9 +62,9 @@ public final class CutOverDecider {
     private OptionalLong primaryFarBehindNanos = OptionalLong.empty();
     private OptionalLong primaryDelayedNanos = OptionalLong.empty();
     private OptionalLong primaryBusyNanos = OptionalLong.empty();
- private final List<String> switchoverTargets = new ArrayList<>();
- private Duration inheritedTime = Duration.ZERO;
- private @Nullable Round round;
+    private final List<String> switchoverTargets = new ArrayList<>();
+    private Duration inheritedTime = Duration.ZERO;
+    private @Nullable Round round;
 
     /** {@code roundNumbers} gives increasing positive numbers; all deciders of one epoch share it. */
     public CutOverDecider(String primaryNode, LongSupplier roundNumbers, Duration maxGracePeriod) {
@@ -114,15 +114,16 @@ public final class CutOverDecider {
             majorityReadyNanos = OptionalLong.of(nowNanos);
             primaryFarBehindNanos = OptionalLong.empty();
             primaryDelayedNanos = OptionalLong.empty();
- primaryBusyNanos = OptionalLong.empty();
- }
+            primaryBusyNanos = OptionalLong.empty();
+        }
         Duration waitedTime = Duration.ofNanos(nowNanos - majorityReadyNanos.orElseThrow());
         Duration gracePeriod = computeGracePeriod(elapsedTime);
         VoterState primary = voters.stream()
                 .filter(voter -> voter.node().equals(primaryNode))
                 .findAny()
                 .orElseThrow();
-        boolean staysBehind = trackPrimaryDelay(primary, elapsedTime.minus(inheritedTime).minus(waitedTime), nowNanos);
+        boolean staysBehind =
+                trackPrimaryDelay(primary, elapsedTime.minus(inheritedTime).minus(waitedTime), nowNanos);
         if (!primary.isReady()) {
             return decideForUnreadyPrimary(primary, ready, staysBehind);
         }
@@ -169,7 +170,8 @@ public final class CutOverDecider {
         primaryBusyNanos = updateTimer(primaryBusyNanos, isFarBehind, nowNanos);
         return nowNanos - primaryFarBehindNanos.orElse(nowNanos) >= SWITCHOVER_THRESHOLD.toNanos()
                 || nowNanos - primaryBusyNanos.orElse(nowNanos) >= BUSY_PRIMARY_TIMEOUT.toNanos()
-                || nowNanos - majorityReadyNanos.orElseThrow() >= threshold.plus(BUSY_PRIMARY_TIMEOUT).toNanos()
+                || nowNanos - majorityReadyNanos.orElseThrow()
+                        >= threshold.plus(BUSY_PRIMARY_TIMEOUT).toNanos()
                 || nowNanos - primaryDelayedNanos.orElse(nowNanos) >= STALLED_PRIMARY_TIMEOUT.toNanos();
     }
 

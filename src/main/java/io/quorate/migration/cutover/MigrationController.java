@@ -1,8 +1,7 @@
 package io.quorate.migration.cutover;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import java.util.OptionalLong;
-import io.quorate.store.GroupVersion;
+
 import io.quorate.migration.Controls;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
@@ -10,10 +9,11 @@ import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
 import io.quorate.migration.shadow.Conflict;
 import io.quorate.schema.ErrorCode;
+import io.quorate.store.GroupVersion;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ public final class MigrationController {
     private static final Duration CONFLICT_CHECK_INTERVAL = Duration.ofMillis(250);
     /** Bounds the share of time for which failed cut-over attempts hold the table's writes. */
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
-    
+
     /** Bounds the delay that a lagging replica causes, however long the migration has run. */
     private static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(1);
 
@@ -41,7 +41,11 @@ public final class MigrationController {
      * @param groupVersion the applied version
      */
     public record Observation(
-            Migration migration, List<VoterState> voters, boolean hasUnnumberedRows, Duration elapsedTime, GroupVersion groupVersion) {}
+            Migration migration,
+            List<VoterState> voters,
+            boolean hasUnnumberedRows,
+            Duration elapsedTime,
+            GroupVersion groupVersion) {}
 
     private final String primaryNode;
     private final CutOverDecider decider;
@@ -49,8 +53,8 @@ public final class MigrationController {
     private long nextStepNanos;
     private long nextConflictCheckNanos;
     private List<Conflict> conflicts = List.of();
- private boolean hasRetriedBuilds;
- private OptionalLong submissionNanos = OptionalLong.empty();
+    private boolean hasRetriedBuilds;
+    private OptionalLong submissionNanos = OptionalLong.empty();
 
     /** {@code roundNumbers} gives increasing positive numbers; all controllers of one epoch share it. */
     public MigrationController(String primaryNode, Migration migration, LongSupplier roundNumbers, long nowNanos) {
@@ -83,7 +87,6 @@ public final class MigrationController {
             nextStepNanos = nowNanos + RETRY_INTERVAL.toNanos();
         } else if (runningStep instanceof Decision.RetryBuilds) {
             hasRetriedBuilds = true;
-            
         }
         runningStep = null;
     }
@@ -151,8 +154,11 @@ public final class MigrationController {
         if (!conflicts.isEmpty()) {
             return new Decision.Wait("rows do not fit the new layout");
         }
-        Decision decision =
-                decider.decideNextStep(observation.voters(), migration.controls(), Duration.ofNanos(nowNanos - submissionNanos.orElseThrow()), nowNanos);
+        Decision decision = decider.decideNextStep(
+                observation.voters(),
+                migration.controls(),
+                Duration.ofNanos(nowNanos - submissionNanos.orElseThrow()),
+                nowNanos);
         // The rollback after that wait would discard the other builds, although the cause of a failure may have passed.
         boolean shouldRetry = !hasRetriedBuilds
                 && migration.controls().allowsCutOver()

@@ -1,6 +1,5 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.store.PendingCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.shadow.ShadowLayout.Part;
@@ -9,6 +8,7 @@ import io.quorate.store.Applier;
 import io.quorate.store.Batch;
 import io.quorate.store.CaptureHook;
 import io.quorate.store.Keyspace;
+import io.quorate.store.PendingCheck;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.bulk.BulkReader;
@@ -73,8 +73,8 @@ final class Capture implements CaptureHook {
         conflicts = new ConflictSet(
                 store, layout, keyspaces, verifier, environment.limits().maxConflicts());
         overwriteDetector = new OverwriteDetector(store, layout, keyspaces);
- stateKey = BuildState.getMetadataKey(layout.plan());
- digests = new DigestComparison(store, layout);
+        stateKey = BuildState.getMetadataKey(layout.plan());
+        digests = new DigestComparison(store, layout);
         recorder = new ChangeRecorder(layout, keyspaces, conflicts::addSuspect);
         evaluationBudget = new EvaluationBudget(layout.plan());
         oldEntries = new RowEntries(layout);
@@ -247,7 +247,7 @@ final class Capture implements CaptureHook {
                 conflicts.addSuspect(Suspect.forUnfitRow(primaryKey), batch);
             }
             overwriteDetector.checkChange(state, primaryKey, removed, added);
- recorder.recordChange(state, removed, added, batch);
+            recorder.recordChange(state, removed, added, batch);
             verifier.expectChange(removed, added);
             verifier.checkWrites();
         } catch (RuntimeException e) {
@@ -258,7 +258,7 @@ final class Capture implements CaptureHook {
     @Override
     public void finishBatch(Batch batch) {
         overwriteDetector.finishBatch();
- runStep(batch, verifier::checkWrites);
+        runStep(batch, verifier::checkWrites);
         if (failure != null) {
             return;
         }

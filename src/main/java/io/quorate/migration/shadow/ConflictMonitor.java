@@ -65,7 +65,7 @@ final class ConflictMonitor implements AutoCloseable {
         try {
             while (!closed) {
                 long backlog = capture.getBacklog();
- boolean hasMoreWork = removeResolvedConflicts();
+                boolean hasMoreWork = removeResolvedConflicts();
                 for (SuspectQueue queue : capture.listCheckableQueues()) {
                     hasMoreWork |= !capture.isConflictSetFull() && screenSuspects(queue);
                 }

@@ -1,16 +1,16 @@
 package io.quorate.migration.shadow;
 
-import java.util.function.Function;
-import io.quorate.store.PendingCheck;
 import io.quorate.store.Batch;
 import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
+import io.quorate.store.PendingCheck;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,7 @@ final class ConflictSet {
     private final Store store;
     private final ShadowLayout layout;
     private final ShadowKeyspaces keyspaces;
- private final Keyspace keyspace;
+    private final Keyspace keyspace;
     private final SuspectChecker checker;
     private final ChangeRecorder recorder;
     private final WriteVerifier verifier;
@@ -43,7 +43,7 @@ final class ConflictSet {
         this.layout = layout;
         this.capacity = capacity;
         this.keyspaces = keyspaces;
- keyspace = keyspaces.conflicts();
+        keyspace = keyspaces.conflicts();
         checker = new SuspectChecker(layout, keyspaces);
         try (ReadView view = store.openLatestView();
                 Cursor cursor = view.openCursor(keyspace, null, new byte[] {(byte) SuspectQueue.MIN_PREFIX}, false)) {

@@ -78,7 +78,7 @@ final class DigestComparison {
     }
 
     static String getMetadataKey(String stateKey) {
- return stateKey + "/digests";
+        return stateKey + "/digests";
     }
 
     /** Makes the unmerged ones of {@code results}, which are all that the manifest has, the open tasks, and returns them. */

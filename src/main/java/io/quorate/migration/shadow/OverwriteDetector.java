@@ -42,7 +42,10 @@ final class OverwriteDetector {
                 && key.columnIds().stream().allMatch(id -> {
                     Column column = target.findColumnById(id).orElseThrow();
                     return !column.isGenerated()
-                            && column.type().equals(source.findColumnById(id).orElseThrow().type());
+                            && column.type()
+                                    .equals(source.findColumnById(id)
+                                            .orElseThrow()
+                                            .type());
                 });
     }
 

@@ -46,7 +46,7 @@ public final class ShadowBuilder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShadowBuilder.class);
     private static final int MAX_ATTEMPTS = 2;
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
- private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(100);
 
     /** The delays after consecutive I/O errors. After the last one the build reports a failure, but goes on trying. */
     private static final List<Duration> EARLY_RETRY_DELAYS =
@@ -68,7 +68,7 @@ public final class ShadowBuilder implements AutoCloseable {
     private volatile ProgressTracker progress;
     private volatile @Nullable String failure;
     private volatile boolean isStateDurable;
- private volatile boolean isRetryRequested;
+    private volatile boolean isRetryRequested;
 
     /** Held to add to the manifest, to ingest files and to export them. */
     private final ReentrantLock fileLock = new ReentrantLock();
@@ -88,7 +88,9 @@ public final class ShadowBuilder implements AutoCloseable {
                 .factory());
         byte[] storedState = environment.store().readLocalMetadata(BuildState.getMetadataKey(environment.plan()));
         if (hasStateOfEarlierRelease()) {
-            LOG.info("migration {}: restarting the build of an earlier release", environment.plan().migrationId());
+            LOG.info(
+                    "migration {}: restarting the build of an earlier release",
+                    environment.plan().migrationId());
             invalidateAttempt(environment.store().getApplier().getBatch());
         } else if (storedState != null) {
             resumeAttempt(storedState);
@@ -175,8 +177,9 @@ public final class ShadowBuilder implements AutoCloseable {
         Attempt current = attempt;
         return current != null
                 && findConflicts(1).isEmpty()
-                && current.capture().confirmNoConflicts(environment.store().getApplier().getBatch())
- && current.capture().isComplete();
+                && current.capture()
+                        .confirmNoConflicts(environment.store().getApplier().getBatch())
+                && current.capture().isComplete();
     }
 
     /** Returns up to {@code limit} conflicts that hold at the applied index. The batch must be written. */
@@ -248,8 +251,8 @@ public final class ShadowBuilder implements AutoCloseable {
         try {
             while (true) {
                 runAttempts();
- isRetryRequested = false;
- progress.startPhase(Phase.FAILED);
+                isRetryRequested = false;
+                progress.startPhase(Phase.FAILED);
                 waitForRetry();
                 progress = new ProgressTracker(environment);
             }

@@ -1,7 +1,7 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.schema.TableChange;
 import io.quorate.schema.ConversionVersion;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowConverter;
 import io.quorate.schema.codec.ValueChange;
@@ -16,13 +16,19 @@ import java.time.ZoneId;
  * @param requiresExactValues whether a row does not fit if its conversion would change a value
  */
 public record ShadowPlan(
-        long migrationId, TableDefinition source, TableDefinition target, ZoneId zone, boolean requiresExactValues, ConversionVersion conversionVersion) {
+        long migrationId,
+        TableDefinition source,
+        TableDefinition target,
+        ZoneId zone,
+        boolean requiresExactValues,
+        ConversionVersion conversionVersion) {
     public ShadowPlan(long migrationId, TableDefinition source, TableDefinition target, ZoneId zone) {
         this(migrationId, source, target, zone, false, ConversionVersion.LATEST);
     }
 
     public RowConverter createConverter() {
-        return new RowConverter(source, target, zone, conversionVersion, requiresExactValues ? ShadowPlan::rejectChange : null);
+        return new RowConverter(
+                source, target, zone, conversionVersion, requiresExactValues ? ShadowPlan::rejectChange : null);
     }
 
     /** Returns whether a node of an earlier release may build this plan too, but with other parts. */

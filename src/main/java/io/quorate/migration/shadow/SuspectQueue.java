@@ -1,6 +1,5 @@
 package io.quorate.migration.shadow;
 
-import java.util.function.Function;
 import io.quorate.store.Batch;
 import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /**
  * Unchecked suspects in arrival order, stored with the applied data so that their number takes no memory. A key is the

@@ -196,7 +196,8 @@ final class DryRunner {
                 plan.usesRowNumbers() ? RowNumberColumn.addWithPlaceholder(plan.source()) : plan.source(),
                 plan.target(),
                 spec.zone(),
-                plan.hasRule(MigrationPlan.Rule.EXACT_VALUES), plan.selectConversionVersion(local.store().getGroupVersion()));
+                plan.hasRule(MigrationPlan.Rule.EXACT_VALUES),
+                plan.selectConversionVersion(local.store().getGroupVersion()));
         ValueChangeCounter changes = new ValueChangeCounter();
         unfinishedScan = new Scan(
                 id,

@@ -1,8 +1,8 @@
 package io.quorate.node.migration;
 
-import io.quorate.migration.Controls;
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.migration.Controls;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
@@ -103,7 +103,11 @@ final class MigrationDriver {
                 : List.of();
         PacedNumbering current = numbering;
         MigrationController.Observation observation = new MigrationController.Observation(
-                migration, voters, current != null && !current.isComplete(), migration.getElapsedTime(Instant.now()), services.migrations().getGroupVersion());
+                migration,
+                voters,
+                current != null && !current.isComplete(),
+                migration.getElapsedTime(Instant.now()),
+                services.migrations().getGroupVersion());
         controller
                 .decideNextStep(observation, System.nanoTime())
                 .ifPresent(decision -> executeDecision(decision, migration));
@@ -150,7 +154,9 @@ final class MigrationDriver {
 
     private CompletableFuture<?> startMigration(Migration migration) {
         try {
-            MigrationPlan plan = services.planner().planStart(migration.spec(), Instant.now()).adaptToGroupVersion(services.migrations().getGroupVersion());
+            MigrationPlan plan = services.planner()
+                    .planStart(migration.spec(), Instant.now())
+                    .adaptToGroupVersion(services.migrations().getGroupVersion());
             return plan.usesRowNumbers() && numbering == null
                     ? startNumbering(migration, plan)
                     : commitEntry(new MigrationEntry.Start(migration.getId(), plan));
@@ -176,8 +182,6 @@ final class MigrationDriver {
                                         table, epoch, services.migrations().findNumberingKey(migration.getId())),
                         nextKey -> commitNumberingCheckpoint(migration, nextKey)));
     }
-
-    
 
     private CompletableFuture<?> commitNumberingCheckpoint(Migration migration, byte[] nextKey) {
         return services.migrations().getGroupVersion().isAtLeast(GroupVersion.V2)

@@ -1,17 +1,17 @@
 package io.quorate.schema.codec;
 
-import io.quorate.schema.ErrorCode;
-import io.quorate.schema.RowNumberColumn;
-import io.quorate.schema.value.ValueFormat;
-import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnChange;
+import io.quorate.schema.ConversionVersion;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.RowExpressions;
 import io.quorate.schema.RowIdColumn;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.ColumnConversion;
+import io.quorate.schema.value.ValueFormat;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

@@ -133,7 +133,9 @@ public final class ValueFormat {
 
     /** Java prints at least two digits, although one can identify a subnormal number. */
     private static BigDecimal findShortestDigits(double value) {
-        return Math.abs(value) < Double.MIN_NORMAL && !KEEPS_TWO_DIGITS.isBound() && roundDigits(value, 1).doubleValue() == value
+        return Math.abs(value) < Double.MIN_NORMAL
+                        && !KEEPS_TWO_DIGITS.isBound()
+                        && roundDigits(value, 1).doubleValue() == value
                 ? roundDigits(value, 1)
                 : BigDecimal.valueOf(value);
     }

@@ -153,7 +153,8 @@ class CutOverDeciderTest {
 
     @ParameterizedTest
     @CsvSource({"600,300,300000", "10,0,315000"})
-    void switchesOverFromPrimaryWithConstantApplyLagOrEstimate(long remainingSeconds, long lagMillis, long timeoutMillis) {
+    void switchesOverFromPrimaryWithConstantApplyLagOrEstimate(
+            long remainingSeconds, long lagMillis, long timeoutMillis) {
         reportReady(0, "n2", "n3", "n4");
         report("n1", Phase.MERGE, Duration.ofSeconds(remainingSeconds), 0, Duration.ofMillis(lagMillis));
 
@@ -168,8 +169,9 @@ class CutOverDeciderTest {
         report("n1", Phase.FAILED, null, 0, Duration.ZERO);
 
         assertThat(Stream.generate(() -> decideAfter(100)).limit(4))
-                .containsExactlyElementsOf(
-                        Stream.of("n3", "n4", "n5", "n3").map(Decision.Switchover::new).toList());
+                .containsExactlyElementsOf(Stream.of("n3", "n4", "n5", "n3")
+                        .map(Decision.Switchover::new)
+                        .toList());
     }
 
     @Test

@@ -1,10 +1,6 @@
 package io.quorate.migration.cutover;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import io.quorate.schema.IndexDefinition;
-import io.quorate.schema.TableDefinition;
-import io.quorate.schema.RowNumberColumn;
-import io.quorate.store.GroupVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.migration.BuildReport;
@@ -14,6 +10,10 @@ import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
 import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowNumberColumn;
+import io.quorate.schema.TableDefinition;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.StoreFixture;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,10 +50,18 @@ class MigrationControllerTest {
     void neverCutsOverAnOldPlanThatMayDamageTheTable(GroupVersion groupVersion, String expectedDecision) {
         TableDefinition source = RowNumberColumn.addTo(StoreFixture.ITEMS.assignKeyspaceIds(() -> 1), "m1");
         IndexDefinition key = new IndexDefinition(
-                2, IndexDefinition.PRIMARY_NAME, true, List.of(source.columns().getLast().id()));
-        Migration migration = createMigration(null, false, new MigrationPlan(1, source, source.withIndexes(List.of(key)), 0));
+                2,
+                IndexDefinition.PRIMARY_NAME,
+                true,
+                List.of(source.columns().getLast().id()));
+        Migration migration =
+                createMigration(null, false, new MigrationPlan(1, source, source.withIndexes(List.of(key)), 0));
         MigrationController.Observation observation = new MigrationController.Observation(
-                migration, List.of(createVoter("n1", ShadowProgress.Phase.READY, 0)), false, Duration.ZERO, groupVersion);
+                migration,
+                List.of(createVoter("n1", ShadowProgress.Phase.READY, 0)),
+                false,
+                Duration.ZERO,
+                groupVersion);
 
         assertThat(new MigrationController("n1", migration, () -> 1, 0).decideNextStep(observation, 0))
                 .map(decision -> decision.getClass().getSimpleName())
@@ -74,7 +82,8 @@ class MigrationControllerTest {
         assertThat(controller.decideNextStep(observation, 0)).contains(new Decision.RetryBuilds());
         controller.onStepEnded(true, 0);
         assertThat(controller.decideNextStep(observation, SECONDS.toNanos(4))).containsInstanceOf(Decision.Wait.class);
-        assertThat(controller.decideNextStep(observation, SECONDS.toNanos(5))).containsInstanceOf(Decision.Rollback.class);
+        assertThat(controller.decideNextStep(observation, SECONDS.toNanos(5)))
+                .containsInstanceOf(Decision.Rollback.class);
     }
 
     @ParameterizedTest
@@ -84,7 +93,9 @@ class MigrationControllerTest {
         MigrationController controller = new MigrationController("n1", migration, () -> 1, 0);
         VoterState primary = createVoter("n1", ShadowProgress.Phase.MERGE, 10);
         List<VoterState> voters = List.of(
-                primary, createVoter("n2", ShadowProgress.Phase.READY, 0), createVoter("n3", ShadowProgress.Phase.READY, 0));
+                primary,
+                createVoter("n2", ShadowProgress.Phase.READY, 0),
+                createVoter("n3", ShadowProgress.Phase.READY, 0));
         MigrationController.Observation first = new MigrationController.Observation(
                 migration, List.of(primary), false, Duration.ofHours(initialHours), GroupVersion.LATEST);
         MigrationController.Observation later = new MigrationController.Observation(
@@ -97,7 +108,10 @@ class MigrationControllerTest {
 
     private static Decision decideFirstStep(Migration migration, List<VoterState> voters) {
         return new MigrationController("n1", migration, () -> 1, 0)
-                .decideNextStep(new MigrationController.Observation(migration, voters, false, Duration.ofHours(10), GroupVersion.LATEST), 0)
+                .decideNextStep(
+                        new MigrationController.Observation(
+                                migration, voters, false, Duration.ofHours(10), GroupVersion.LATEST),
+                        0)
                 .orElseThrow();
     }
 
@@ -108,13 +122,16 @@ class MigrationControllerTest {
     }
 
     private static Migration createMigration(String revertedId, boolean wasPostponed) {
-        return createMigration(revertedId, wasPostponed, new MigrationPlan(1, StoreFixture.ITEMS.assignKeyspaceIds(() -> 1), StoreFixture.ITEMS, 0));
+        return createMigration(
+                revertedId,
+                wasPostponed,
+                new MigrationPlan(1, StoreFixture.ITEMS.assignKeyspaceIds(() -> 1), StoreFixture.ITEMS, 0));
     }
 
     private static Migration createMigration(String revertedId, boolean wasPostponed, MigrationPlan plan) {
         MigrationSpec spec = new MigrationSpec(
                 "m1", 1, "shop", "items", "ALTER TABLE items FORCE", "shop", ZoneOffset.UTC, revertedId, false);
-        
+
         return new Migration(
                 spec, 1, 1, Instant.EPOCH, Controls.DEFAULT, new Stage.Running(1, plan), wasPostponed, List.of());
     }

@@ -11,7 +11,6 @@ import io.quorate.migration.Stage;
 import io.quorate.platform.Threads;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.ErrorCode;
-import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
@@ -108,7 +107,7 @@ class MigrationSequencePropertyTest {
                 this::getLayoutVersion,
                 payload -> assertThat(node.commitPayload(payload)).isEqualTo(ApplyResult.APPLIED),
                 _ -> true);
- writer.enableKeyMoves();
+        writer.enableKeyMoves();
     }
 
     private MigrationPlan planRandomChange(RandomAlterations alterations) {

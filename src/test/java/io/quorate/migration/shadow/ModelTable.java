@@ -1,6 +1,5 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.schema.value.Binary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.quorate.schema.IndexPart;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Text;
 import io.quorate.store.Cursor;
@@ -56,7 +56,9 @@ record ModelTable(TableDefinition definition) {
     /** A row id is in hexadecimal. That of an existing row is a zero byte and its former key. */
     private String formatAddedValue(Map<Integer, String> row, Column added) {
         return added.isHidden()
-                ? "00" + HexFormat.of().formatHex(new KeyCodec(definition, definition.primaryKey()).encodeKey(toValues(row)))
+                ? "00"
+                        + HexFormat.of()
+                                .formatHex(new KeyCodec(definition, definition.primaryKey()).encodeKey(toValues(row)))
                 : String.valueOf(ADDED_COLUMN_VALUE);
     }
 
@@ -74,7 +76,7 @@ record ModelTable(TableDefinition definition) {
         boolean isNumber = value.matches(column.type().unsigned() ? "\\d+" : "-?\\d+");
         return switch (column.type().kind()) {
             case ENUM -> column.type().enumValues().contains(value);
- case VARBINARY -> true;
+            case VARBINARY -> true;
             case CHAR, VARCHAR -> value.length() <= column.type().length();
             case SMALLINT -> isNumber && Long.parseLong(value) == (short) Long.parseLong(value);
             default -> isNumber;
@@ -163,7 +165,7 @@ record ModelTable(TableDefinition definition) {
             case ENUM -> EnumValue.of(column.type(), column.type().enumValues().indexOf(text) + 1);
             case CHAR, VARCHAR -> new Text(text.getBytes(UTF_8));
             case VARBINARY -> new Binary(HexFormat.of().parseHex(text));
- case DECIMAL -> new BigDecimal(text).setScale(column.type().scale());
+            case DECIMAL -> new BigDecimal(text).setScale(column.type().scale());
             default -> Long.valueOf(text);
         };
     }

@@ -45,8 +45,9 @@ final class RandomAlterations {
             case 10 -> "DROP KEY `" + index.name() + "`";
             case 11 -> "RENAME KEY `" + index.name() + "` TO " + generateName();
             case 12 -> "DROP PRIMARY KEY, ADD PRIMARY KEY " + generateParts(table);
-            case 13, 14 -> table.primaryKey().isDeclaredPrimary() ? "DROP PRIMARY KEY" : "ADD PRIMARY KEY " + generateParts(table);
- default -> "AUTO_INCREMENT = " + random.nextInt(1, 1000);
+            case 13, 14 ->
+                table.primaryKey().isDeclaredPrimary() ? "DROP PRIMARY KEY" : "ADD PRIMARY KEY " + generateParts(table);
+            default -> "AUTO_INCREMENT = " + random.nextInt(1, 1000);
         };
     }
 
@@ -81,7 +82,8 @@ final class RandomAlterations {
     }
 
     private String generateParts(TableDefinition table) {
-        return Stream.generate(() -> selectElement(table.declaredColumns()).name() + (random.nextInt(4) == 0 ? " DESC" : ""))
+        return Stream.generate(
+                        () -> selectElement(table.declaredColumns()).name() + (random.nextInt(4) == 0 ? " DESC" : ""))
                 .limit(1 + random.nextInt(2))
                 .collect(Collectors.joining(", ", "(", ")"));
     }

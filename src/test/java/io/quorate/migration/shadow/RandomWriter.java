@@ -1,16 +1,15 @@
 package io.quorate.migration.shadow;
 
-import java.util.stream.Stream;
-import java.util.HexFormat;
-import java.util.Collections;
-import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.Column;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Writes random changes that are valid in the current layout to a log, and keeps the resulting rows. */
 final class RandomWriter {
@@ -163,7 +163,11 @@ final class RandomWriter {
         Map<Integer, String> assigned = new HashMap<>(row);
         for (Column column : table.definition().columns()) {
             if (column.name().equals(RowIdColumn.NAME)) {
-                assigned.put(column.id(), HexFormat.of().formatHex(RowIdColumn.encodeNumber(++lastHiddenNumber).bytes()));
+                assigned.put(
+                        column.id(),
+                        HexFormat.of()
+                                .formatHex(RowIdColumn.encodeNumber(++lastHiddenNumber)
+                                        .bytes()));
             } else if (column.isHidden()) {
                 assigned.put(column.id(), String.valueOf(++lastHiddenNumber));
             }

@@ -62,10 +62,7 @@ class RowNumberKeyTest {
     @Test
     void failsVerificationWithoutKeyOwners() throws Exception {
         Path overlay = directory.resolve("overlay");
-        new SeededDefect(
-                        ShadowLayout.class.getName(),
-                        "rewritesRows && keyEffect == KeyEffect.MAY_COLLIDE",
-                        "false")
+        new SeededDefect(ShadowLayout.class.getName(), "rewritesRows && keyEffect == KeyEffect.MAY_COLLIDE", "false")
                 .compileOverlay(overlay);
         Path output = directory.resolve("output");
 
@@ -112,7 +109,8 @@ class RowNumberKeyTest {
                 TestNode.DATABASE,
                 "t",
                 List.of(Column.of(0, "position", ColumnType.INT, false)),
-                List.of(new IndexDefinition(IndexDefinition.UNASSIGNED, IndexDefinition.PRIMARY_NAME, true, List.of(0))),
+                List.of(new IndexDefinition(
+                        IndexDefinition.UNASSIGNED, IndexDefinition.PRIMARY_NAME, true, List.of(0))),
                 1,
                 Collation.UTF8MB4_BIN,
                 "");

@@ -1,7 +1,5 @@
 package io.quorate.migration.shadow;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.quorate.schema.RowNumberColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.migration.pacing.Pacer;
@@ -9,6 +7,7 @@ import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.KeyspaceName;
 import java.io.IOException;
@@ -24,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -224,9 +224,9 @@ class ShadowBuilderPropertyTest {
                 random.nextBoolean() ? 3 : 1000,
                 table.columns().size() % 2 == 0 ? 0 : Long.MAX_VALUE);
         if (movesKeys) {
- scenario.writer.enableKeyMoves();
- }
- scenario.writer.insertRows(random.nextInt(10) == 0 ? 0 : 800);
+            scenario.writer.enableKeyMoves();
+        }
+        scenario.writer.insertRows(random.nextInt(10) == 0 ? 0 : 800);
         scenario.node.getStore().flush();
         openBuilder();
 

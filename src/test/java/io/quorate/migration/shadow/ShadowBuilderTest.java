@@ -1,9 +1,5 @@
 package io.quorate.migration.shadow;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import io.quorate.store.payload.WriteEntryBuilder;
-import io.quorate.store.Applier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -20,11 +16,13 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
+import io.quorate.store.Applier;
 import io.quorate.store.Batch;
 import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
+import io.quorate.store.payload.WriteEntryBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,10 +36,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
@@ -410,7 +410,8 @@ class ShadowBuilderTest {
         for (int round = 0; round < roundCount; round++) {
             for (int id = 0; id < ROW_COUNT; id++) {
                 entry.addRowChange(
-                        encodeRow(id, id + round * ROW_COUNT), encodeRow(id, id + (round + 1) % roundCount * ROW_COUNT));
+                        encodeRow(id, id + round * ROW_COUNT),
+                        encodeRow(id, id + (round + 1) % roundCount * ROW_COUNT));
             }
         }
         return entry.build(null);

@@ -1,6 +1,5 @@
 package io.quorate.replication.simulation;
 
-import io.quorate.store.GroupVersion;
 import io.quorate.migration.BuildReport;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
@@ -14,6 +13,7 @@ import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import io.quorate.schema.ErrorCode;
+import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -144,7 +144,10 @@ final class SimulatedMigrationDriver {
                 new ControllerKey(epoch, migration.attemptIndex()),
                 _ -> new MigrationController(machine.id.name(), migration, () -> ++roundCount, nowNanos));
         Decision decision = controller
-                .decideNextStep(new MigrationController.Observation(migration, states, false, Duration.ZERO, GroupVersion.LATEST), nowNanos)
+                .decideNextStep(
+                        new MigrationController.Observation(
+                                migration, states, false, Duration.ZERO, GroupVersion.LATEST),
+                        nowNanos)
                 .orElse(null);
         if (decision == null) {
             return;
@@ -155,10 +158,10 @@ final class SimulatedMigrationDriver {
                         new MigrationEntry.Start(migration.getId(), MigrationOperator.createPlan(layout)).encode());
             case Decision.NumberRows _ -> throw new AssertionError("the simulated table has no rows to number");
             case Decision.Requeue _ -> throw new AssertionError("the simulated change has one conversion version");
- case Decision.CheckConflicts _ ->
+            case Decision.CheckConflicts _ ->
                 controller.onConflictsFound(layout.hasConflict() ? List.of(CONFLICT) : List.of());
             // A simulated build that has failed fails again.
- case Decision.Wait _, Decision.RetryBuilds _ -> {}
+            case Decision.Wait _, Decision.RetryBuilds _ -> {}
             case Decision.Reconfirm(long number) ->
                 voters.forEach(voter -> sendMessage(voter.id(), driver -> driver.lastRound = new Round(epoch, number)));
             case Decision.Rollback(ErrorCode _, String reason) -> rollBack(migration, reason);
