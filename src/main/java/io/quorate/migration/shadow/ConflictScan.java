@@ -14,6 +14,7 @@ import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowConverter;
 import io.quorate.schema.codec.ValueChange;
@@ -103,8 +104,12 @@ public final class ConflictScan implements AutoCloseable {
         layout = ShadowLayout.fromPlan(plan);
         layoutVersion = store.getCatalog().getLayoutVersion(plan.source().id());
         throttle = new Throttle(pacer);
+        TableChange change = new TableChange(plan.source(), plan.target());
         uniqueKeys = layout.parts().stream()
                 .filter(Part::mayHaveDuplicates)
+                // Row numbers are distinct, but the rows have only a placeholder yet.
+                .filter(part ->
+                        !change.containsRowNumber(plan.target().indexes().get(part.indexNumber())))
                 .map(part -> new UniqueKeys(part, new ConcurrentLinkedQueue<>()))
                 .toList();
     }
