@@ -23,6 +23,7 @@ import io.quorate.sql.ddl.DdlParser;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.catalog.Catalog;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -33,6 +34,9 @@ import java.util.function.Supplier;
 
 /** Plans a migration against the current catalog, and checks that it can run. Failures are {@code SqlException}s. */
 final class MigrationPlanner {
+    /** The time in which the other nodes drop the same files, measure their disks and report the result. */
+    private static final Duration SPACE_REPORT_DELAY = Duration.ofSeconds(5);
+
     private final Store store;
     private final Supplier<Migrations> migrations;
     private final ReportExchange reports;
@@ -69,6 +73,13 @@ final class MigrationPlanner {
             throw new SqlException(ErrorCode.DISK_FULL, "cannot start migration " + spec.id() + ": " + shortage);
         });
         return plan;
+    }
+
+    /** Returns whether the build does not fit, but may once the nodes have deleted dropped data and reported that. */
+    boolean isAwaitingSpace(MigrationSpec spec) {
+        return store.hasRecentDrop(SPACE_REPORT_DELAY)
+                && findDiskShortage(estimateBuild(planChange(spec, Instant.now()), spec, 0))
+                        .isPresent();
     }
 
     MigrationPlan planChange(MigrationSpec spec, Instant time) {

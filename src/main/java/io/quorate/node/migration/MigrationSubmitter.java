@@ -1,10 +1,12 @@
 package io.quorate.node.migration;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.migration.Controls;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Submits new migrations on the primary. Thread-safe. */
 final class MigrationSubmitter {
+    private static final Duration SPACE_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration SPACE_POLL_INTERVAL = Duration.ofMillis(200);
+
     private final Supplier<Migrations> migrations;
     private final MigrationPlanner planner;
     private final EntryCommitter committer;
@@ -35,8 +40,10 @@ final class MigrationSubmitter {
     CompletableFuture<@Nullable Void> submitMigration(
             long epoch, MigrationSpec spec, Controls controls, UnaryOperator<MigrationEntry> fence) {
         planner.checkDatabase(spec.database(), spec);
+        Deadline.after(SPACE_TIMEOUT)
+                .waitUntil(() -> isTableMigrating(spec) || !planner.isAwaitingSpace(spec), SPACE_POLL_INTERVAL);
         Instant now = Instant.now();
-        boolean mustQueue = migrations.get().findQueueHead(spec.tableId()).isPresent();
+        boolean mustQueue = isTableMigrating(spec);
         MigrationPlan plan = mustQueue ? null : planner.planStart(spec, now);
         // Without a plan the migration stays queued until its driver starts it.
         MigrationEntry.Submit entry =
@@ -46,5 +53,9 @@ final class MigrationSubmitter {
                 ? committer.runCutOver(
                         plan, drained -> drained.thenCompose(_ -> committer.commitPayload(epoch, payload)))
                 : committer.commitPayload(epoch, payload);
+    }
+
+    private boolean isTableMigrating(MigrationSpec spec) {
+        return migrations.get().findQueueHead(spec.tableId()).isPresent();
     }
 }
