@@ -185,8 +185,9 @@ final class TargetWriter {
     synchronized void submitEntry() {
         progress = progress.withPosition(position.toRecord());
         if (openEntry.lastTable != null) {
-            commits.reserveDiskSpace(openEntry.builder.getSizeBytes(), openEntry.builder.hasAfterImage());
-            submitPayload(openEntry.builder.build(null));
+            byte[] writePayload = openEntry.builder.build(null);
+            commits.reserveDiskSpace(writePayload, openEntry.builder.hasAfterImage());
+            submitPayload(writePayload);
         } else if (!progress.equals(revision.progress())) {
             submitPayload(null);
         }

@@ -28,6 +28,7 @@ import io.quorate.node.check.CheckContext;
 import io.quorate.node.check.CheckService;
 import io.quorate.node.disk.DiskManager;
 import io.quorate.node.disk.DiskMeter;
+import io.quorate.node.disk.WriteSizeEstimator;
 import io.quorate.node.migration.MigrationService;
 import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.replica.ApplyLoop;
@@ -205,6 +206,9 @@ public final class Node implements AutoCloseable {
                         options.config().group(), store, driver.getCommitService(), migrations.getImportMigrations()),
                 options.credentials().adminTokens());
         ImportEndpoints.registerRoutes(routes, driver.getCommitService(), imports);
+        driver.getWriteAdmission()
+                .setTableBytesEstimator(
+                        new WriteSizeEstimator(store::getCatalog, migrations::findQueueHead)::estimateTableBytes);
         startReplication(engine);
         resources.register(disk).start();
         resources.register(checks).startTasks(migrations::isBuildRunning);

@@ -56,8 +56,8 @@ public interface CommitService {
     /** Throws {@code SqlException} if this node, while not writable, may not serve reads as a replica. */
     void checkReadable();
 
-    /** Throws error 1021 if the group lacks disk space for an entry. One that adds no data may use the reserve. */
-    default void reserveDiskSpace(int entryBytes, boolean addsData) {}
+    /** Throws error 1021 if the group lacks disk space for a write entry. One that adds no data may use the reserve. */
+    default void reserveDiskSpace(byte[] writePayload, boolean addsData) {}
 
     /**
      * Appends an entry if {@code epoch} is still writable. Call order is log order, and once an entry of an epoch

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Applier {
     /** Bounds the memory of a batch, and the time between two increments of {@link #getPartCount}. */
-    private static final int MAX_PART_BYTES = 4 << 20;
+    public static final int MAX_PART_BYTES = 4 << 20;
 
     /** Ends {@link #apply} with {@link ApplyResult#BLOCKED}, from any depth of an entry that has changed nothing yet. */
     private static final class BlockedException extends RuntimeException {

@@ -17,7 +17,7 @@ final class TableWriter {
     private final ImageKeys newKeys;
 
     /** Encodes the index keys of one row image. An absent image has empty keys. */
-    private static final class ImageKeys {
+    static final class ImageKeys {
         private final IndexKeyEncoder encoder;
         private final ByteWriter key = new ByteWriter();
         private boolean present;
@@ -92,7 +92,7 @@ final class TableWriter {
         }
     }
 
-    private static boolean hasSameBytes(ByteWriter first, ByteWriter second) {
+    static boolean hasSameBytes(ByteWriter first, ByteWriter second) {
         return Arrays.equals(first.array(), 0, first.length(), second.array(), 0, second.length());
     }
 }

@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,6 +123,36 @@ class FullDiskIT {
         CLUSTER.executeSql(GROUP, "TRUNCATE shop.items");
 
         insertRowsOnceSpaceAllows(rowCount / 2);
+    }
+
+    @ParameterizedTest(name = "indexes in a build: {0}")
+    @ValueSource(booleans = {false, true})
+    void refusesAStatementWhoseIndexEntriesDoNotFit(boolean isBuild) throws Exception {
+        String indexes = IntStream.range(0, 40)
+                .mapToObj("ADD KEY k%d (reference)"::formatted)
+                .collect(Collectors.joining(", "));
+        CLUSTER.executeSql(GROUP, "CREATE TABLE shop.orders (id INT PRIMARY KEY, reference VARBINARY(3000))");
+        CLUSTER.runJsonCommand(
+                "migration",
+                "start",
+                "ALTER TABLE orders " + indexes,
+                "--database=shop",
+                "--id=index-" + isBuild,
+                "--postpone-cut-over=" + isBuild,
+                "--wait");
+        // The rows take 6 MB, and their index entries 240 MB.
+        String rows = IntStream.range(0, 2000)
+                .mapToObj("(%d, REPEAT('x', 3000))"::formatted)
+                .collect(Collectors.joining(", "));
+        try {
+            assertSqlError(DISK_FULL, () -> CLUSTER.executeSql(GROUP, "INSERT INTO shop.orders VALUES " + rows));
+        } finally {
+            if (isBuild) {
+                CLUSTER.runJsonCommand("migration", "cancel", "index-true");
+            }
+        }
+
+        insertRowsOnceSpaceAllows(10);
     }
 
     @Test

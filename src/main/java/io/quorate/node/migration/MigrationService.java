@@ -23,6 +23,7 @@ import io.quorate.store.Store;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -125,6 +126,11 @@ public final class MigrationService implements AutoCloseable {
 
     public List<NodeStatus.Alert> listAlerts() {
         return alerts.listAlerts();
+    }
+
+    /** Returns the oldest unfinished migration of a table. */
+    public Optional<Migration> findQueueHead(long tableId) {
+        return storedMigrations.getMigrations().findQueueHead(tableId);
     }
 
     public boolean hasUnfinishedMigration() {

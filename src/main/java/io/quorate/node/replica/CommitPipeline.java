@@ -174,8 +174,8 @@ final class CommitPipeline implements CommitService {
     }
 
     @Override
-    public void reserveDiskSpace(int entryBytes, boolean addsData) {
-        admission.reserveSpace(entryBytes, addsData);
+    public void reserveDiskSpace(byte[] writePayload, boolean addsData) {
+        admission.reserveSpace(writePayload, addsData);
     }
 
     @Override

@@ -5,10 +5,12 @@ import io.quorate.replication.LogEntry;
 import io.quorate.replication.budget.DiskDecision;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.store.Applier;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 
 /** Refuses a transaction, before the log, if the disks of the group have no space for it, and
  * discards the entries that a replica has no space for. Thread-safe.
@@ -29,12 +31,18 @@ public final class WriteAdmission {
     private final Queue<AppendedTotal> unappliedTotals = new ArrayDeque<>();
 
     private volatile long appliedBytes;
+    private volatile ToLongFunction<byte[]> tableBytesEstimator = payload -> payload.length;
 
     // Values of admittedBytes, so that a burst between two measurements cannot exceed the measured space.
     private volatile long growthLimit = Long.MAX_VALUE;
     private volatile long deletionLimit = Long.MAX_VALUE;
 
     private final AtomicLong replicationBytes = new AtomicLong(Long.MAX_VALUE);
+
+    /** {@code estimator} returns what a write entry adds to the table files. */
+    public void setTableBytesEstimator(ToLongFunction<byte[]> estimator) {
+        tableBytesEstimator = estimator;
+    }
 
     /** Returns the total of the admitted writes that are applied. A measurement of the disk includes no others. */
     public long getAppliedBytes() {
@@ -74,8 +82,10 @@ public final class WriteAdmission {
         return true;
     }
 
-    void reserveSpace(int entryBytes, boolean addsData) {
-        long requiredBytes = addsData ? (long) COPY_COUNT * entryBytes : entryBytes;
+    void reserveSpace(byte[] writePayload, boolean addsData) {
+        long tableBytes = tableBytesEstimator.applyAsLong(writePayload);
+        long redoFileBytes = tableBytes >= Applier.MAX_PART_BYTES ? tableBytes : 0;
+        long requiredBytes = writePayload.length + tableBytes + redoFileBytes;
         long previousBytes;
         do {
             previousBytes = admittedBytes.get();

@@ -326,7 +326,7 @@ public final class Transaction {
         // A coordinator must be able to record the cancellation of a rollout on a full disk.
         boolean isInternal =
                 tables.getFirst().getTable().getDefinition().database().equals(InternalDatabase.NAME);
-        manager.commitService.reserveDiskSpace(payload.length, entry.hasAfterImage() && !isInternal);
+        manager.commitService.reserveDiskSpace(payload, entry.hasAfterImage() && !isInternal);
         return payload;
     }
 

@@ -1,0 +1,77 @@
+package io.quorate.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.replication.budget.DiskDecision;
+import io.quorate.replication.budget.StorageReport;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Every entry is empty, and expands to 1 MiB in the tables. */
+class WriteAdmissionTest {
+    private static final long TABLE_BYTES = 1 << 20;
+    private static final byte[] PAYLOAD = {};
+
+    private final WriteAdmission admission = new WriteAdmission();
+
+    @BeforeEach
+    void setEstimator() {
+        admission.setTableBytesEstimator(_ -> TABLE_BYTES);
+    }
+
+    @Test
+    void chargesAWriteAgainstEveryMeasurementUntilItIsApplied() {
+        measureDisk(TABLE_BYTES);
+        admission.reserveSpace(PAYLOAD, true);
+        admission.recordAppend(7);
+
+        admission.recordApply(6, false);
+        measureDisk(TABLE_BYTES);
+        assertRefusal(true);
+
+        admission.recordApply(7, false);
+        measureDisk(TABLE_BYTES);
+        admission.reserveSpace(PAYLOAD, true);
+    }
+
+    @Test
+    void releasesTheSpaceOfAWriteThatWasNeverAppended() {
+        measureDisk(TABLE_BYTES);
+        admission.reserveSpace(PAYLOAD, true);
+
+        admission.recordApply(0, true);
+        measureDisk(TABLE_BYTES);
+        assertRefusal(true);
+
+        admission.recordApply(0, false);
+        measureDisk(TABLE_BYTES);
+        admission.reserveSpace(PAYLOAD, true);
+    }
+
+    @Test
+    void chargesADeletionForItsTombstones() {
+        measureDisk(TABLE_BYTES - 1);
+        assertRefusal(false);
+    }
+
+    private void assertRefusal(boolean addsData) {
+        assertThatThrownBy(() -> admission.reserveSpace(PAYLOAD, addsData)).hasMessageContaining("Disk full");
+    }
+
+    private void measureDisk(long availableBytes) {
+        admission.setLimits(
+                new DiskDecision(
+                        new StorageReport(0, availableBytes),
+                        0,
+                        false,
+                        false,
+                        0,
+                        0,
+                        false,
+                        availableBytes,
+                        availableBytes,
+                        Long.MAX_VALUE,
+                        DiskDecision.Participation.NORMAL),
+                admission.getAppliedBytes());
+    }
+}
