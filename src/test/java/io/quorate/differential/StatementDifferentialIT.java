@@ -69,6 +69,18 @@ class StatementDifferentialIT {
     }
 
     @Test
+    void generatesIdsAsMysql() throws SQLException {
+        ComparisonReport report = new ComparisonReport();
+        try (Connection quorate = CLUSTER.connectToPrimary("g1");
+                Connection mysql = MYSQL.openConnection()) {
+            ServerPair servers = new ServerPair(quorate, mysql, "generated_ids", report);
+            Seeds.listSeeds().forEach(seed -> GeneratedIdStatements.compareServers(servers, seed));
+        }
+
+        report.assertAgreement();
+    }
+
+    @Test
     void refusesEveryUnsafeUpdateThatMysqlRefuses() throws SQLException {
         try (Connection quorate = CLUSTER.connectToPrimary("g1");
                 Connection mysql = MYSQL.openConnection()) {

@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.schema.Collation;
 import io.quorate.schema.value.Text;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,16 @@ class ParameterTest extends EngineTestBase {
 
         assertThat(first.execute("SELECT b, f + 0e0 FROM p ORDER BY id"))
                 .isEqualTo("5|1.5; 1234567890123456789|1234567.5");
+    }
+
+    @Test
+    void restoresServerCharacterSetAtReset() {
+        first.updateSession(session -> session.setConnectionCollation(Collation.LATIN1_SWEDISH_CI));
+        assertThat(first.execute("SELECT @@character_set_client")).isEqualTo("latin1");
+
+        first.updateSession(Session::reset);
+        assertThat(first.execute("SELECT @@character_set_client, @@collation_connection"))
+                .isEqualTo("utf8mb4|utf8mb4_0900_ai_ci");
     }
 
     /** The protocol layer has already converted the bytes 0x89 and 0xFF to these characters. */

@@ -13,6 +13,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.Temporal;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,6 +30,9 @@ public final class Temporals {
                     + "(?:(?:T|[\\s\\p{Punct}]++)(\\d{1,4}+)(?:\\p{Punct}++(\\d{1,4}+)(?:\\p{Punct}++(\\d{1,4}+)(?:\\.(\\d*+))?)?)?)?");
     private static final Pattern DATE_TIME_BEFORE_LETTERS =
             Pattern.compile(DELIMITED_DATE_TIME.pattern() + " ?\\p{Alpha}++");
+    private static final Pattern DATE_TIME_BEFORE_TEXT =
+            Pattern.compile(DELIMITED_DATE_TIME.pattern() + "(?s)[\\s\\p{Alpha}].*");
+    private static final int SECOND_GROUP = 6;
     private static final Pattern DATE_TIME_WITH_OFFSET = Pattern.compile(
             "(.{8,10}[ T]\\d\\d?:\\d\\d:\\d\\d(?:\\.\\d*+)?)((?!-00:00)[-+](?:0\\d|1[0-3]):[0-5]\\d|\\+14:00)");
     private static final String COMPACT_FIELDS =
@@ -91,6 +95,20 @@ public final class Temporals {
     public static @Nullable LocalDateTime parseDateTimeBeforeLetters(String text) {
         Matcher fields = DATE_TIME_BEFORE_LETTERS.matcher(text.strip());
         return fields.matches() ? buildDateTime(fields) : null;
+    }
+
+    /** Parses a date and time with seconds that a space or letter and any text follow, such as " +0000 UTC", or returns null. */
+    public static @Nullable LocalDateTime parseDateTimeBeforeText(String text) {
+        Matcher fields = DATE_TIME_BEFORE_TEXT.matcher(text.strip());
+        return fields.matches() && fields.group(SECOND_GROUP) != null ? buildDateTime(fields) : null;
+    }
+
+    /** Returns the first instant whose time in {@code zone} is not before {@code dateTime}, which a transition can skip. */
+    public static Instant toInstant(LocalDateTime dateTime, ZoneId zone) {
+        ZoneOffsetTransition transition = zone.getRules().getTransition(dateTime);
+        return transition != null && transition.isGap()
+                ? transition.getInstant()
+                : dateTime.atZone(zone).toInstant();
     }
 
     /** Converts any value to a time, which can exceed {@link #MAX_TIME}, or returns null if it is invalid. */

@@ -15,6 +15,7 @@ import io.quorate.sql.expression.SortKeys;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -48,9 +49,11 @@ record KeyValue(Object value, int order) {
             }
             case DATETIME, TIMESTAMP -> {
                 LocalDateTime rounded = Temporals.roundDateTime((LocalDateTime) operand, type.scale());
-                yield new KeyValue(
-                        type.kind() == TypeKind.TIMESTAMP ? rounded.atZone(zone).toInstant() : rounded,
-                        SortKeys.compareKeys(rounded, operand));
+                if (type.kind() == TypeKind.DATETIME) {
+                    yield new KeyValue(rounded, SortKeys.compareKeys(rounded, operand));
+                }
+                Instant instant = Temporals.toInstant(rounded, zone);
+                yield new KeyValue(instant, SortKeys.compareKeys(LocalDateTime.ofInstant(instant, zone), operand));
             }
             case TIME -> {
                 Duration rounded = Temporals.roundTime((Duration) operand, type.scale());

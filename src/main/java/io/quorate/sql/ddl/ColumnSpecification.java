@@ -69,8 +69,13 @@ public record ColumnSpecification(
                     INVALID_COLUMN_SPECIFIER,
                     INVALID_ON_UPDATE,
                     BLOB_CANNOT_HAVE_DEFAULT,
-                    COLLATION_CHARACTER_SET_MISMATCH -> true;
-            case INVALID_DEFAULT -> hasNullDefault() || defaultValue instanceof DefaultClause.CurrentTimestamp;
+                    COLLATION_CHARACTER_SET_MISMATCH,
+                    GENERATED_COLUMN_FUNCTION,
+                    GENERATED_COLUMN_SUBQUERY,
+                    GENERATED_COLUMN_VARIABLE,
+                    INCORRECT_PARAMETER_COUNT -> true;
+            case INVALID_DEFAULT ->
+                hasNullDefault() || autoIncrement || defaultValue instanceof DefaultClause.CurrentTimestamp;
             case COLUMN_LENGTH_TOO_BIG -> type.kind() == TypeKind.CHAR || type.kind() == TypeKind.BINARY;
             default -> false;
         };

@@ -150,6 +150,7 @@ public final class DdlParser {
             if (parenthesized) {
                 cursor.expectKeywords(")");
             }
+            TableName.checkDistinct(List.of(table, source));
             return new DdlStatement.CreateTableLike(table, ifNotExists, source);
         }
         clauseParser.readTableDefinition();
@@ -186,6 +187,8 @@ public final class DdlParser {
         while (!cursor.isAtEnd()) {
             collation = collation.mergeWith(clauseParser.readDatabaseOption());
         }
+        // A mismatch is an error of the parser.
+        collation.resolveCollation(Collation.DEFAULT);
         return collation;
     }
 
@@ -219,6 +222,7 @@ public final class DdlParser {
     private TableName readTableName() {
         TableName table = TableName.readFrom(cursor, defaultDatabase);
         checkUserDatabase(table.database());
+        DdlTokens.checkNameLength(table.name());
         return table;
     }
 
@@ -229,6 +233,7 @@ public final class DdlParser {
     }
 
     private static String checkUserDatabase(String name) {
+        DdlTokens.checkNameLength(name);
         if (DatabaseDefinition.isSystemName(name)) {
             throw new SqlException(
                     ErrorCode.DATABASE_ACCESS_DENIED, "Access denied to database '" + name + "', which is read-only");

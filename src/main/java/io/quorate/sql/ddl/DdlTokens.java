@@ -64,13 +64,17 @@ final class DdlTokens {
         return comment;
     }
 
-    /** Returns {@code name} if it is valid for a new object of {@code objectType}. */
-    static String checkName(String name, String objectType, ErrorCode invalidCode) {
+    static void checkNameLength(String name) {
         if (name.length() > MAX_NAME_LENGTH) {
             throw new SqlException(
                     ErrorCode.IDENTIFIER_TOO_LONG,
                     "Identifier name '" + ValueFormat.describeValue(name, 0) + "' is too long");
         }
+    }
+
+    /** Returns {@code name} if it is valid for a new object of {@code objectType}. */
+    static String checkName(String name, String objectType, ErrorCode invalidCode) {
+        checkNameLength(name);
         if (name.isEmpty()
                 || name.endsWith(" ")
                 || name.codePoints().anyMatch(codePoint -> codePoint == 0 || !Character.isBmpCodePoint(codePoint))) {

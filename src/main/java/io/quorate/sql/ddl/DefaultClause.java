@@ -10,6 +10,7 @@ import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.Numbers;
+import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.stored.ExpressionOwner;
 import io.quorate.sql.syntax.Node;
 import java.math.BigInteger;
@@ -92,6 +93,14 @@ public sealed interface DefaultClause {
         @Override
         public ColumnDefault resolveDefault(Column column, ZoneId zone) {
             return new Literal(interpretBytes(value, column)).resolveDefault(column, zone);
+        }
+    }
+
+    /** A latin1 string: {@code byteClause} for a binary or BIT column, otherwise {@code textClause}. */
+    record Latin1String(DefaultClause textClause, DefaultClause byteClause) implements DefaultClause {
+        @Override
+        public ColumnDefault resolveDefault(Column column, ZoneId zone) {
+            return (ClientText.storesBytes(column.type()) ? byteClause : textClause).resolveDefault(column, zone);
         }
     }
 

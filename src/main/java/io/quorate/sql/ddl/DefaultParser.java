@@ -1,5 +1,6 @@
 package io.quorate.sql.ddl;
 
+import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
@@ -53,6 +54,22 @@ final class DefaultParser {
 
     /** Reads the operand of SET DEFAULT, which cannot be CURRENT_TIMESTAMP without parentheses. */
     static DefaultClause readLiteralOrExpression(TokenCursor cursor) {
+        boolean parenthesized = cursor.isNextAnyOf("(");
+        Object value = cursor.peekToken(parenthesized ? 1 : 0).value();
+        DefaultClause clause = readOperand(cursor);
+        if (value instanceof Node.Literal(Text text, ColumnType type)
+                && type != null
+                && type.collation().getCharacterSet() == CharacterSet.LATIN1
+                && !text.isAscii()) {
+            Binary bytes = new Binary(CharacterSet.LATIN1.encodeText(text));
+            return new DefaultClause.Latin1String(
+                    clause,
+                    parenthesized ? new DefaultClause.HexExpression(bytes) : new DefaultClause.HexLiteral(bytes));
+        }
+        return clause;
+    }
+
+    private static DefaultClause readOperand(TokenCursor cursor) {
         if (cursor.acceptKeywords("(")) {
             return readExpression(cursor)
                     .orElseThrow(

@@ -1,7 +1,9 @@
 package io.quorate.sql.ddl;
 
 import io.quorate.schema.Collation;
+import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
+import io.quorate.sql.stored.ExpressionOwner;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
@@ -17,9 +19,17 @@ public record TableClauses(List<TableClause> clauses) {
         return clauses.stream().anyMatch(type::isInstance);
     }
 
+    /** Throws the errors that MySQL finds in its parser, before the implicit commit. */
     void checkDeclarations(ZoneId zone) {
         listAll(TableClause.ColumnClause.class)
                 .forEach(clause -> clause.column().checkDeclaration(zone));
+        for (TableClause.AddIndex index : listAll(TableClause.AddIndex.class)) {
+            if (IndexDefinition.PRIMARY_NAME.equals(index.name()) && !index.visible()) {
+                throw TableValidator.createInvisibleKeyError();
+            }
+        }
+        listAll(TableClause.AddCheck.class).forEach(check -> ExpressionOwner.checkParsable(check.condition()));
+        resolveCollation(Collation.DEFAULT);
     }
 
     Collation resolveCollation(Collation inherited) {

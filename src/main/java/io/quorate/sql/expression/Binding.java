@@ -22,17 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class Binding {
     /** An expression with its type, evaluator, guard and implicit conversions. */
     private static final int BYTES_PER_NODE = 320;
-    /** Requires the value of {@code source} to have {@code valueClass}, which is null for NULL, and {@code scale}. */
-    public record TypeGuard(Expression source, @Nullable Class<?> valueClass, int scale) {
-        public boolean isSatisfied(EvaluationContext context) {
-            return acceptsValue(source.evaluate(context));
-        }
-
-        private boolean acceptsValue(@Nullable Object value) {
-            return value == null
-                    ? valueClass == null
-                    : value.getClass() == valueClass && Types.getValueScale(value) == scale;
-        }
+    /** Requires an input to have the type for which the plan was bound. */
+    @FunctionalInterface
+    public interface TypeGuard {
+        boolean isSatisfied(EvaluationContext context);
     }
 
     private final EvaluationContext context;
@@ -93,22 +86,49 @@ public final class Binding {
     }
 
     public Expression bindInput(Coercibility stringCoercibility, Function<EvaluationContext, @Nullable Object> source) {
+        return bindInput(
+                stringCoercibility,
+                stringCoercibility == Coercibility.SYSCONST ? Collation.UTF8MB3_GENERAL_CI : getConnectionCollation(),
+                source);
+    }
+
+    private Expression bindInput(
+            Coercibility stringCoercibility,
+            Collation collation,
+            Function<EvaluationContext, @Nullable Object> source) {
         Object value = source.apply(context);
-        ColumnType type = Types.inferParameterType(
-                value,
-                stringCoercibility == Coercibility.SYSCONST ? Collation.UTF8MB3_GENERAL_CI : getConnectionCollation());
+        ColumnType type = Types.inferParameterType(value, collation);
         Expression input = createConstant(
                         type, value == null, stringCoercibility, (_, execution) -> source.apply(execution))
                 .withNullable(true);
-        guards.add(new TypeGuard(input, value == null ? null : value.getClass(), Types.getValueScale(value)));
+        Class<?> valueClass = getValueClass(value);
+        int scale = Types.getValueScale(value);
+        guards.add(execution -> {
+            Object current = source.apply(execution);
+            return getValueClass(current) == valueClass && Types.getValueScale(current) == scale;
+        });
         return value instanceof Text && type.kind().isBinary()
                 ? input.mapValue(type, (text, _) -> new Binary(Conversions.getBytes(text)))
                 : input;
     }
 
-    /** Binds a user variable that the statement itself can assign, and whose type can therefore change. */
-    public Expression bindAssignedVariable(Expression variable) {
-        Class<?> valueClass = guards.getLast().valueClass();
+    private static Class<?> getValueClass(@Nullable Object value) {
+        return value == null ? Void.class : value.getClass();
+    }
+
+    /** {@code mayBeAssigned} says whether the statement itself can assign the variable, and so change its type. */
+    public Expression bindUserVariable(String name, boolean mayBeAssigned) {
+        Collation collation = context.getSessionAccess().findVariableCollation(name);
+        guards.add(execution -> execution.getSessionAccess().findVariableCollation(name) == collation);
+        Function<EvaluationContext, @Nullable Object> source =
+                execution -> execution.getSessionAccess().getUserVariable(name);
+        Expression variable = collation == null
+                ? bindInput(Coercibility.COERCIBLE, source)
+                : bindInput(Coercibility.IMPLICIT, collation, source);
+        if (!mayBeAssigned) {
+            return variable;
+        }
+        Class<?> valueClass = getValueClass(source.apply(context));
         return markVolatile(variable.mapValue(variable.type(), (value, _) -> {
                     if (value.getClass() != valueClass) {
                         throw SqlException.unsupported(

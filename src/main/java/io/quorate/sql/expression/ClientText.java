@@ -37,6 +37,11 @@ public final class ClientText {
                 + characterSet.getSqlName() + "; use SET NAMES utf8mb4");
     }
 
+    /** Returns whether a column of {@code type} stores the bytes of an assigned string without conversion. */
+    public static boolean storesBytes(ColumnType type) {
+        return type.kind().isBinary() || type.kind() == TypeKind.BIT;
+    }
+
     /** Returns what MySQL assigns to a column of {@code type} for the literal or parameter {@code value}. */
     public static @Nullable Object convertForColumn(
             @Nullable Object value, String columnName, ColumnType type, EvaluationContext context) {
@@ -47,8 +52,7 @@ public final class ClientText {
         }
         if (!type.hasCollation()) {
             // The text of a latin1 client was converted to UTF-8 on arrival.
-            boolean storesBytes = type.kind().isBinary() || type.kind() == TypeKind.BIT;
-            return storesBytes && source == CharacterSet.LATIN1 ? new Binary(source.encodeText(text)) : text;
+            return storesBytes(type) && source == CharacterSet.LATIN1 ? new Binary(source.encodeText(text)) : text;
         }
         if (!isInvalid(text, source)) {
             return source == CharacterSet.BINARY ? new Binary(text.bytes()) : text;

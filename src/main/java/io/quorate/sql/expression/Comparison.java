@@ -17,8 +17,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** The representation in which MySQL compares a set of operands; {@code collation} applies to strings. */
-public record Comparison(Domain domain, Collation collation, String operation) {
+/** The representation in which MySQL compares a set of operands; {@code collation} applies to strings.
+ *
+ * @param timeScale the fractional digits to which a constant is rounded when it is converted to TIME
+ */
+public record Comparison(Domain domain, Collation collation, String operation, int timeScale) {
     /** The operations in which MySQL converts fewer constants than in a comparison of two values. */
     private static final Set<String> LIST_OPERATIONS = Set.of("IN", "BETWEEN", "CASE");
 
@@ -35,6 +38,10 @@ public record Comparison(Domain domain, Collation collation, String operation) {
         DATETIME,
         TIME,
         YEAR
+    }
+
+    public Comparison(Domain domain, Collation collation, String operation) {
+        this(domain, collation, operation, ColumnType.MAX_TEMPORAL_SCALE);
     }
 
     public static Comparison of(List<Expression> allOperands, String operation) {
@@ -60,7 +67,21 @@ public record Comparison(Domain domain, Collation collation, String operation) {
                     .filter(operand -> operand.constant() && operand.getKind().isText())
                     .forEach(operand -> Conversions.toStringOf(operand, Collation.LATIN1_SWEDISH_CI));
         }
-        return new Comparison(findDomain(operands, operation), Collation.BINARY, operation);
+        return new Comparison(
+                findDomain(operands, operation), Collation.BINARY, operation, findTimeScale(operands, operation));
+    }
+
+    /** MySQL stores a constant of another type in the TIME column that it is compared with, which rounds it. */
+    private static int findTimeScale(List<Expression> operands, String operation) {
+        List<Expression> subjects = LIST_OPERATIONS.contains(operation) ? operands.subList(0, 1) : operands;
+        return subjects.stream()
+                .filter(operand -> !operation.equals("CASE")
+                        && operand.getKind() == TypeKind.TIME
+                        && operand.evaluator() instanceof Evaluator.ColumnValue column
+                        && !column.isAggregate())
+                .mapToInt(operand -> operand.type().scale())
+                .findFirst()
+                .orElse(ColumnType.MAX_TEMPORAL_SCALE);
     }
 
     /** Decides the common case quickly, because planning a long IN list compares each of its values. */
@@ -217,12 +238,20 @@ public record Comparison(Domain domain, Collation collation, String operation) {
                         ? operand.mapValue(ColumnType.of(TypeKind.DATETIME), this::convertDateConstant)
                                 .cacheIfConstant()
                         : convertDateValue(operand);
-            case TIME ->
-                Conversions.toTime(
-                        operand.constant() && !operand.getKind().isTemporal()
-                                ? operand.mapValue(operand.type(), this::checkTimeConstant)
-                                : operand);
+            case TIME -> convertTime(operand);
         };
+    }
+
+    private Expression convertTime(Expression operand) {
+        if (!operand.constant() || operand.getKind() == TypeKind.TIME) {
+            return Conversions.toTime(operand);
+        }
+        Expression time = Conversions.toTime(
+                operand.getKind().isTemporal() ? operand : operand.mapValue(operand.type(), this::checkTimeConstant));
+        return time.mapValue(
+                time.type(),
+                (value, context) ->
+                        context.usesVersion2Results() ? value : Temporals.roundTime((Duration) value, timeScale));
     }
 
     /** Returns the operand as a key for {@link SortKeys#compareKeys}. */

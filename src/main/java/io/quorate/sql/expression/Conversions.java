@@ -297,13 +297,16 @@ public final class Conversions {
         return toTemporal(operand, TypeKind.DATETIME, Conversions::readDateTime);
     }
 
-    /** Returns null for an invalid value. Trailing letters, such as the Z of ISO 8601, cause only a warning. */
+    /** Returns null for an invalid value. Trailing text, such as the Z of ISO 8601, causes only a warning. */
     public static @Nullable LocalDateTime readDateTime(Object value, EvaluationContext context) {
         context.checkDateOperand(value);
         LocalDateTime dateTime = Temporals.toDateTime(value, context.getTimeZone());
         if (dateTime == null && value instanceof Text text) {
             Temporals.refusePartlyDelimitedDate(text.toString());
             dateTime = Temporals.parseDateTimeBeforeLetters(text.toString());
+            if (dateTime == null && !context.usesVersion2Results()) {
+                dateTime = Temporals.parseDateTimeBeforeText(text.toString());
+            }
             if (dateTime != null) {
                 context.reportInvalidData(createTruncationError("datetime", value));
             }
@@ -378,6 +381,13 @@ public final class Conversions {
                 ? operand.mapValue(
                         operand.type(), (value, _) -> ((BigDecimal) value).setScale(scale, RoundingMode.HALF_UP))
                 : operand;
+    }
+
+    /** Returns the collation that a user variable takes from {@code operand}, or null for that of the connection. */
+    public static @Nullable Collation findVariableCollation(Expression operand) {
+        return operand.type().hasCollation() && operand.coercibility() == Coercibility.IMPLICIT
+                ? operand.type().collation()
+                : null;
     }
 
     /** Converts to one of the types that a user variable can hold. */

@@ -19,6 +19,11 @@ public interface EvaluationContext {
     /** Throws if {@code value} cannot be read as a date in this context. */
     default void checkDateOperand(Object value) {}
 
+    /** Returns whether a migration requires the results of group version 2, which its other nodes may compute. */
+    default boolean usesVersion2Results() {
+        return false;
+    }
+
     Instant getStartTime();
 
     boolean hasSqlMode(SqlMode mode);

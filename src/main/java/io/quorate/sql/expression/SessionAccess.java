@@ -25,11 +25,21 @@ public interface SessionAccess {
     @Nullable
     Object getUserVariable(String name);
 
-    void setUserVariable(String name, @Nullable Object value);
+    /** Returns null if the variable has the connection's collation. */
+    @Nullable
+    Collation findVariableCollation(String name);
+
+    void setUserVariable(String name, @Nullable Object value, @Nullable Collation collation);
 
     long getLastInsertId();
 
     void setLastInsertId(long value);
+
+    /** Returns whether this statement has called {@link #setLastInsertId}. */
+    boolean hasAssignedInsertId();
+
+    /** Records the rows that the offset of this statement's query has skipped. */
+    void setSkippedRowCount(long rowCount);
 
     long getPreviousRowCount();
 

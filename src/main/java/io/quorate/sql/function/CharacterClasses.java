@@ -17,23 +17,29 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  */
 final class CharacterClasses {
     private static final int BLOCK_SIZE = 256;
-    private static final Map<Collation, CharacterClasses> INSTANCES = new ConcurrentHashMap<>();
+    private static final Map<Rules, CharacterClasses> INSTANCES = new ConcurrentHashMap<>();
+
+    private record Rules(Collation collation, boolean padsCharacters) {}
 
     private final CollationKeys keys;
     private final boolean isCaseInsensitive;
+    private final String suffix;
     private final AtomicReferenceArray<long[]> blocks =
             new AtomicReferenceArray<>(Character.MAX_CODE_POINT / BLOCK_SIZE + 1);
 
-    /** The negative numbers of the few keys that are too long to be their own number. */
+    /** The numbers of the few keys that are too long to be their own. They start with 0xFF, as no key does. */
     private final Map<ByteBuffer, Long> longKeyClasses = new HashMap<>();
 
-    private CharacterClasses(Collation collation) {
-        keys = CollationKeys.of(collation);
-        isCaseInsensitive = collation.isCaseInsensitive();
+    private CharacterClasses(Rules rules) {
+        keys = CollationKeys.of(rules.collation);
+        isCaseInsensitive = rules.collation.isCaseInsensitive();
+        // A following character keeps PAD SPACE from removing the weight of a space.
+        suffix = rules.padsCharacters ? "" : ".";
     }
 
-    static CharacterClasses of(Collation collation) {
-        return INSTANCES.computeIfAbsent(collation, CharacterClasses::new);
+    /** With {@code padsCharacters}, a space equals each character that a PAD SPACE collation ignores. */
+    static CharacterClasses of(Collation collation, boolean padsCharacters) {
+        return INSTANCES.computeIfAbsent(new Rules(collation, padsCharacters), CharacterClasses::new);
     }
 
     long getCharacterClass(int codePoint) {
@@ -52,8 +58,8 @@ final class CharacterClasses {
     }
 
     private long computeClass(int codePoint) {
-        byte[] key = keys.getKey(Character.toString(codePoint).getBytes(UTF_8));
-        if (key.length >= Long.BYTES) {
+        byte[] key = keys.getKey((Character.toString(codePoint) + suffix).getBytes(UTF_8));
+        if (key.length > Long.BYTES) {
             return longKeyClasses.computeIfAbsent(ByteBuffer.wrap(key), _ -> -1L - longKeyClasses.size());
         }
         // No key starts with 0x00, so keys of different lengths differ as numbers.

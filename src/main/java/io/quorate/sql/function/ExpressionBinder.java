@@ -71,12 +71,7 @@ public final class ExpressionBinder {
                 binding.bindInput(
                         Coercibility.SYSCONST,
                         context -> context.getSessionAccess().getSystemVariable(variable));
-            case Node.UserVariable(String name) -> {
-                Expression variable = binding.bindInput(
-                        Coercibility.COERCIBLE,
-                        context -> context.getSessionAccess().getUserVariable(name));
-                yield assignsVariables ? binding.bindAssignedVariable(variable) : variable;
-            }
+            case Node.UserVariable(String name) -> binding.bindUserVariable(name, assignsVariables);
             case Node.Cast cast ->
                 Casts.bindCast(
                         bindNode(cast.operand()),
@@ -115,16 +110,18 @@ public final class ExpressionBinder {
             case ":=" ->
                 bindAssignment(
                         ((Node.UserVariable) call.arguments().getFirst()).name(),
-                        Conversions.toVariableValue(bindNode(call.arguments().getLast())));
+                        bindNode(call.arguments().getLast()));
             default -> FunctionRegistry.bindCall(new FunctionCall(call, bindAll(call.arguments()), binding));
         };
     }
 
-    private Expression bindAssignment(String name, Expression source) {
+    private Expression bindAssignment(String name, Expression operand) {
+        Collation collation = Conversions.findVariableCollation(operand);
+        Expression source = Conversions.toVariableValue(operand);
 
         return binding.markVolatile(source).withEvaluator((row, context) -> {
             Object value = source.evaluate(row, context);
-            context.getSessionAccess().setUserVariable(name, value);
+            context.getSessionAccess().setUserVariable(name, value, collation);
             return value;
         });
     }

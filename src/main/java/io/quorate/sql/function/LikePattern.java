@@ -18,6 +18,10 @@ public final class LikePattern {
 
     /** {@code escape} is a code point, or -1 for none. */
     public LikePattern(String pattern, int escape, Collation collation) {
+        this(pattern, escape, CharacterClasses.of(collation, false));
+    }
+
+    LikePattern(String pattern, int escape, CharacterClasses classes) {
         IntStream.Builder parsed = IntStream.builder();
         PrimitiveIterator.OfInt codePoints = pattern.codePoints().iterator();
         while (codePoints.hasNext()) {
@@ -29,7 +33,7 @@ public final class LikePattern {
             }
         }
         elements = parsed.build().toArray();
-        classes = CharacterClasses.of(collation);
+        this.classes = classes;
     }
 
     /** Returns the characters before the first wildcard. */

@@ -9,7 +9,7 @@ import io.quorate.sql.SqlLimits;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.Expression;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Binds LIKE and REGEXP. A constant pattern is compiled once in an execution. */
 final class PatternMatching {
@@ -41,7 +41,8 @@ final class PatternMatching {
                 call,
                 collation,
                 LikePattern.class,
-                pattern -> new LikePattern(pattern, escapeCodePoint, collation),
+                (pattern, context) -> new LikePattern(
+                        pattern, escapeCodePoint, CharacterClasses.of(collation, context.usesVersion2Results())),
                 (pattern, subject, context) -> {
                     long maxStepCount = (long) pattern.getLength() * subject.length();
                     if (maxStepCount > MAX_MATCH_STEPS) {
@@ -61,7 +62,7 @@ final class PatternMatching {
                 call,
                 collation,
                 RegularExpression.class,
-                pattern -> RegularExpression.compilePattern(
+                (pattern, _) -> RegularExpression.compilePattern(
                         checkEncoding(pattern, collation), collation.isCaseInsensitive()),
                 (pattern, subject, context) -> pattern.matches(checkEncoding(subject, collation), context));
     }
@@ -77,7 +78,7 @@ final class PatternMatching {
             FunctionCall call,
             Collation collation,
             Class<P> patternClass,
-            Function<String, P> compiler,
+            BiFunction<String, EvaluationContext, P> compiler,
             MatchFunction<P> matcher) {
         Expression subject = Conversions.toStringOf(call.getArgument(0), collation);
         Expression pattern = Conversions.toStringOf(call.getArgument(1), collation)
@@ -89,7 +90,7 @@ final class PatternMatching {
                                     * (patternClass == RegularExpression.class
                                             ? REGULAR_EXPRESSION_BYTES_PER_CHARACTER
                                             : LIKE_BYTES_PER_CHARACTER));
-                    return compiler.apply(source);
+                    return compiler.apply(source, context);
                 })
                 .cacheIfConstant();
         return call.createResult(ColumnType.BIGINT, (row, context) -> {

@@ -115,13 +115,15 @@ final class SessionFunctions {
                     (_, context) ->
                             Numbers.fromUnsigned(context.getSessionAccess().getLastInsertId()));
         }
-        return call.markVolatile(call.bindFunction(
+        Expression id = call.bindFunction(
                 ColumnType.BIGINT_UNSIGNED,
-                arguments -> {
-                    arguments.context().getSessionAccess().setLastInsertId(arguments.getBits(0));
-                    return Numbers.fromUnsigned(arguments.getBits(0));
-                },
-                ArgumentType.INTEGER));
+                arguments -> Numbers.fromUnsigned(arguments.getBits(0)),
+                ArgumentType.INTEGER);
+        return call.markVolatile(id.withEvaluator((row, context) -> {
+            Object value = id.evaluate(row, context);
+            context.getSessionAccess().setLastInsertId(value == null ? 0 : ((Number) value).longValue());
+            return value;
+        }));
     }
 
     private static Object sleep(Arguments arguments) {

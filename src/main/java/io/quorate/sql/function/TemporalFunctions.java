@@ -25,8 +25,10 @@ import java.time.LocalDateTime;
 import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -43,6 +45,21 @@ public final class TemporalFunctions {
     private static final int NANO_DIGITS = 9;
     private static final Pattern ZONE_OFFSET = Pattern.compile("([-+])(0?\\d|1[0-3]):([0-5]\\d)|\\+14:00");
 
+    /** The names of the time zone database that Java omits. */
+    private static final Map<String, String> ZONE_LINKS = Map.of(
+            "EST",
+            "America/Panama",
+            "MST",
+            "America/Phoenix",
+            "HST",
+            "Pacific/Honolulu",
+            "ROC",
+            "Asia/Taipei",
+            "GMT+0",
+            "GMT",
+            "GMT-0",
+            "GMT");
+
     private TemporalFunctions() {}
 
     /** Returns the zone for a value of {@code time_zone}. SYSTEM is UTC on every node. */
@@ -53,7 +70,7 @@ public final class TemporalFunctions {
         return ZONE_OFFSET.matcher(name).matches()
                 ? Optional.of(ZoneOffset.of(name.replaceFirst("([-+])(\\d:)", "$10$2")))
                 : ZoneId.getAvailableZoneIds().stream()
-                        .filter(name::equalsIgnoreCase)
+                        .filter(ZONE_LINKS.getOrDefault(name.toUpperCase(Locale.ROOT), name)::equalsIgnoreCase)
                         .findFirst()
                         .map(ZoneId::of);
     }
@@ -225,7 +242,7 @@ public final class TemporalFunctions {
         ColumnType type = scale == 0 ? ColumnType.BIGINT : Types.createDecimalType(MAX_UNIX_TIME.precision(), scale);
         return operand.mapValue(type, (value, context) -> {
                     Instant instant = value instanceof LocalDateTime local
-                            ? local.atZone(context.getTimeZone()).toInstant()
+                            ? convertToInstant(local, context.getTimeZone())
                             : (Instant) value;
                     BigDecimal seconds = BigDecimal.valueOf(
                             ChronoUnit.MICROS.between(Instant.EPOCH, instant), ColumnType.MAX_TEMPORAL_SCALE);
@@ -237,6 +254,11 @@ public final class TemporalFunctions {
                             call.getName());
                 })
                 .mapEvaluator(Evaluator.Truncated::new);
+    }
+
+    /** MySQL keeps the fractional seconds of a time that a transition skips. */
+    private static Instant convertToInstant(LocalDateTime dateTime, ZoneId zone) {
+        return Temporals.toInstant(dateTime.withNano(0), zone).plusNanos(dateTime.get(ChronoField.NANO_OF_SECOND));
     }
 
     private static boolean isUnixTime(BigDecimal seconds) {
@@ -272,7 +294,7 @@ public final class TemporalFunctions {
         if (source.isEmpty() || target.isEmpty()) {
             return null;
         }
-        Instant instant = arguments.getDateTime(0).atZone(source.get()).toInstant();
+        Instant instant = convertToInstant(arguments.getDateTime(0), source.get());
         return isUnixTime(BigDecimal.valueOf(instant.getEpochSecond() - 1))
                 ? LocalDateTime.ofInstant(instant, target.get())
                 : arguments.getDateTime(0);

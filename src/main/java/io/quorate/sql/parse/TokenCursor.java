@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import io.quorate.schema.ByteWriter;
+import io.quorate.schema.CharacterSet;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.value.Binary;
@@ -87,6 +88,34 @@ public final class TokenCursor {
                     case null, default -> cursor.getText(List.of(token));
                 })
                 .collect(joining(" "));
+    }
+
+    /**
+     * Returns a definition from a latin1 connection, in which each non-ASCII default names that character set, so that a
+     * binary column gets the bytes that the client sent.
+     */
+    public static String introduceLatin1Defaults(String sql, LexicalMode mode) {
+        byte[] bytes = sql.getBytes(UTF_8);
+        TokenCursor cursor = new TokenCursor(new StatementText(bytes, mode));
+        StringBuilder result = new StringBuilder();
+        int copiedEnd = 0;
+        boolean followsDefault = false;
+        for (Token token : cursor.tokens) {
+            if (followsDefault
+                    && token.isPlainString()
+                    && token.value() instanceof Node.Literal literal
+                    && literal.value() instanceof Text text
+                    && !text.isAscii()) {
+                result.append(new String(bytes, copiedEnd, token.start() - copiedEnd, UTF_8))
+                        .append(" _latin1 ")
+                        .append(SqlQuoting.quoteBytes(CharacterSet.LATIN1.encodeText(text)))
+                        .append(' ');
+                copiedEnd = token.end();
+            }
+            followsDefault = token.hasText("DEFAULT") || (followsDefault && token.hasText("("));
+        }
+        return result.append(new String(bytes, copiedEnd, bytes.length - copiedEnd, UTF_8))
+                .toString();
     }
 
     private Token createToken(Lexer lexer) {

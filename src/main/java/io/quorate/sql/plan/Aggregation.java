@@ -2,6 +2,7 @@ package io.quorate.sql.plan;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
@@ -18,13 +19,15 @@ import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The grouping of one query. A group's row is its first input row followed by the value of each aggregate. */
+/** The grouping of one query. A group's row is its first input row, followed by the values of the volatile keys and of the aggregates. */
 final class Aggregation {
     private static final int ACCUMULATOR_BYTES = 96;
 
     private final Scope scope;
     private final List<Node> groupBy;
-    private final List<Expression> groupKeys;
+    private final List<Expression> groupKeys = new ArrayList<>();
+    private final List<Node> volatileKeyNodes = new ArrayList<>();
+    private final List<Expression> volatileKeys = new ArrayList<>();
     private final SequencedMap<Node.Aggregate, Integer> indexesByCall = new LinkedHashMap<>();
     private final List<AggregateFunction> functions = new ArrayList<>();
     /** Whether an expression outside the aggregates may read the first input row of a group. */
@@ -110,10 +113,33 @@ final class Aggregation {
         if (groupBy.stream().anyMatch(key -> key.containsNode(Node.Aggregate.class::isInstance))) {
             throw new SqlException(ErrorCode.INVALID_GROUP_COLUMN, "Can't group on an aggregate function");
         }
-        groupKeys = scope.createBinder("group statement").bindAll(groupBy).stream()
-                .map(Conversions::toOutput)
-                .map(SortKeys::createKey)
-                .toList();
+        Binding binding = scope.getPlanning().binding();
+        for (Node node : groupBy) {
+            int previousVolatileCount = binding.getVolatileCount();
+            Expression key =
+                    Conversions.toOutput(scope.createBinder("group statement").bindNode(node));
+            if (binding.getVolatileCount() != previousVolatileCount) {
+                volatileKeyNodes.add(node);
+                volatileKeys.add(key);
+                key = bindVolatileKey(volatileKeys.size() - 1);
+            }
+            groupKeys.add(SortKeys.createKey(key));
+        }
+    }
+
+    /** Binds a result or sort column. A volatile key of GROUP BY has the value by which its row was grouped. */
+    Expression bindOutput(Node node, String clause) {
+        for (int index = 0; index < volatileKeys.size(); index++) {
+            if (scope.areEquivalent(volatileKeyNodes.get(index), node)) {
+                return bindVolatileKey(index);
+            }
+        }
+        return createBinder(clause).bindNode(node);
+    }
+
+    private Expression bindVolatileKey(int index) {
+        return Expression.ofColumn(
+                volatileKeys.get(index).type(), true, scope.getEntries().size() + index);
     }
 
     /** Returns a binder that also accepts aggregates. */
@@ -123,7 +149,13 @@ final class Aggregation {
                 return bindAggregate(call, clause);
             }
             readsFirstRow = true;
-            return scope.resolveNode(node, binder, clause);
+            int previousAggregateCount = scope.getSubqueryAggregateCount();
+            Expression expression = scope.resolveNode(node, binder, clause);
+            if (scope.getSubqueryAggregateCount() != previousAggregateCount) {
+                // MySQL computes it over the rows of the enclosing query.
+                throw SqlException.unsupported("an aggregate in a subquery that reads only columns of an outer query");
+            }
+            return expression;
         });
     }
 
@@ -156,7 +188,27 @@ final class Aggregation {
     RowSource groupRows(RowSource input, boolean inputOrdered) {
         return groupBy.isEmpty()
                 ? aggregateAllRows(input, scope.getEntries().size(), functions)
-                : new GroupedRows(input, inputOrdered, groupKeys, functions);
+                : new GroupedRows(appendValues(input, volatileKeys), inputOrdered, groupKeys, functions);
+    }
+
+    private static RowSource appendValues(RowSource input, List<Expression> expressions) {
+        return expressions.isEmpty()
+                ? input
+                : (context, consumer) -> input.produceRows(context, row -> {
+                    long mark = context.getStatementMemory().openScope();
+                    try {
+                        @Nullable Object[] extended = Arrays.copyOf(row, row.length + expressions.size());
+                        System.arraycopy(
+                                RowSource.evaluateAll(expressions, row, context),
+                                0,
+                                extended,
+                                row.length,
+                                expressions.size());
+                        return consumer.test(extended);
+                    } finally {
+                        context.getStatementMemory().closeScope(mark);
+                    }
+                });
     }
 
     private static RowSource aggregateAllRows(RowSource input, int width, List<AggregateFunction> functions) {
@@ -186,7 +238,11 @@ final class Aggregation {
                     scope.getPlanning().binding().getConnectionCollation()));
             indexesByCall.put(call, index);
         }
-        int position = scope.getEntries().size() + index;
+        if (call.containsNode(Node.ColumnName.class::isInstance)
+                && !call.containsNode(node -> node instanceof Node.ColumnName && scope.findPosition(node) >= 0)) {
+            scope.recordOuterAggregate();
+        }
+        int position = scope.getEntries().size() + volatileKeys.size() + index;
         return Expression.ofColumn(functions.get(index).type(), !call.name().equals("COUNT"), position)
                 .withEvaluator(new Evaluator.ColumnValue(position, true));
     }

@@ -27,12 +27,17 @@ public record Limit(@Nullable Node count, @Nullable Node offset) {
         return getEnd(context) >= UNLIMITED;
     }
 
-    RowSource applyTo(RowSource source) {
+    /** {@code isOutermost} says whether the rows that the offset skips count toward FOUND_ROWS(). */
+    RowSource applyTo(RowSource source, boolean isOutermost) {
         return count == null
                 ? source
                 : (context, consumer) -> {
                     Window window = new Window(evaluateOperand(offset, 0, context), getEnd(context), consumer);
-                    return window.start == window.end || source.produceRows(context, window) || !window.stopped;
+                    boolean completed = window.end == 0 || source.produceRows(context, window) || !window.stopped;
+                    if (isOutermost) {
+                        context.getSessionAccess().setSkippedRowCount(Math.min(window.start, window.rowCount));
+                    }
+                    return completed;
                 };
     }
 

@@ -6,6 +6,7 @@ import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.AccessPlanner;
 import io.quorate.sql.access.AccessRequest;
 import io.quorate.sql.access.IndexScan;
+import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
@@ -16,15 +17,17 @@ import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Plans a SELECT as a pipeline: scan, group, HAVING, projection, DISTINCT, sort and LIMIT. */
+/** Plans a SELECT as a pipeline: scan, group, HAVING, projection, DISTINCT, sort and LIMIT. As in MySQL, the projection comes last where that is possible. */
 public final class QueryPlanner {
     private final Statement.Select query;
     private final Scope scope;
+    private final boolean isOutermost;
     private final SelectList selectList;
     private final Aggregation aggregation;
     private final List<Statement.OrderItem> orderBy;
@@ -38,12 +41,22 @@ public final class QueryPlanner {
     private final List<Expression> sortExpressions = new ArrayList<>();
     private final Ordering ordering;
 
+    /** The positions of the volatile expressions in {@link #projection}. */
+    private final BitSet volatilePositions = new BitSet();
+
+    private boolean hasVolatileSortKey;
+
+    /** The input columns that the query reads apart from its WHERE clause. */
+    private final boolean[] projectedColumns;
+
     private QueryPlanner(
             Statement.Select query,
             Scope scope,
             @Nullable TableLayout table,
+            boolean isOutermost,
             UnaryOperator<Expression> outputConversion) {
         this.query = query;
+        this.isOutermost = isOutermost;
         this.scope = scope;
         selectList = SelectList.expandItems(query.items(), scope);
         List<Node> groupBy = query.groupBy().stream()
@@ -51,9 +64,12 @@ public final class QueryPlanner {
                 .toList();
         aggregation = new Aggregation(scope, groupBy);
 
-        outputs = selectList.listExpressions().stream()
-                .map(node -> bindOutput(node, aggregation, outputConversion))
-                .toList();
+        projection = new ArrayList<>();
+        for (Node node : selectList.listExpressions()) {
+            addProjection(
+                    node, "field list", node instanceof Node.ColumnName ? UnaryOperator.identity() : outputConversion);
+        }
+        outputs = List.copyOf(projection);
         Node havingNode = query.having() == null
                 ? null
                 : selectList.replaceAliases(
@@ -66,9 +82,10 @@ public final class QueryPlanner {
                         selectList.resolveKey(item.expression(), true, "order clause"), item.descending()))
                 .toList();
         limit = Limit.of(query.selection());
-        projection = new ArrayList<>(outputs);
+
         ordering = new Ordering(
                 orderBy.stream().map(item -> bindSortColumn(item.expression())).toList(), orderBy);
+        projectedColumns = scope.getUsedColumns().clone();
         new GroupingRules(query, selectList, groupBy, table).checkQuery(aggregation.isGrouped(), orderBy);
     }
 
@@ -80,10 +97,10 @@ public final class QueryPlanner {
         UnaryOperator<Expression> outputConversion = isInsertSource ? ClientText::guardOperand : Conversions::toOutput;
         if (!(query.from() instanceof TableSource.Named source)
                 || planning.metadata().isSystemDatabase(planning.resolveDatabase(source))) {
-            return planRelationQuery(query, planning, null, outputConversion);
+            return planRelationQuery(query, planning, null, true, outputConversion);
         }
         TableLayout table = planning.resolveUserTable(source);
-        return new QueryPlanner(query, Scope.ofTable(planning, table, source.alias()), table, outputConversion)
+        return new QueryPlanner(query, Scope.ofTable(planning, table, source.alias()), table, true, outputConversion)
                 .planTableQuery(table, source, isInsertSource);
     }
 
@@ -92,19 +109,35 @@ public final class QueryPlanner {
         return planQuery(query, planning, true);
     }
 
+    /** Returns the columns of an INSERT's {@code query} that MySQL exposes to ON DUPLICATE KEY UPDATE. */
+    public static List<Scope.Entry> listExposedColumns(Statement.Select query, PlanningContext planning) {
+        if (!query.groupBy().isEmpty()
+                || query.items().stream()
+                        .anyMatch(item -> item.expression().containsNode(Node.Aggregate.class::isInstance))
+                || (query.from() instanceof TableSource.Derived union
+                        && union.alias().isEmpty())) {
+            return List.of();
+        }
+        return query.from() instanceof TableSource.Named source
+                        && !planning.metadata().isSystemDatabase(planning.resolveDatabase(source))
+                ? Scope.listEntries(planning.resolveUserTable(source).getDefinition(), source.alias())
+                : Relation.planSource(query.from(), planning, null).entries();
+    }
+
     /** Plans a query that must not read a user table. */
     static QueryPlan planNestedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
-        return planRelationQuery(query, planning, outerScope, Conversions::toOutput);
+        return planRelationQuery(query, planning, outerScope, false, Conversions::toOutput);
     }
 
     private static QueryPlan planRelationQuery(
             Statement.Select query,
             PlanningContext planning,
             @Nullable Scope outerScope,
+            boolean isOutermost,
             UnaryOperator<Expression> outputConversion) {
         Relation relation = Relation.planSource(query.from(), planning, outerScope);
         Scope scope = new Scope(planning, relation.entries(), outerScope);
-        QueryPlanner planner = new QueryPlanner(query, scope, null, outputConversion);
+        QueryPlanner planner = new QueryPlanner(query, scope, null, isOutermost, outputConversion);
         return planner.assemblePlan(
                 relation.rows()
                         .filterRows(scope.createBinder("where clause")
@@ -113,17 +146,21 @@ public final class QueryPlanner {
                 null);
     }
 
-    private static Expression bindOutput(Node node, Aggregation aggregation, UnaryOperator<Expression> conversion) {
-        Expression expression = aggregation.createBinder("field list").bindNode(node);
-        return node instanceof Node.ColumnName ? expression : conversion.apply(expression);
+    private void addProjection(Node node, String clause, UnaryOperator<Expression> conversion) {
+        Binding binding = scope.getPlanning().binding();
+        int previousVolatileCount = binding.getVolatileCount();
+        Expression expression = conversion.apply(aggregation.bindOutput(node, clause));
+        volatilePositions.set(projection.size(), binding.getVolatileCount() != previousVolatileCount);
+        projection.add(expression);
     }
 
     private Expression bindSortColumn(Node node) {
         int position = selectList.findItem(node);
         if (position < 0) {
             position = projection.size();
-            projection.add(aggregation.createBinder("order clause").bindNode(node));
+            addProjection(node, "order clause", UnaryOperator.identity());
         }
+        hasVolatileSortKey |= volatilePositions.get(position);
         sortExpressions.add(projection.get(position));
         return Expression.ofColumn(projection.get(position).type(), true, position);
     }
@@ -142,7 +179,7 @@ public final class QueryPlanner {
             path = extremumPaths.getFirst();
             Limit firstRow = new Limit(Node.Literal.of(1L), null);
             rows = RowSource.concatenate(extremumPaths.stream()
-                    .map(extremumPath -> firstRow.applyTo(createRead(extremumPath, firstRow, isInsertSource)))
+                    .map(extremumPath -> firstRow.applyTo(createRead(extremumPath, firstRow, isInsertSource), false))
                     .toList());
         } else {
             boolean limitsTableRows = !grouped && !query.distinct() && having == null;
@@ -229,18 +266,54 @@ public final class QueryPlanner {
         IntStream.range(0, outputs.size())
                 .filter(index -> isMaterialized(selectList.items().get(index).expression(), inputOrdered))
                 .forEach(index -> expressions.set(index, Conversions.toDeclaredScale(outputs.get(index))));
-        rows = expressions.size() == outputs.size() && selectsWholeRow() ? rows : rows.projectRows(expressions);
-        rows = query.distinct()
-                ? rows.removeDuplicates(outputs.stream().map(Expression::type).toList())
-                : rows;
-        rows = needsSort(inputOrdered) ? sortRows(rows, ordering, limit, outputs.size()) : rows;
+        boolean sorts = needsSort(inputOrdered);
+        if (!query.distinct() && (!sorts || sortsInputRows())) {
+            if (sorts) {
+                rows = sortRows(
+                        retainColumns(rows, projectedColumns),
+                        new Ordering(sortExpressions, orderBy),
+                        limit,
+                        projectedColumns.length);
+            }
+            rows = applyLimit(rows);
+            rows = selectsWholeRow() ? rows : rows.projectRows(List.copyOf(expressions.subList(0, outputs.size())));
+        } else {
+            rows = expressions.size() == outputs.size() && selectsWholeRow() ? rows : rows.projectRows(expressions);
+            rows = query.distinct()
+                    ? rows.removeDuplicates(
+                            outputs.stream().map(Expression::type).toList())
+                    : rows;
+            rows = applyLimit(sorts ? sortRows(rows, ordering, limit, outputs.size()) : rows);
+        }
         return new QueryPlan(
                 IntStream.range(0, outputs.size())
                         .mapToObj(this::describeOutput)
                         .toList(),
-                limit.applyTo(rows),
+                rows,
                 outputs,
                 access);
+    }
+
+    /**
+     * Returns whether the select list is evaluated after the sort. Input rows can be larger than results, so they are
+     * sorted only where that changes the outcome.
+     */
+    private boolean sortsInputRows() {
+        return !aggregation.isGrouped()
+                && !hasVolatileSortKey
+                && (limit.count() != null || !volatilePositions.isEmpty());
+    }
+
+    private RowSource applyLimit(RowSource rows) {
+        return limit.applyTo(rows, isOutermost);
+    }
+
+    private static RowSource retainColumns(RowSource input, boolean[] columns) {
+        return (context, consumer) -> input.produceRows(context, row -> {
+            @Nullable Object[] retained = new @Nullable Object[columns.length];
+            Arrays.setAll(retained, position -> columns[position] ? row[position] : null);
+            return consumer.test(retained);
+        });
     }
 
     /** Returns whether MySQL passes an output through a temporary table, whose columns have a fixed scale. */

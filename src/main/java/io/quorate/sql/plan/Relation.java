@@ -79,7 +79,7 @@ record Relation(List<Scope.Entry> entries, RowSource rows) {
         }
         Set<String> distinctNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (ResultColumn column : names) {
-            if (!derived.alias().isEmpty() && !distinctNames.add(column.name())) {
+            if (!distinctNames.add(column.name()) && !derived.alias().isEmpty()) {
                 throw new SqlException(
                         ErrorCode.DUPLICATE_COLUMN_NAME, "Duplicate column name '" + column.name() + "'");
             }
@@ -103,7 +103,15 @@ record Relation(List<Scope.Entry> entries, RowSource rows) {
             parts.addFirst(
                     RowSource.concatenate(sources.subList(0, distinctCount)).removeDuplicates(types));
         }
-        return new Relation(Scope.listEntries(null, derived.alias(), columns), RowSource.concatenate(parts));
+        // A union can repeat a label. Each column then has an alias of its own, by which * expands to it.
+        List<Scope.Entry> entries = IntStream.range(0, columns.size())
+                .mapToObj(position -> new Scope.Entry(
+                        null,
+                        distinctNames.size() == names.size() ? derived.alias() : "#" + position,
+                        columns.get(position),
+                        false))
+                .toList();
+        return new Relation(entries, RowSource.concatenate(parts));
     }
 
     private static RowSource convertColumns(QueryPlan branch, List<ColumnType> types) {

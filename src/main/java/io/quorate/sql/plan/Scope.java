@@ -46,6 +46,7 @@ public final class Scope {
     private final @Nullable Scope parent;
     private final boolean[] usedColumns;
     private int correlatedReferenceCount;
+    private int subqueryAggregateCount;
 
     public Scope(PlanningContext planning, List<Entry> entries, @Nullable Scope parent) {
         this.planning = planning;
@@ -143,7 +144,7 @@ public final class Scope {
     }
 
     /** Returns the position of the column that {@code node} names, or -1. */
-    int findPosition(Node node) {
+    public int findPosition(Node node) {
         planning.binding().recordComparisons(entries.size());
         int found = -1;
         for (int position = 0; position < entries.size(); position++) {
@@ -195,6 +196,18 @@ public final class Scope {
     /** Returns the number of references from subqueries to this scope or an enclosing one. */
     int getCorrelatedReferenceCount() {
         return correlatedReferenceCount;
+    }
+
+    /** Records an aggregate of this scope that reads only columns of enclosing ones. */
+    void recordOuterAggregate() {
+        for (Scope outer = parent; outer != null; outer = outer.parent) {
+            outer.subqueryAggregateCount++;
+        }
+    }
+
+    /** Returns the number of calls of {@link #recordOuterAggregate} in subqueries of this scope. */
+    int getSubqueryAggregateCount() {
+        return subqueryAggregateCount;
     }
 
     private Expression resolveColumn(Node.ColumnName name, String clause) {

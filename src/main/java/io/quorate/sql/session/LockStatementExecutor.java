@@ -21,7 +21,7 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
         TableName.checkDistinct(Stream.concat(statement.readTables().stream(), statement.writeTables().stream())
                 .map(this::qualifyAlias)
                 .toList());
-        execution.commitImplicitly();
+        commitTransaction();
         runner.confirmRead();
         SessionLocks held = session.transactions.locks;
         held.unlockTables();
@@ -49,7 +49,7 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
     void unlockTables() {
         SessionLocks held = execution.session.transactions.locks;
         if (held.holdsTableLocks()) {
-            execution.commitImplicitly();
+            commitTransaction();
         }
         if (held.holdsLocks() && held.getSnapshot() == null) {
             // Success means that the locks have held until now, and waiting readers must see the holder's last write.
@@ -67,11 +67,16 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
             session.checkRole(Role.ADMIN, "FLUSH TABLES WITH READ LOCK");
             execution.control.requireWorker();
         }
-        execution.commitImplicitly();
+        commitTransaction();
         if (readLock) {
             runner.confirmRead();
             session.transactions.locks.lockAllTables(session.requireWritableEpoch(), execution.createLockRequester());
         }
+    }
+
+    private void commitTransaction() {
+        execution.commitImplicitly();
+        execution.session.transactions.clearNextCharacteristics();
     }
 
     private static SqlException createReplicaError(String statement) {

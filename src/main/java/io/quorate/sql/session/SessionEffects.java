@@ -29,6 +29,7 @@ final class SessionEffects implements SessionAccess {
     private final SqlSession session;
     private final ExecutionControl control;
     private @Nullable Long assignedInsertId;
+    private long skippedRowCount;
     private boolean irreversible;
     private boolean stateChangesRefused;
 
@@ -51,6 +52,20 @@ final class SessionEffects implements SessionAccess {
             throw SqlException.unsupported(
                     operation + " in an autocommit write through a router; run it between BEGIN and COMMIT");
         }
+    }
+
+    long getSkippedRowCount() {
+        return skippedRowCount;
+    }
+
+    @Override
+    public void setSkippedRowCount(long rowCount) {
+        skippedRowCount = rowCount;
+    }
+
+    @Override
+    public boolean hasAssignedInsertId() {
+        return assignedInsertId != null;
     }
 
     long getAssignedInsertId() {
@@ -107,10 +122,15 @@ final class SessionEffects implements SessionAccess {
     }
 
     @Override
-    public void setUserVariable(String name, @Nullable Object value) {
+    public @Nullable Collation findVariableCollation(String name) {
+        return session.state.findVariableCollation(name);
+    }
+
+    @Override
+    public void setUserVariable(String name, @Nullable Object value, @Nullable Collation collation) {
         checkStateChangeAllowed("@" + name + " :=");
         beginIrreversibleEffect();
-        session.state.setUserVariable(name, value);
+        session.state.setUserVariable(name, value, collation);
     }
 
     @Override

@@ -38,6 +38,10 @@ final class SessionState {
             List.of(Void.class, Text.class, Binary.class, Long.class, BigInteger.class, BigDecimal.class, Double.class);
 
     private final Map<String, Object> userVariables = new HashMap<>();
+
+    /** The user variables that do not have the connection's collation, but that of the column that they were read from. */
+    private final Map<String, Collation> variableCollations = new HashMap<>();
+
     private final MemoryAccount userVariableMemory;
     private volatile @Nullable String database;
     private SessionSettings settings = SessionSettings.DEFAULTS;
@@ -76,7 +80,16 @@ final class SessionState {
         return Collections.unmodifiableMap(userVariables);
     }
 
+    @Nullable
+    Collation findVariableCollation(String name) {
+        return variableCollations.get(name);
+    }
+
     void setUserVariable(String name, @Nullable Object value) {
+        setUserVariable(name, value, null);
+    }
+
+    void setUserVariable(String name, @Nullable Object value, @Nullable Collation collation) {
         long addedBytes = estimateBytes(name, value) - estimateBytes(name, userVariables.get(name));
         try {
             userVariableMemory.addBytes(addedBytes);
@@ -85,11 +98,13 @@ final class SessionState {
             throw e;
         }
         userVariables.compute(name, (_, _) -> value);
+        variableCollations.compute(name, (_, _) -> value instanceof Text ? collation : null);
         markChanged();
     }
 
     void clearUserVariables() {
         userVariables.clear();
+        variableCollations.clear();
         userVariableMemory.releaseAll();
         markChanged();
     }
@@ -109,6 +124,15 @@ final class SessionState {
         writeValues(settings.getOverrides(), writer);
         writeValues(userVariables, writer);
         writeValues(namedLocks, writer);
+        if (!variableCollations.isEmpty()) {
+            // Earlier releases ignore this section.
+            writeValues(
+                    variableCollations.entrySet().stream()
+                            .collect(Collectors.toMap(
+                                    Map.Entry::getKey,
+                                    entry -> Text.of(entry.getValue().getSqlName()))),
+                    writer);
+        }
         return writer.toByteArray();
     }
 
@@ -125,7 +149,13 @@ final class SessionState {
         setDatabase(databaseName.isEmpty() ? null : databaseName);
         setSettings(new SessionSettings(overrides));
         clearUserVariables();
-        variables.forEach(this::setUserVariable);
+        Map<String, @Nullable Object> collationNames = reader.hasRemaining() ? readValues(reader) : Map.of();
+        variables.forEach((name, value) -> setUserVariable(
+                name,
+                value,
+                collationNames.get(name) instanceof Text collationName
+                        ? Collation.findByName(collationName.toString()).orElse(null)
+                        : null));
     }
 
     private static long estimateBytes(String name, @Nullable Object value) {

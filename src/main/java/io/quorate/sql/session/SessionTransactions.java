@@ -206,6 +206,7 @@ final class SessionTransactions {
 
     void rollback() {
         rollback(true);
+        clearNextCharacteristics();
     }
 
     private void rollback(boolean usesCharacteristics) {
@@ -255,7 +256,6 @@ final class SessionTransactions {
     void reset() {
         rollback();
         locks.unlockAll();
-        clearNextCharacteristics();
     }
 
     private boolean isNextReadOnly() {
@@ -284,7 +284,8 @@ final class SessionTransactions {
         savepointMemory.releaseAll();
     }
 
-    private void clearNextCharacteristics() {
+    /** Ends the effect of SET TRANSACTION, as COMMIT and most implicit commits do even if no transaction has begun. */
+    void clearNextCharacteristics() {
         nextRepeatableRead = null;
         nextReadOnly = null;
     }

@@ -249,18 +249,18 @@ final class SqlSession implements Session {
     @Override
     public void setConnectionCollation(Collation collation) {
         Text characterSet = Text.of(collation.getCharacterSet().getSqlName());
-        initialSettings = state.getSettings()
+        // As in MySQL, a reset restores the server's character set, and not that of the handshake.
+        state.setSettings(state.getSettings()
                 .withValue("character_set_client", characterSet)
                 .withValue("character_set_results", characterSet)
-                .withValue("collation_connection", Text.of(collation.getSqlName()));
-        state.setSettings(initialSettings);
+                .withValue("collation_connection", Text.of(collation.getSqlName())));
     }
 
     @Override
     public void enableIgnoreSpace() {
-        SessionSettings settings = state.getSettings();
-        initialSettings = settings.withValue("sql_mode", Text.of(settings.getValue("sql_mode") + ",IGNORE_SPACE"));
-        state.setSettings(initialSettings);
+        Text sqlMode = Text.of(state.getSettings().getValue("sql_mode") + ",IGNORE_SPACE");
+        initialSettings = initialSettings.withValue("sql_mode", sqlMode);
+        state.setSettings(state.getSettings().withValue("sql_mode", sqlMode));
     }
 
     @Override

@@ -61,6 +61,11 @@ final class BoundedContext implements SessionlessContext {
     }
 
     @Override
+    public boolean usesVersion2Results() {
+        return true;
+    }
+
+    @Override
     public void addWarning(SqlException condition) {}
 
     @Override

@@ -5,6 +5,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.expression.Casts;
 import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.parse.StatementParser;
 import io.quorate.sql.syntax.Node;
@@ -25,15 +26,24 @@ public record ExpressionOwner(String name, boolean isCheck) {
         return new ExpressionOwner(name, false);
     }
 
+    /** Throws the errors in the calls and casts of {@code syntax} that MySQL finds in its parser. */
+    public static void checkParsable(Node syntax) {
+        for (Node node : syntax.listNodes()) {
+            if (node instanceof Node.Call call && StoredFunctions.isDeterministic(call.name())) {
+                ExpressionBinder.checkSignature(call);
+            } else if (node instanceof Node.Cast cast) {
+                Casts.checkTargetType(cast.type());
+            }
+        }
+    }
+
     /** Checks what does not depend on the table, and returns the argument for {@link #resolveExpression}. */
     public StoredExpression createUnresolved(Node syntax) {
+        checkParsable(syntax);
         syntax.listNodes().forEach(this::checkAllowedInMysql);
         for (Node node : syntax.listNodes()) {
-            if (node instanceof Node.Call call) {
-                if (!StoredFunctions.isDeterministic(call.name())) {
-                    throw StoredFunctions.createUnsupportedError("function " + call.name());
-                }
-                ExpressionBinder.checkSignature(call);
+            if (node instanceof Node.Call call && !StoredFunctions.isDeterministic(call.name())) {
+                throw StoredFunctions.createUnsupportedError("function " + call.name());
             }
         }
         String text = new ExpressionPrinter(UnaryOperator.identity()).printNode(syntax);

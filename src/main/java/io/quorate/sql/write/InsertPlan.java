@@ -106,6 +106,16 @@ public record InsertPlan(
         Scope sources =
                 new Scope(planning, Stream.concat(columns.stream(), insertedRow).toList(), null);
         Scope targets = new Scope(planning, columns, null);
+        if (statement.query() != null && !statement.onDuplicate().isEmpty()) {
+            Scope both = new Scope(
+                    planning,
+                    Stream.concat(
+                                    columns.stream(),
+                                    QueryPlanner.listExposedColumns(statement.query(), planning).stream())
+                            .toList(),
+                    null);
+            statement.onDuplicate().forEach(assignment -> checkUnambiguous(assignment.value(), both));
+        }
         try {
             return ColumnAssignment.bindAll(
                     statement.onDuplicate(), targets, ColumnAssignment.createBinder(sources, targets, table));
@@ -113,6 +123,15 @@ public record InsertPlan(
             throw statement.query() != null && e.getCode() == ErrorCode.UNKNOWN_COLUMN
                     ? SqlException.unsupported("columns of other tables in ON DUPLICATE KEY UPDATE; use VALUES()")
                     : e;
+        }
+    }
+
+    /** Throws error 1052 if a name outside VALUES() matches several columns of {@code scope}. */
+    private static void checkUnambiguous(Node node, Scope scope) {
+        if (node instanceof Node.ColumnName) {
+            var _ = scope.findPosition(node);
+        } else if (!(node instanceof Node.Call call && call.name().equals("VALUES"))) {
+            node.getChildren().forEach(child -> checkUnambiguous(child, scope));
         }
     }
 

@@ -38,7 +38,11 @@ final class Insertion {
     private long generatedId;
 
     private long firstInsertedId;
-    private long lastWrittenId;
+
+    /** The id of the last row, even if that was skipped. MySQL reports it once any row was written. */
+    private long lastRowId;
+
+    private boolean hasWrittenRow;
     private long affectedRowCount;
     private long duplicateCount;
 
@@ -166,6 +170,9 @@ final class Insertion {
         } while (conflict != null && !resolveConflict(conflict, row));
         if (conflict == null) {
             recordInsertion(row);
+        } else if (plan.query() != null && counterPosition >= 0) {
+            // As in InnoDB, even a duplicate row of a query raises the counter.
+            writes.getAutoIncrementCounter().advancePast(row[counterPosition]);
         }
         editor.finishRow();
     }
@@ -178,6 +185,7 @@ final class Insertion {
     private boolean resolveConflict(TableWrites.Conflict conflict, @Nullable Object[] row) {
         if (!changesDuplicates()) {
             editor.reportDuplicate(conflict, row);
+            recordRowId(row);
             duplicateCount++;
             return true;
         }
@@ -217,10 +225,11 @@ final class Insertion {
             ids.recordUpdatedId(id.longValue(), generatedId);
         }
         RowEditor.Outcome outcome = editor.writeAssignedRow(existing, combined, plan.onDuplicate());
+        recordRowId(combined);
         if (outcome == RowEditor.Outcome.CHANGED) {
             affectedRowCount += 2;
             duplicateCount++;
-            recordWrittenId(combined);
+            hasWrittenRow = true;
         } else if (context.getSessionAccess().getOptions().foundRows()) {
             affectedRowCount++;
             duplicateCount++;
@@ -230,15 +239,16 @@ final class Insertion {
     private void recordInsertion(@Nullable Object[] row) {
         affectedRowCount++;
         firstInsertedId = firstInsertedId == 0 ? generatedId : firstInsertedId;
-        recordWrittenId(row);
+        hasWrittenRow = true;
+        recordRowId(row);
         if (counterPosition >= 0 && row[counterPosition] instanceof Number id && id.doubleValue() > 0) {
             ids.recordId(id, generatedId != 0);
         }
     }
 
-    private void recordWrittenId(@Nullable Object[] row) {
+    private void recordRowId(@Nullable Object[] row) {
         if (counterPosition >= 0 && row[counterPosition] instanceof Number id) {
-            lastWrittenId = id.longValue();
+            lastRowId = id.longValue();
         }
     }
 
@@ -246,8 +256,10 @@ final class Insertion {
         long insertId = firstInsertedId;
         if (insertId != 0) {
             context.setGeneratedInsertId(insertId);
-        } else {
-            insertId = context.getAssignedInsertId() != 0 ? context.getAssignedInsertId() : lastWrittenId;
+        } else if (context.getSessionAccess().hasAssignedInsertId()) {
+            insertId = context.getAssignedInsertId();
+        } else if (hasWrittenRow && (plan.query() == null || plan.onDuplicate().isEmpty())) {
+            insertId = lastRowId;
         }
         return new UpdateResult(
                 affectedRowCount,
