@@ -12,4 +12,5 @@ The first two failures did not recur in four runs before the fix, so their cause
 
 **Cost.** Below 1.5 reserves the log writes each segment twice. A refusal of a migration after a drop takes about 5 s.
 
-**Tests.** Two new cases in `DiskPolicyTest`. The existing cases of `FullDiskIT` are unchanged.
+**Tests.** Two new cases in `DiskPolicyTest`, and `MigrationDiskSpaceIT.waitsForTheSpaceOfARecentDrop...`.
+ The existing cases of `FullDiskIT` are unchanged.

@@ -2,6 +2,7 @@ package io.quorate.node.migration;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.migration.Controls;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
@@ -24,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ final class MigrationDriver {
     private final long epoch;
     private final MigrationController controller;
     private final HoldLimit holdLimit = new HoldLimit();
+    private @Nullable Deadline spaceDeadline;
     private @Nullable CompletableFuture<?> runningStep;
     private @Nullable CompletableFuture<List<Conflict>> runningConflictCheck;
     private volatile List<Conflict> conflicts = List.of();
@@ -154,6 +157,11 @@ final class MigrationDriver {
 
     private CompletableFuture<?> startMigration(Migration migration) {
         try {
+            if (mustWaitForSpace(migration)) {
+                return new CompletableFuture<Boolean>()
+                        .completeOnTimeout(
+                                true, MigrationSubmitter.SPACE_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            }
             MigrationPlan plan = services.planner()
                     .planStart(migration.spec(), Instant.now())
                     .adaptToGroupVersion(services.migrations().getGroupVersion());
@@ -166,6 +174,17 @@ final class MigrationDriver {
             LOG.error("cannot plan migration {}", migration.getId(), e);
             return rollBack(migration, ErrorCode.INTERNAL_ERROR, "cannot plan the migration: " + e);
         }
+    }
+
+    /** The previous migration of the table may just have dropped a layout. */
+    private boolean mustWaitForSpace(Migration migration) {
+        if (!services.planner().isAwaitingSpace(migration.spec())) {
+            return false;
+        }
+        if (spaceDeadline == null) {
+            spaceDeadline = Deadline.after(MigrationSubmitter.SPACE_TIMEOUT);
+        }
+        return !spaceDeadline.isExpired();
     }
 
     private CompletableFuture<?> startNumbering(Migration migration, MigrationPlan plan) {

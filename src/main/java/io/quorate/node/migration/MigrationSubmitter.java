@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Submits new migrations on the primary. Thread-safe. */
 final class MigrationSubmitter {
-    private static final Duration SPACE_TIMEOUT = Duration.ofSeconds(20);
-    private static final Duration SPACE_POLL_INTERVAL = Duration.ofMillis(200);
+    /** Limits the wait of a start while {@link MigrationPlanner#isAwaitingSpace} holds. */
+    static final Duration SPACE_TIMEOUT = Duration.ofSeconds(20);
+
+    static final Duration SPACE_POLL_INTERVAL = Duration.ofMillis(200);
 
     private final Supplier<Migrations> migrations;
     private final MigrationPlanner planner;

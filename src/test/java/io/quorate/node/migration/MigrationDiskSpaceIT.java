@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.CommandResult;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -59,6 +61,29 @@ class MigrationDiskSpaceIT {
         first.runControl("cancel").assertExitCode(0);
         second.startMigration(REWRITE, "--wait");
         second.assertEqualsExpected();
+    }
+
+    @Test
+    void waitsForTheSpaceOfARecentDropBeforeRefusingAMigration() throws Exception {
+        MigratingTable table = new MigratingTable(CLUSTER, REWRITE);
+        CLUSTER.executeSql(GROUP, "CREATE DATABASE dropped", "CREATE TABLE dropped.items (id INT PRIMARY KEY)");
+        limitDisks(listNodes(), 0);
+        waitUntil(
+                "the dry run reports the shortage",
+                () -> runDryRun(table).findValue("refusal").isString());
+        CLUSTER.executeSql(GROUP, "TRUNCATE dropped.items");
+
+        CompletableFuture<CommandResult> start = CompletableFuture.supplyAsync(() -> table.runStart(REWRITE, "--wait"));
+        // The injected limit stands for files that are deleted late.
+        Thread.sleep(1000);
+        removeDiskLimits();
+
+        waitUntil("the migration has ended", () -> {
+            CLUSTER.executeSql(GROUP, "TRUNCATE dropped.items");
+            Thread.sleep(500);
+            return start.isDone();
+        });
+        start.join().assertExitCode(0);
     }
 
     @Test
