@@ -19,8 +19,8 @@ public final class WriteAdmission {
     /** A replica assumes that an entry is stored in the log and again in the tables. */
     private static final int COPY_COUNT = 2;
 
-    /** Deletions up to this size, with their tombstones, fit in a prewritten log segment and a memtable, and are never refused. */
-    private static final int SMALL_DELETION_BYTES = 512 << 10;
+    /** The space for deletions between two measurements of a disk that has none. They fit in a prewritten log segment. */
+    private static final int MIN_DELETION_BYTES = 512 << 10;
 
     /** The value of {@code admittedBytes} when the entry at {@code index} was appended. */
     private record AppendedTotal(long index, long admittedBytes) {}
@@ -68,7 +68,7 @@ public final class WriteAdmission {
     /** {@code measuredAtBytes} is the value that {@link #getAppliedBytes} had when the disk was measured. */
     public void setLimits(DiskDecision decision, long measuredAtBytes) {
         growthLimit = measuredAtBytes + decision.growthBytes();
-        deletionLimit = measuredAtBytes + decision.deletionBytes();
+        deletionLimit = measuredAtBytes + Math.max(MIN_DELETION_BYTES, decision.deletionBytes());
         replicationBytes.set(
                 decision.participation() == DiskDecision.Participation.SUSPENDED ? 0 : decision.replicationBytes());
     }
@@ -94,7 +94,7 @@ public final class WriteAdmission {
     }
 
     private static void checkSpace(long requiredBytes, long availableBytes, boolean addsData) {
-        if (requiredBytes > availableBytes && (addsData || requiredBytes > SMALL_DELETION_BYTES)) {
+        if (requiredBytes > availableBytes) {
             throw new SqlException(
                     ErrorCode.DISK_FULL,
                     "Disk full: the transaction was rolled back; required_bytes=%d, available_bytes=%d; %s"
@@ -103,7 +103,7 @@ public final class WriteAdmission {
                                     Math.max(0, availableBytes),
                                     addsData
                                             ? "free space with DELETE, TRUNCATE or DROP, or enlarge the disks that 'quorate status' names"
-                                            : "delete fewer rows in each transaction"));
+                                            : "delete fewer rows in each transaction, or retry once the earlier deletions are compacted"));
         }
     }
 }

@@ -68,7 +68,11 @@ public final class DiskPolicy {
         onReport(id, report, nowMillis);
         long majorityBytes =
                 findMajorityHeadroom(status.membership(), nowMillis).orElse(headroomBytes);
-        long deletionBytes = usage.findFullest(Threshold.DELETIONS).getBytesAbove(Threshold.DELETIONS);
+        // Reports do not include the reserves of the other voters, so they are taken to equal this node's.
+        long deletionBytes = Math.min(
+                usage.findFullest(Threshold.DELETIONS).getBytesAbove(Threshold.DELETIONS),
+                new FileSystemSpace(majorityBytes + space.reserveBytes(), space.reserveBytes())
+                        .getBytesAbove(Threshold.DELETIONS));
         long replicationBytes = usage.findFullest(Threshold.REPLICATION).getBytesAbove(Threshold.REPLICATION);
         boolean isDispensable = majorityBytes > Math.max(0, headroomBytes);
         fullSinceMillis = headroomBytes < 0 ? Math.min(fullSinceMillis, nowMillis) : Long.MAX_VALUE;

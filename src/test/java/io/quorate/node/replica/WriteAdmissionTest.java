@@ -54,6 +54,19 @@ class WriteAdmissionTest {
         assertRefusal(false);
     }
 
+    @Test
+    void admitsOnlyAFewSmallDeletionsBetweenMeasurementsOfADiskWithoutSpace() {
+        admission.setTableBytesEstimator(_ -> 200_000);
+        measureDisk(-1);
+        admission.reserveSpace(PAYLOAD, false);
+        admission.reserveSpace(PAYLOAD, false);
+        assertRefusal(false);
+
+        admission.recordApply(0, false);
+        measureDisk(-1);
+        admission.reserveSpace(PAYLOAD, false);
+    }
+
     private void assertRefusal(boolean addsData) {
         assertThatThrownBy(() -> admission.reserveSpace(PAYLOAD, addsData)).hasMessageContaining("Disk full");
     }

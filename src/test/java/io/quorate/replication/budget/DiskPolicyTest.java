@@ -128,6 +128,12 @@ class DiskPolicyTest {
     }
 
     @Test
+    void limitsDeletionsToTheReserveOfAMajority() {
+        reportHeadrooms(-100, -100, -100, AMPLE_BYTES);
+        assertThat(makeDecision(AMPLE_BYTES).deletionBytes()).isEqualTo(650);
+    }
+
+    @Test
     void withdrawsOnlyWhileAMajorityOfOthersHasSpace() {
         reportHeadrooms(AMPLE_BYTES, AMPLE_BYTES, AMPLE_BYTES, -1);
         assertThat(makeDecision(200).participation()).isEqualTo(Participation.NORMAL);
