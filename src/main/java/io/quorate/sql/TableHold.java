@@ -8,6 +8,9 @@ public interface TableHold extends AutoCloseable {
     /** Completes once every earlier writer of the table has been applied, has failed or has been aborted. */
     CompletableFuture<@Nullable Void> getDrained();
 
+    /** Makes the held table read its AUTO_INCREMENT counter from the store again, after an entry has reset that. */
+    default void discardAutoIncrementCounter() {}
+
     @Override
     void close();
 }

@@ -3,6 +3,9 @@ package io.quorate.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowNumberColumn;
+import io.quorate.sql.transaction.RowNumbering;
+import io.quorate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -10,6 +13,34 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CutOverTest extends EngineTestBase {
+    @Test
+    void keepsTheAutoIncrementValuesOfARolledBackTransactionReserved() {
+        first.executeAll("BEGIN", "INSERT INTO t (name) VALUES ('c')", "INSERT INTO t (name) VALUES ('d')", "ROLLBACK");
+
+        cutOver(EngineTestBase::addColumn);
+        first.executeAll("RENAME TABLE t TO u", "INSERT INTO u (name) VALUES ('e')");
+
+        assertThat(first.execute("SELECT id FROM u WHERE name = 'e'")).isEqualTo("5");
+    }
+
+    @Test
+    void numbersARowThatAnAbortedTransactionKeepsLocked() {
+        cutOver(table -> RowNumberColumn.addTo(table, "m1"));
+        first.executeAll("BEGIN", "SELECT * FROM t WHERE id = 1 FOR UPDATE");
+        RowNumbering numbering =
+                engine.getEngine().openRowNumbering(engine.getTable("t"), log.getWritableEpoch(), null);
+        assertThat(numbering.numberBatch(10).join()).isOne();
+
+        try (TableHold hold = engine.holdWrites("t")) {
+            hold.getDrained().join();
+        }
+        numbering.numberBatch(10).join();
+
+        ExpectedFailure.assertStillFails(
+                "bug-locked-row-stalls-numbering",
+                () -> assertThat(numbering.isComplete()).isTrue());
+    }
+
     @Test
     void drainsSubmittedWritesAndPlansHeldStatementAgain() {
         PreparedStatement update = second.prepare("UPDATE t SET n = n + ? WHERE id = 1");

@@ -38,13 +38,14 @@ final class EntryCommitter {
         return CommitService.adaptCallback(callback -> commitService.confirmRead(epoch, callback));
     }
 
-    /** Holds new writes to the tables, runs {@code action} once their pending writes are applied, and releases them. */
+    /** Holds new writes to the tables, runs {@code action} once their pending writes are applied, and releases them. The action may reset their counters. */
     CompletableFuture<@Nullable Void> runWithWritesHeld(
             List<Long> tableIds, Supplier<CompletableFuture<@Nullable Void>> action) {
         return runWhenDrained(
                 () -> tableIds.stream()
                         .map(tableId -> engine.get().holdWrites(tableId))
                         .toList(),
+                true,
                 drained -> drained.thenCompose(_ -> action.get()));
     }
 
@@ -54,18 +55,20 @@ final class EntryCommitter {
      */
     CompletableFuture<@Nullable Void> runCutOver(MigrationPlan plan, HeldAction action) {
         long tableId = plan.source().id();
-        boolean keepsRows = plan.getMethod() == MigrationPlan.Method.METADATA
-                && !plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
+        boolean resetsCounter = plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
+        boolean keepsRows = plan.getMethod() == MigrationPlan.Method.METADATA && !resetsCounter;
         return runWhenDrained(
                 () -> List.of(
                         keepsRows
                                 ? engine.get().holdCommits(tableId)
                                 : engine.get().holdWrites(tableId)),
+                resetsCounter,
                 action);
     }
 
     /** A large transaction is applied before the hold begins, so that the held writes do not wait for it. */
-    private CompletableFuture<@Nullable Void> runWhenDrained(Supplier<List<TableHold>> holdOpener, HeldAction action) {
+    private CompletableFuture<@Nullable Void> runWhenDrained(
+            Supplier<List<TableHold>> holdOpener, boolean resetsCounters, HeldAction action) {
         TableHold largeCommits = engine.get().holdLargeCommits();
         return largeCommits
                 .getDrained()
@@ -75,7 +78,12 @@ final class EntryCommitter {
                     List<TableHold> holds = holdOpener.get();
                     return action.runWhileHeld(CompletableFuture.allOf(
                                     holds.stream().map(TableHold::getDrained).toArray(CompletableFuture<?>[]::new)))
-                            .whenComplete((_, _) -> holds.forEach(TableHold::close));
+                            .whenComplete((_, failure) -> {
+                                if (resetsCounters && failure == null) {
+                                    holds.forEach(TableHold::discardAutoIncrementCounter);
+                                }
+                                holds.forEach(TableHold::close);
+                            });
                 })
                 .whenComplete((_, _) -> largeCommits.close());
     }

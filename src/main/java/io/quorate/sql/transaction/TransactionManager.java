@@ -35,7 +35,7 @@ public final class TransactionManager {
     }
 
     /**
-     * Holds a table for a change after which its AUTO_INCREMENT counter is read from the store again. {@code session} is
+     * Holds a table for a change. Its AUTO_INCREMENT counter keeps the values of rolled-back transactions. {@code session} is
      * null for a migration.
      */
     public TableHold holdWrites(long tableId, @Nullable LockOwner session) {
@@ -47,9 +47,14 @@ public final class TransactionManager {
             }
 
             @Override
+            public void discardAutoIncrementCounter() {
+                state.counters().remove(tableId);
+            }
+
+            @Override
             public void close() {
-                if (hold.getDrained().isDone()) {
-                    state.counters().remove(tableId);
+                if (store.getCatalog().findTable(tableId) == null) {
+                    discardAutoIncrementCounter();
                 }
                 hold.close();
             }
