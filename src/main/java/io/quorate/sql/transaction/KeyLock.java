@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,12 @@ final class KeyLock {
         }
     }
 
+    /** After this time, a waiter can no longer be overtaken. */
+    static final long MAX_OVERTAKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** {@code startNanos} is when the request began to wait, before any earlier signals. */
+    private record Waiter(Transaction transaction, long startNanos, CompletableFuture<Boolean> signal) {}
+
     enum Acquisition {
         ACQUIRED,
         ALREADY_HELD,
@@ -58,7 +65,10 @@ final class KeyLock {
     private boolean exclusive;
     private boolean retired;
     private int waiterCount;
-    private @Nullable Deque<CompletableFuture<Boolean>> releaseSignals;
+    private @Nullable Deque<Waiter> waiters;
+
+    /** The signalled waiter for which the free lock is reserved. */
+    private @Nullable Waiter successor;
 
     KeyLock(Key key) {
         this.key = key;
@@ -74,7 +84,11 @@ final class KeyLock {
         if (retired) {
             return Acquisition.RETIRED;
         }
+        if (successor != null && !successor.transaction().equals(transaction)) {
+            return Acquisition.CONFLICT;
+        }
         if (holders.isEmpty()) {
+            successor = null;
             holders = List.of(transaction);
             exclusive = exclusiveRequest;
             return Acquisition.ACQUIRED;
@@ -98,6 +112,9 @@ final class KeyLock {
     }
 
     synchronized List<Transaction> listBlockers(Transaction transaction, LockMode mode) {
+        if (successor != null && !successor.transaction().equals(transaction)) {
+            return List.of(successor.transaction());
+        }
         return exclusive || mode.isExclusive(submittedValue) ? listOtherHolders(transaction) : List.of();
     }
 
@@ -114,18 +131,19 @@ final class KeyLock {
     }
 
     /** Returns a future that completes when the request should be tried again; {@link #removeWaiter} must follow. */
-    synchronized CompletableFuture<Boolean> addWaiter(Transaction transaction, LockMode mode, boolean first) {
+    synchronized CompletableFuture<Boolean> addWaiter(
+            Transaction transaction, LockMode mode, boolean first, long startNanos) {
         CompletableFuture<Boolean> signal = new CompletableFuture<>();
         waiterCount++;
-        if (releaseSignals == null) {
-            releaseSignals = new ArrayDeque<>();
+        if (waiters == null) {
+            waiters = new ArrayDeque<>();
         }
         if (listBlockers(transaction, mode).isEmpty()) {
             signal.complete(true);
         } else if (first) {
-            releaseSignals.addFirst(signal);
+            waiters.addFirst(new Waiter(transaction, startNanos, signal));
         } else {
-            releaseSignals.addLast(signal);
+            waiters.addLast(new Waiter(transaction, startNanos, signal));
         }
         return signal;
     }
@@ -133,7 +151,10 @@ final class KeyLock {
     /** Passes the signal on unless the lock is now held exclusively. Returns whether this object is retired. */
     synchronized boolean removeWaiter(CompletableFuture<Boolean> signal) {
         waiterCount--;
-        boolean signalled = !requireNonNull(releaseSignals).removeIf(queued -> queued == signal);
+        boolean signalled = !requireNonNull(waiters).removeIf(queued -> queued.signal() == signal);
+        if (successor != null && successor.signal() == signal) {
+            successor = null;
+        }
         if (signalled && holders.isEmpty()) {
             signalWaiters();
         }
@@ -142,8 +163,12 @@ final class KeyLock {
 
     /** Wakes the first waiter of a free lock, and all waiters of a shared one. */
     private void signalWaiters() {
-        while (releaseSignals != null && !releaseSignals.isEmpty()) {
-            releaseSignals.removeFirst().complete(true);
+        while (successor == null && waiters != null && !waiters.isEmpty()) {
+            Waiter waiter = waiters.removeFirst();
+            if (holders.isEmpty() && System.nanoTime() - waiter.startNanos() >= MAX_OVERTAKEN_NANOS) {
+                successor = waiter;
+            }
+            waiter.signal().complete(true);
             if (holders.isEmpty()) {
                 return;
             }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * The key locks of one epoch. Thread-safe.
  *
  * <p>A released lock goes to whichever request comes first, not to the longest waiter. Handing it to a sleeping thread
- * would make every later writer of a hot row leave its event loop too.
+ * would make every later writer of a hot row leave its event loop too. Only a request that has waited for
+ * {@link KeyLock#MAX_OVERTAKEN_NANOS} is handed the lock.
  */
 final class LockTable {
     /** An autocommit statement holds a lock for a few microseconds, which is less than a move to a worker costs. */
@@ -63,12 +64,11 @@ final class LockTable {
             Thread.onSpinWait();
             lock = tryAcquire(request);
         }
-        return lock != null
-                ? lock
-                : awaitLock(request, startNanos + request.timeout().toNanos());
+        return lock != null ? lock : awaitLock(request, startNanos);
     }
 
-    private KeyLock awaitLock(Request request, long deadlineNanos) {
+    private KeyLock awaitLock(Request request, long startNanos) {
+        long deadlineNanos = startNanos + request.timeout().toNanos();
         request.control().requireWorker();
         Transaction transaction = request.transaction();
         PriorityRequests.Request priority = null;
@@ -80,7 +80,8 @@ final class LockTable {
                 if (hasWaited && priority == null && contended.isShared()) {
                     priority = priorityRequests.addRequest(transaction, List.of(request.key()), blockers);
                 }
-                CompletableFuture<Boolean> signal = contended.addWaiter(transaction, request.mode(), hasWaited);
+                CompletableFuture<Boolean> signal =
+                        contended.addWaiter(transaction, request.mode(), hasWaited, startNanos);
                 try {
                     transaction.awaitSignal(
                             transaction.createWait(WAIT_STATE, blockers, signal),
