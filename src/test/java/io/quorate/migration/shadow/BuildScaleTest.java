@@ -113,7 +113,7 @@ class BuildScaleTest {
             }
             node.getStore().flush();
             node.crashAndReopenStore();
-            assertTasksAreBounded(faults.size());
+            assertTasksAreBounded();
         }
     }
 
@@ -274,7 +274,7 @@ class BuildScaleTest {
                 .hasSizeGreaterThanOrEqualTo(3);
     }
 
-    private void assertTasksAreBounded(int faultCount) throws IOException {
+    private void assertTasksAreBounded() throws IOException {
         try (TaskManifest manifest = openManifest()) {
             List<TaskResult> results = manifest.takeTasks();
             // A merge task can have four times the usual size, an entry takes 8 bytes or more, and sizes are estimates.
@@ -312,7 +312,7 @@ class BuildScaleTest {
                     .hasSizeGreaterThan(20);
             assertThat(Directories.listChildren(manifest.getDirectory()))
                     .as("files that outlast their use")
-                    .hasSizeLessThan(10 * faultCount);
+                    .hasSizeLessThan(60);
         }
     }
 

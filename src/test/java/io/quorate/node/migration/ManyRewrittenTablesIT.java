@@ -30,7 +30,7 @@ class ManyRewrittenTablesIT {
     private static final int INDEX_COUNT = 14;
 
     /** Those of 96 indexes, the shared one and that of the metadata. */
-    private static final int MAX_COLUMN_FAMILY_COUNT = 98;
+    private static final int EXPECTED_COLUMN_FAMILY_COUNT = 98;
 
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1).withRouters(1);
@@ -57,7 +57,7 @@ class ManyRewrittenTablesIT {
             for (NodeConfig node : CLUSTER.getConfig().listNodes()) {
                 waitUntil(
                         node.id() + " has moved its keyspaces",
-                        () -> countColumnFamilies(node) <= MAX_COLUMN_FAMILY_COUNT);
+                        () -> countColumnFamilies(node) == EXPECTED_COLUMN_FAMILY_COUNT);
             }
             for (int number = 0; number < TABLE_COUNT; number++) {
                 assertThat(queryLong(connection, "SELECT COUNT(*) FROM t" + number))
