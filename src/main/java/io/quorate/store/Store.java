@@ -156,10 +156,19 @@ public final class Store implements AutoCloseable {
 
     /** Returns the last applied result of a router session, or null if it has none or it has expired. */
     public @Nullable SessionResult findSessionResult(long sessionId) {
+        return readSessionResults(current -> SessionResults.findResult(current, sessionId));
+    }
+
+    /** Returns whether a result must be recorded again to stay, because it has been evicted or soon may be. */
+    public boolean isSessionResultAbsentOrAging(long sessionId) {
+        return readSessionResults(current -> generation.sessions().isAbsentOrAging(current, sessionId));
+    }
+
+    private <T extends @Nullable Object> T readSessionResults(Function<StoreVersion, T> reader) {
         // Outside a snapshot, a partitioned batch could show an expiry before it has raised the expired index.
         StoreVersion current = retainVersion();
         try {
-            return SessionResults.findResult(current, sessionId);
+            return reader.apply(current);
         } catch (StoreException e) {
             throw current.database.recordFailure(e);
         } finally {

@@ -54,6 +54,21 @@ class SessionTest extends EngineTestBase {
     }
 
     @Test
+    void renewsRecordOfNamedLockBeforeItsEviction() {
+        log.submit(1, GroupVersion.V2.encodeEntry(), _ -> {});
+        first.executeAll("DO GET_LOCK('held', 0)");
+        long sessionCount = 30_000;
+        long expectedIndex = engine.getStore().getAppliedIndex() + sessionCount + 1;
+        for (long sessionId = 1; sessionId <= sessionCount; sessionId++) {
+            log.submit(1, new WriteEntryBuilder().build(new SessionResult(sessionId, 2, 0, 0)), _ -> {});
+        }
+
+        ClusterFixture.waitUntil(
+                "the record is renewed", () -> engine.getStore().getAppliedIndex() >= expectedIndex);
+        assertThat(engine.getStore().getExpiredSessionIndex()).isZero();
+    }
+
+    @Test
     void restoresNamedLockOnlyOnceItsEvictedRecordIsRenewed() {
         log.submit(1, GroupVersion.V2.encodeEntry(), _ -> {});
         first.executeAll("DO GET_LOCK('held', 0)");

@@ -36,8 +36,8 @@ record LockGrantLog(Store store, CommitService commitService) {
         });
     }
 
-    boolean hasRecord(String name) {
-        return store.findSessionResult(hashName(name)) != null;
+    boolean needsRenewal(String name) {
+        return isEnabled() && store.isSessionResultAbsentOrAging(hashName(name));
     }
 
     /** Returns whether it is certain that no connection was granted the lock after {@code session}. */

@@ -171,20 +171,18 @@ final class NamedLocks {
     private void scheduleRenewal() {
         if (!renewalScheduled && !locks.isEmpty()) {
             renewalScheduled = true;
-            renewalExecutor.execute(this::renewEvictedRecords);
+            renewalExecutor.execute(this::renewAgingRecords);
         }
     }
 
     /** Reads the store without the monitor, which event loops take. */
-    private void renewEvictedRecords() {
+    private void renewAgingRecords() {
         List<String> names;
         synchronized (this) {
             names = List.copyOf(locks.keySet());
         }
         try {
-            names.stream()
-                    .filter(name -> grants.isEnabled() && !grants.hasRecord(name))
-                    .forEach(this::renewRecord);
+            names.stream().filter(grants::needsRenewal).forEach(this::renewRecord);
         } finally {
             synchronized (this) {
                 renewalScheduled = false;
