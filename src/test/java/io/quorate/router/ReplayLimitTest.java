@@ -2,6 +2,7 @@ package io.quorate.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,18 @@ class ReplayLimitTest {
         limit.recordLostAttempt("n3", true, true);
 
         assertThat(limit.isExceeded(_ -> true)).isFalse();
+    }
+
+    @Test
+    void leavesMajorityToGroupWhoseNodesSmallRequestKills() {
+        limit.recordLostAttempt("n1", true, false);
+        limit.recordLostAttempt("n2", true, false);
+
+        boolean exceeded = limit.isExceeded(id -> !id.equals("n1") && !id.equals("n2"));
+
+        ExpectedFailure.assertStillFails(
+                "bug-router-repeats-node-killing-request",
+                () -> assertThat(exceeded).isTrue());
     }
 
     @Test
