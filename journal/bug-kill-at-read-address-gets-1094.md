@@ -8,6 +8,7 @@ session had seen, so the `KILL` ran on another node.
 
 A `KILL` reads no rows, so its attachment now requires no log index. The session's next other request attaches again with
 its real index, which keeps its reads monotonic and costs one round trip. A `KILL` also no longer waits for one of the 16
-permits for reads on the primary, all of which its targets could hold; that part has no test.
+permits for reads on the primary, all of which its targets could hold, and neither do commands without a statement, such as
+`COM_PING`. A model that tested clients showed that wait; only its script covers it.
 
 `RouterFailoverIT.killsQueryOnReplicaThatIsBehindKillingSession` failed without the fix.

@@ -12,7 +12,4 @@ fail only if they are the first, which keeps the documented 1213 of the next sta
 transaction meanwhile. The cost: a client that gets 1213 for a statement without a table, and retries without `ROLLBACK`,
 gets a second 1213. Failing every statement until `ROLLBACK` was rejected, because it blocks such a client forever.
 
-If the session's result has been evicted, nobody can tell whether the transaction committed. The node then ends the
-session with 1180, instead of letting it continue in autocommit mode.
-
 `RelaySessionTest.reportsLostTransactionAgainToFirstStatementThatDependsOnIt` failed without the fix for all 8 statements.

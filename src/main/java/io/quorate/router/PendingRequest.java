@@ -110,6 +110,11 @@ final class PendingRequest {
                 : OptionalLong.empty();
     }
 
+    /** Returns whether the command runs a statement, unlike COM_PING or COM_STMT_CLOSE. */
+    boolean runsStatement() {
+        return command.getType() == Command.QUERY || command.getType() == Command.STMT_EXECUTE;
+    }
+
     /** Returns whether this KILL may wait once more for its target. */
     boolean tryDelayKill() {
         return killDelayCount++ < MAX_KILL_DELAYS;

@@ -252,6 +252,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         } else if (route.isPrimary()
                 && !isWritable()
                 && killTarget == null
+                && requireNonNull(request).runsStatement()
                 && !requestPrimaryReadPermit().isDone()) {
             lastFailure = "no replica is current, and the primary is at its limit of reads";
             holdRequest(table, CompletableFuture.anyOf(table.superseded(), requestPrimaryReadPermit()));

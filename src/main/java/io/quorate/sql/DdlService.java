@@ -24,6 +24,9 @@ public interface DdlService {
      */
     Alteration alterTable(long epoch, Supplier<TableDefinition> table, String statement, StatementContext context);
 
+    /** Returns whether the statement with {@code tag} has started a migration or attached to one. It does not block. */
+    boolean hasMigration(CommitTag tag);
+
     /** Returns the result of SHOW MIGRATIONS. */
     RowSet listMigrations();
 }

@@ -70,6 +70,15 @@ public interface Session extends AutoCloseable {
     /** Sets whether the client's transaction has ended on another connection, which statements report with error 1213. */
     void setTransactionLost(boolean lost);
 
+    /**
+     * Says that the next statement repeats one whose result may have expired. It fails unless it is of a kind that
+     * commits nothing. {@link #setCommitTag} revokes this.
+     */
+    void markEarlierOutcomeUnknown();
+
+    /** Returns whether {@link #markEarlierOutcomeUnknown} was called, and the statement may have committed earlier. */
+    boolean isEarlierOutcomeUnknown();
+
     /** Returns whether the client may still consider a lost transaction open. */
     boolean hasLostTransaction();
 

@@ -15,9 +15,16 @@ public final class SqlEngine implements AutoCloseable {
     public static final Duration MAX_TRANSACTION_DRAIN = Duration.ofSeconds(5);
 
     private final EngineServices services;
+    private final DdlService ddlService;
 
     public SqlEngine(Store store, CommitService commitService, DdlService ddlService) {
         services = new EngineServices(store, commitService, ddlService);
+        this.ddlService = ddlService;
+    }
+
+    /** See {@link DdlService#hasMigration}. */
+    public boolean hasMigration(CommitTag tag) {
+        return ddlService.hasMigration(tag);
     }
 
     public Session openSession(SessionOptions options) {

@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import io.quorate.schema.SqlException;
 import io.quorate.sql.parse.LexicalMode;
+import io.quorate.store.payload.SessionResult;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
@@ -38,6 +39,10 @@ public interface StatementContext {
 
     @Nullable
     CommitTag getCommitTag();
+
+    /** Returns what a router needs to recover {@code result} and the warnings so far, or null in a direct session. */
+    @Nullable
+    SessionResult createSessionResult(UpdateResult result, @Nullable String droppedDatabase);
 
     /** Returns the epoch in which the statement may write, or throws error 1290. */
     long requireWritableEpoch();

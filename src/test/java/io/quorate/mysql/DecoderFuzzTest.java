@@ -121,10 +121,7 @@ class DecoderFuzzTest {
             int end = StatementScanner.findStatementEnd(text, 0, true);
             assertThat(StatementScanner.findNextStatement(text, end)).isBetween(end, text.length);
             assertThat(StatementScanner.convertFromLatin1(text, true)).hasSizeGreaterThanOrEqualTo(text.length);
-            assertThat(List.of(
-                            StatementScanner.isRollback(text, 0),
-                            StatementScanner.findKillTarget(text, 0).isPresent()))
-                    .contains(false);
+            assertThat(StatementScanner.findKillTarget(text, 0).orElse(0)).isNotNegative();
         });
         assertThat(refusedCount).isZero();
     }

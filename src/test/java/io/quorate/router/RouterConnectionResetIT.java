@@ -204,6 +204,19 @@ class RouterConnectionResetIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE counters ADD added INT", "/*!50000 CREATE INDEX added ON counters (value) */"})
+    void recoversMigrationThatFollowsReadOnlyTransaction(String statement) throws SQLException {
+        try (Connection connection = connectThroughProxy()) {
+            executeSql(connection, "SET autocommit = 0", "SELECT * FROM counters");
+            resetEachFirstAttempt(true);
+            executeSql(connection, statement);
+            proxy.setResetCondition(_ -> false);
+
+            executeSql(connection, "COMMIT");
+        }
+    }
+
     @Test
     void abortsTransactionWhoseConnectionWasReset() throws SQLException {
         try (Connection connection = connectThroughProxy()) {

@@ -13,7 +13,9 @@ import io.quorate.store.payload.SessionResult;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -29,6 +31,7 @@ public final class TestEngine implements DdlService, AutoCloseable {
     private final List<ExecutorService> eventLoops = Stream.generate(Executors::newSingleThreadExecutor)
             .limit(EVENT_LOOP_COUNT)
             .toList();
+    private final Set<CommitTag> migrationTags = ConcurrentHashMap.newKeySet();
     private final List<TestSession> sessions = new ArrayList<>();
 
     public TestEngine(Path directory) {
@@ -51,6 +54,11 @@ public final class TestEngine implements DdlService, AutoCloseable {
         CommitService.adaptCallback(
                         callback -> log.submit(log.getWritableEpoch(), GroupVersion.LATEST.encodeEntry(), callback))
                 .join();
+    }
+
+    /** Pretends that the statement with {@code tag} has started a migration. */
+    public void recordMigration(CommitTag tag) {
+        migrationTags.add(tag);
     }
 
     public TestLog getLog() {
@@ -99,6 +107,11 @@ public final class TestEngine implements DdlService, AutoCloseable {
     public Alteration alterTable(
             long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
         throw SqlException.unsupported("migrations in TestEngine");
+    }
+
+    @Override
+    public boolean hasMigration(CommitTag tag) {
+        return migrationTags.contains(tag);
     }
 
     @Override

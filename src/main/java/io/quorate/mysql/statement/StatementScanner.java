@@ -15,9 +15,6 @@ public final class StatementScanner {
     private static final int CLASSIFIED_PREFIX_BYTES = 64;
     private static final Pattern KILL =
             Pattern.compile("KILL\\s+(?:(?:QUERY|CONNECTION)\\s+)?(\\d{1,18})\\b", Pattern.CASE_INSENSITIVE);
-    private static final Pattern ROLLBACK = Pattern.compile("ROLLBACK(?:\\s+WORK)?", Pattern.CASE_INSENSITIVE);
-    private static final Pattern MIGRATION = Pattern.compile(
-            "ALTER\\b|(?:CREATE|DROP)\\b(?!\\s+(?:TABLE|DATABASE|SCHEMA)\\b)", Pattern.CASE_INSENSITIVE);
     private static final Pattern INTRODUCER =
             Pattern.compile("\\b(?:_(?:binary|latin1|ascii|utf8(?:mb[34])?)\\s*['\"]|N')\\z", Pattern.CASE_INSENSITIVE);
 
@@ -49,24 +46,6 @@ public final class StatementScanner {
         }
         Matcher matcher = KILL.matcher(decodePrefix(text, start));
         return matcher.lookingAt() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
-    }
-
-    /** Returns whether the statement at {@code offset} rolls back the whole transaction. */
-    public static boolean isRollback(byte[] text, int offset) {
-        int start = skipToFirstWord(text, offset);
-        Matcher matcher = ROLLBACK.matcher(decodePrefix(text, start));
-        if (!matcher.lookingAt()) {
-            return false;
-        }
-        int next = skipToFirstWord(text, start + matcher.end());
-        return next == text.length || text[next] == ';';
-    }
-
-    /** Returns false if the statement at {@code offset} is no ALTER TABLE, CREATE INDEX or DROP INDEX. */
-    public static boolean mayStartMigration(byte[] text, int offset) {
-        return MIGRATION
-                .matcher(decodePrefix(text, skipToFirstWord(text, offset)))
-                .lookingAt();
     }
 
     /** Converts a latin1 statement to UTF-8. A literal with an introducer, such as _binary, keeps its bytes. */

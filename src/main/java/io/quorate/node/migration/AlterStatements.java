@@ -82,6 +82,11 @@ final class AlterStatements {
                         statementId, () -> submitter.submitMigration(epoch, spec, Controls.DEFAULT)));
     }
 
+    /** Implements {@link DdlService#hasMigration}. */
+    boolean hasMigration(CommitTag tag) {
+        return migrations.get().findByStatementId(createId(tag)).isPresent();
+    }
+
     /** A statement that a router repeats after a failover has the same tag, and so finds its migration. */
     private static String createId(@Nullable CommitTag tag) {
         return tag == null

@@ -1,6 +1,7 @@
 package io.quorate.node.migration;
 
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.CommitTag;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.RowSet;
 import io.quorate.sql.StatementContext;
@@ -30,6 +31,11 @@ final class ReplicatedDdlService implements DdlService {
     public Alteration alterTable(
             long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
         return alterStatements.runStatement(epoch, table, statement, context);
+    }
+
+    @Override
+    public boolean hasMigration(CommitTag tag) {
+        return alterStatements.hasMigration(tag);
     }
 
     @Override

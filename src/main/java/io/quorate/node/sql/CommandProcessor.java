@@ -34,10 +34,10 @@ final class CommandProcessor {
     /** Answers a statement instead of the SQL engine. */
     @FunctionalInterface
     interface Interceptor {
-        Interceptor NONE = (_, _, _) -> false;
+        Interceptor NONE = _ -> false;
 
-        /** Returns whether it has answered the statement at {@code offset} with a terminal call of {@code sink}. */
-        boolean interceptStatement(byte[] text, int offset, ResultSink sink);
+        /** Returns whether it has answered the statement with a terminal call of {@code sink}. */
+        boolean interceptStatement(ResultSink sink);
     }
 
     private final Session session;
@@ -118,12 +118,10 @@ final class CommandProcessor {
             case Command.FIELD_LIST -> listFields(body.readTerminatedString());
             case Command.STMT_FETCH ->
                 fetchRows(statements.getStatement(body.readInt()), body.readInteger(Integer.BYTES));
-            case Command.INIT_DB -> {
-                session.useDatabase(session.getClientCharset()
+            case Command.INIT_DB ->
+                useDatabase(session.getClientCharset()
                         .decodeText(body.readRemainingBytes())
                         .toString());
-                response.sendOk(UpdateResult.EMPTY);
-            }
             case Command.SET_OPTION -> {
                 setOption(body.readBytes(Short.BYTES));
                 response.sendEnd(0);
@@ -154,13 +152,25 @@ final class CommandProcessor {
         }
     }
 
+    private void useDatabase(String database) {
+        try {
+            session.useDatabase(database);
+        } catch (SqlException _) {
+            // Only a statement can wait for a majority to confirm that the database is missing.
+            byte[] statement = ("USE " + SqlQuoting.quoteIdentifier(database)).getBytes(UTF_8);
+            session.execute(statement, 0, statement.length, response.createTextSink(0));
+            return;
+        }
+        response.sendOk(UpdateResult.EMPTY);
+    }
+
     private void executeQuery(byte[] text, int start, Interceptor interceptor) {
         int end = multiStatements
                 ? StatementScanner.findStatementEnd(text, start, !session.isNoBackslashEscapes())
                 : text.length;
         int next = StatementScanner.findNextStatement(text, end);
         ResultSink sink = response.createTextSink(next < text.length ? next : 0);
-        if (interceptor.interceptStatement(text, start, sink)) {
+        if (interceptor.interceptStatement(sink)) {
             return;
         }
         if (session.getClientCharset() == CharacterSet.LATIN1) {
@@ -178,7 +188,7 @@ final class CommandProcessor {
         body.skipBytes(Integer.BYTES);
         @Nullable Object[] parameters = statement.readParameters(body, session.getClientCharset());
         ResultSink sink = response.createBinarySink(statement);
-        if (interceptor.interceptStatement(statement.getText(), 0, sink)) {
+        if (interceptor.interceptStatement(sink)) {
             return;
         }
 

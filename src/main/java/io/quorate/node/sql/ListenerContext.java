@@ -14,6 +14,7 @@ import io.quorate.sql.CommitService;
 import io.quorate.sql.Role;
 import io.quorate.sql.Session;
 import io.quorate.sql.SessionOptions;
+import io.quorate.sql.runtime.ExecutionControl;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
@@ -45,7 +46,11 @@ record ListenerContext(
             statistics.countDeniedLogin();
             throw e;
         }
-        connection.continueCommand(outcome, acceptance -> {
+        CompletableFuture<Optional<Authenticator.Acceptance>> confirmed =
+                outcome.thenCompose(acceptance -> isNewSession && acceptance.isPresent()
+                        ? confirmIfMissing(login.database()).thenApply(_ -> acceptance)
+                        : CompletableFuture.completedFuture(acceptance));
+        connection.continueCommand(confirmed, acceptance -> {
             requireCurrentAccounts(login);
             continuation.accept(acceptance.orElseThrow(() -> denyLogin(login)));
         });
@@ -60,6 +65,16 @@ record ListenerContext(
                 && backend.commits().getWritableEpoch() == CommitService.NO_EPOCH) {
             backend.commits().checkReadable();
         }
+    }
+
+    /** A deposed primary lacks the databases that its successor has created, and must not answer error 1049. */
+    private CompletableFuture<?> confirmIfMissing(String database) {
+        long epoch = backend.commits().getWritableEpoch();
+        return epoch == CommitService.NO_EPOCH
+                        || database.isEmpty()
+                        || backend.store().getCatalog().findDatabase(database) != null
+                ? ExecutionControl.COMPLETED
+                : CommitService.adaptCallback(callback -> backend.commits().confirmQuery(epoch, callback));
     }
 
     SqlException denyLogin(Login login) {

@@ -10,7 +10,6 @@ import io.quorate.mysql.relay.RelayMessage.Attach;
 import io.quorate.mysql.relay.RelayMessage.Request;
 import io.quorate.mysql.relay.SessionState;
 import io.quorate.mysql.server.ClientConnection;
-import io.quorate.mysql.statement.StatementScanner;
 import io.quorate.node.account.Account;
 import io.quorate.node.account.Authenticator;
 import io.quorate.schema.ErrorCode;
@@ -67,10 +66,7 @@ final class RelaySession implements ResponseTarget {
     /** The writable epoch on which the running command relies; a read on the primary relies on it too. */
     private long commandEpoch;
 
-    /** Whether the running command's outcome has expired, which no further retry can change. */
-    private boolean resultExpired;
-
-    /** Whether an earlier attempt of the running statement may have started a migration, which has no session result. */
+    /** Whether an earlier attempt of the running statement has started a migration, which has no session result. */
     private boolean migrationReplayed;
 
     private boolean running;
@@ -123,7 +119,7 @@ final class RelaySession implements ResponseTarget {
     void executeRequest(Request request) {
         idleTimer.markBusy();
         if (request.retryAfterIndex() == Request.FIRST_ATTEMPT || attach.epoch() == Attach.READ_ONLY) {
-            executeCommand(request, (_, _, sink) -> reportAbandonment(request, sink));
+            executeCommand(request, sink -> reportAbandonment(request, sink));
             return;
         }
         // Without the confirmation, a deposed primary could miss a commit of a later epoch.
@@ -135,8 +131,7 @@ final class RelaySession implements ResponseTarget {
                             if (error == null) {
                                 int type = request.command().getType();
                                 lookupPending = type == Command.QUERY || type == Command.STMT_EXECUTE;
-                                executeCommand(
-                                        request, (text, offset, sink) -> interceptRetry(request, text, offset, sink));
+                                executeCommand(request, sink -> interceptRetry(request, sink));
                             } else {
                                 sendReply(new RelayMessage.Refusal(error.getMessage()));
                             }
@@ -195,7 +190,7 @@ final class RelaySession implements ResponseTarget {
             // The router reports the outcome as unknown.
             connection.closeWithError(error);
             terminate();
-        } else if (error == null || resultExpired || !(isCausedByStepDown(error) || isReadRefusal(error))) {
+        } else if (error == null || !(isCausedByStepDown(error) || isReadRefusal(error))) {
             sendReply(new RelayMessage.Response(
                     collectUpdate(),
                     completion.nextStatementOffset(),
@@ -251,7 +246,6 @@ final class RelaySession implements ResponseTarget {
             commandPayload = request.command().payload();
         }
         running = true;
-        resultExpired = false;
         migrationReplayed = false;
         wasReadable = attach.epoch() != Attach.READ_ONLY || isReadable();
         commandEpoch =
@@ -265,24 +259,23 @@ final class RelaySession implements ResponseTarget {
         }
     }
 
-    private boolean interceptRetry(Request request, byte[] text, int offset, ResultSink sink) {
-        migrationReplayed = StatementScanner.mayStartMigration(text, offset);
+    private boolean interceptRetry(Request request, ResultSink sink) {
         lookupPending = false;
-        return reportEarlierOutcome(request, sink) || reportAbandonment(request, sink);
+        migrationReplayed =
+                context.backend().engine().hasMigration(new CommitTag(attach.sessionId(), request.sequence()));
+        if (migrationReplayed) {
+            // The implicit commit has succeeded, even if it had no writes and thus has no result.
+            session.setTransactionLost(false);
+        }
+        return (!migrationReplayed && reportEarlierOutcome(request, sink)) || reportAbandonment(request, sink);
     }
 
-    /** Answers a retried statement and returns true, unless it is certain that no earlier attempt committed it. */
+    /** Answers a retried statement and returns true, if an earlier attempt is known to have committed it. */
     private boolean reportEarlierOutcome(Request request, ResultSink sink) {
         Store store = context.backend().store();
         SessionResult result = store.findSessionResult(attach.sessionId());
-        resultExpired = result == null && store.getExpiredSessionIndex() > request.retryAfterIndex();
-        if (resultExpired) {
-            failStatement(
-                    sink,
-                    new SqlException(
-                            ErrorCode.OUTCOME_UNKNOWN,
-                            "The outcome of the statement is unknown, because the session's result expired before the router reconnected"));
-            return true;
+        if (result == null && store.getExpiredSessionIndex() > request.retryAfterIndex()) {
+            session.markEarlierOutcomeUnknown();
         }
         if (result == null || result.sequence() < request.sequence() - 1) {
             return false;
@@ -316,11 +309,9 @@ final class RelaySession implements ResponseTarget {
 
     /** Returns whether a response with {@code error} could mislead the client about an earlier attempt. */
     private boolean mayDenyEarlierEffect(SqlException error) {
-        if (resultExpired) {
-            // No later statement could tell the client whether its transaction has committed.
-            return session.hasLostTransaction();
-        }
-        return lookupPending || (migrationReplayed && !session.hasStartedDdl() && isTransient(error));
+        return lookupPending
+                || session.isEarlierOutcomeUnknown()
+                || (migrationReplayed && !session.hasStartedDdl() && !isCausedByStepDown(error));
     }
 
     /** Returns whether {@code error} may mean that a read session needs another node, and not that it tried to write. */
@@ -337,14 +328,6 @@ final class RelaySession implements ResponseTarget {
         } catch (SqlException _) {
             return false;
         }
-    }
-
-    /** Returns whether an earlier attempt of the statement need not have had {@code error} too. */
-    private boolean isTransient(SqlException error) {
-        return switch (error.getCode()) {
-            case OUT_OF_RESOURCES, QUERY_INTERRUPTED, DEADLOCK -> !isCausedByStepDown(error);
-            default -> false;
-        };
     }
 
     private boolean isCausedByStepDown(SqlException error) {

@@ -100,10 +100,6 @@ final class ServerStatement {
         return id;
     }
 
-    byte[] getText() {
-        return prepared.getSource().text();
-    }
-
     PreparedStatement getPrepared() {
         return prepared;
     }

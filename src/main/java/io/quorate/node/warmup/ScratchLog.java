@@ -4,6 +4,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitService;
+import io.quorate.sql.CommitTag;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.RowSet;
 import io.quorate.sql.StatementContext;
@@ -95,6 +96,11 @@ final class ScratchLog implements CommitService, DdlService, ApplyExecutor {
     public Alteration alterTable(
             long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
         throw SqlException.unsupported("migrations of a scratch table");
+    }
+
+    @Override
+    public boolean hasMigration(CommitTag tag) {
+        return false;
     }
 
     @Override

@@ -7,7 +7,6 @@ import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
-import io.quorate.sql.CommitTag;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.SchemaLock;
@@ -119,13 +118,12 @@ public final class DdlExecutor {
                 catalog.listTables(drop.name()).size();
             default -> 0;
         };
+        UpdateResult result = new UpdateResult(affectedRows, 0, "");
         if (!changes.isEmpty()) {
-            CommitTag tag = context.getCommitTag();
-            SessionResult result =
-                    tag == null ? null : new SessionResult(tag.sessionId(), tag.sequence(), affectedRows, 0);
-            commitChanges(epoch, catalog, changes, result, context);
+            String droppedDatabase = statement instanceof DdlStatement.DropDatabase drop ? drop.name() : null;
+            commitChanges(epoch, catalog, changes, context.createSessionResult(result, droppedDatabase), context);
         }
-        return new UpdateResult(affectedRows, 0, "");
+        return result;
     }
 
     /** The schema lock does not exclude a cut-over, which can rename a table until that table is held. */

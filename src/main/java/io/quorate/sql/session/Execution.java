@@ -133,6 +133,12 @@ final class Execution implements ExecutionContext, StatementContext {
 
     @Nullable
     SessionResult createSessionResult(UpdateResult result) {
+        return createSessionResult(result, null);
+    }
+
+    @Override
+    public @Nullable SessionResult createSessionResult(UpdateResult result, @Nullable String droppedDatabase) {
+        boolean clearsDatabase = droppedDatabase != null && droppedDatabase.equals(session.getDatabase());
         long lastInsertId = effects.getLastInsertId();
         return commitTag == null
                 ? null
@@ -143,7 +149,7 @@ final class Execution implements ExecutionContext, StatementContext {
                         result.insertId(),
                         lastInsertId == session.getLastInsertId() ? null : lastInsertId,
                         session.services.store.getGroupVersion().isAtLeast(GroupVersion.V2)
-                                ? new ResponseDetails(result.info(), diagnostics).encode()
+                                ? new ResponseDetails(result.info(), diagnostics, clearsDatabase).encode()
                                 : null);
     }
 

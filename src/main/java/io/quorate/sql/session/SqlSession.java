@@ -39,6 +39,7 @@ final class SqlSession implements Session {
     long previousFoundRows;
     boolean ddlStarted;
     boolean committedImplicitly;
+    boolean earlierOutcomeUnknown;
 
     /** 0 in a direct session. */
     long routerSessionId;
@@ -307,6 +308,17 @@ final class SqlSession implements Session {
     public void setCommitTag(CommitTag tag) {
         commitTag = tag;
         committedImplicitly = false;
+        earlierOutcomeUnknown = false;
+    }
+
+    @Override
+    public void markEarlierOutcomeUnknown() {
+        earlierOutcomeUnknown = true;
+    }
+
+    @Override
+    public boolean isEarlierOutcomeUnknown() {
+        return earlierOutcomeUnknown;
     }
 
     @Override
@@ -365,6 +377,9 @@ final class SqlSession implements Session {
         }
         ResponseDetails details = ResponseDetails.decode(result.details());
         UpdateResult update = new UpdateResult(result.affectedRows(), result.insertId(), details.summary());
+        if (details.clearsDatabase()) {
+            state.setDatabase(null);
+        }
         transactions.reset();
         recordResult(details.diagnostics(), update, null);
         return update;

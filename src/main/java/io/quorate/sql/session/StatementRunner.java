@@ -12,6 +12,7 @@ import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.StatementMemory;
 import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Statement;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.StoreException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -46,6 +47,7 @@ final class StatementRunner {
     private @Nullable Execution execution;
     private @Nullable CompletableFuture<@Nullable Void> readConfirmation;
     private int retryCount;
+    private boolean wasSuspended;
 
     StatementRunner(
             SqlSession session,
@@ -87,6 +89,7 @@ final class StatementRunner {
                     return;
                 }
             } catch (Suspension suspension) {
+                wasSuspended = true;
                 endAttempt(null, false);
                 results.discardRows();
                 memory.releaseWorkingBytes();
@@ -132,9 +135,15 @@ final class StatementRunner {
     private @Nullable Outcome runAttempt() {
         Outcome outcome;
         try {
-            control.checkCancellation();
+            // A ROLLBACK cannot be refused. Before the first attempt, the kind of the statement is unknown.
+            if ((wasSuspended || retryCount > 0) && findRole() != TransactionRole.ROLLS_BACK) {
+                control.checkCancellation();
+            }
             execution = new Execution(
                     session, this, execution == null ? resolver.apply(this) : execution.invocation, commitTag);
+            if (session.earlierOutcomeUnknown) {
+                checkCannotHaveCommitted(execution);
+            }
             SqlException loss = preparation == null ? session.lostTransaction.reportLoss(execution) : null;
             if (loss != null) {
                 // Unlike after a deadlock, the statement must not run again.
@@ -159,7 +168,37 @@ final class StatementRunner {
                 && isRepeatable()
                 && retryCount++ < MAX_RETRY_COUNT;
         endAttempt(error, !retry);
+        if (error != null
+                && preparation == null
+                && execution != null
+                && execution.getStatement() instanceof Statement.EndTransaction) {
+            // A client takes the transaction of a failed COMMIT for ended, and its next BEGIN would commit it.
+            session.transactions.rollback();
+        }
         return retry ? null : outcome;
+    }
+
+    private TransactionRole findRole() {
+        return execution == null || preparation != null
+                ? TransactionRole.NONE
+                : TransactionRole.classifyStatement(execution);
+    }
+
+    /** Throws error 1180 if an earlier attempt, whose result has expired, may have committed anything. */
+    private void checkCannotHaveCommitted(Execution current) {
+        Statement statement = current.getStatement();
+        boolean lost = session.lostTransaction.isPending();
+        // Before group version 2, table locks and SET TRANSACTION count as a lost transaction too.
+        boolean wasInTransaction =
+                lost && session.services.store.getGroupVersion().isAtLeast(GroupVersion.V2);
+        boolean isWrite = statement instanceof Statement.DataStatement && !(statement instanceof Statement.Select);
+        if (statement instanceof Statement.Ddl
+                || (isWrite && session.isAutocommit() && !wasInTransaction)
+                || (lost && findRole() == TransactionRole.COMMITS)) {
+            throw new SqlException(
+                    ErrorCode.OUTCOME_UNKNOWN, "The session's result expired before the router reconnected");
+        }
+        session.earlierOutcomeUnknown = false;
     }
 
     private boolean isRepeatable() {
@@ -175,7 +214,10 @@ final class StatementRunner {
     }
 
     private void moveToWorker() {
-        SqlException overload = control.needsAdmission() ? session.services.workerSlots.findOverloadError() : null;
+        // The end of a transaction is never refused; it also releases locks for which others may wait.
+        boolean mayRefuse = control.needsAdmission()
+                && !(session.transactions.holdsRowLocks() && findRole().endsTransaction());
+        SqlException overload = mayRefuse ? session.services.workerSlots.findOverloadError() : null;
         if (overload != null) {
             sendReply(Outcome.ofError(overload));
             return;

@@ -51,18 +51,6 @@ class StatementScannerTest {
                 .isEqualTo(expectedId);
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "rollback, true",
-        "/* x */ ROLLBACK WORK;, true",
-        "ROLLBACK TO a, false",
-        "ROLLBACK /**/ TO a, false",
-        "COMMIT, false"
-    })
-    void recognizesRollbackOfWholeTransaction(String statement, boolean expected) {
-        assertThat(StatementScanner.isRollback(statement.getBytes(UTF_8), 0)).isEqualTo(expected);
-    }
-
     @Test
     void convertsLatin1ExceptInBinaryLiterals() {
         byte[] converted =

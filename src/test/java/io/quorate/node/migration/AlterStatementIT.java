@@ -7,6 +7,7 @@ import static io.quorate.testing.SqlAssertions.executeSql;
 import static io.quorate.testing.SqlAssertions.queryColumn;
 import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.cluster.RouterConfig;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
@@ -20,6 +21,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +77,36 @@ class AlterStatementIT {
         }
         table.runControl("complete", "--wait").assertExitCode(0);
         table.assertEqualsExpected();
+    }
+
+    @Test
+    void keepsReplayedStatementWaitingBehindTableLockUntilKilled() throws Exception {
+        MigratingTable table = new MigratingTable(CLUSTER, REWRITE);
+        table.startMigration(REWRITE, POSTPONE);
+        table.waitForState(State.READY);
+        try (Connection connection = connectToRouter(table);
+                Connection lockHolder = table.connectToPrimary()) {
+            executeSql(connection, "SET lock_wait_timeout = 1");
+            Future<Integer> errorCode = startStatement(connection, "ALTER TABLE items DROP COLUMN zip, ALGORITHM=COPY");
+            GroupAdmin admin = CLUSTER.createAdmin(GROUP);
+            waitUntil(
+                    "the statement is queued",
+                    () -> admin.findLatestMigration().orElseThrow().state() == State.QUEUED);
+            String id = admin.findLatestMigration().orElseThrow().id();
+            executeSql(lockHolder, "LOCK TABLES items READ");
+
+            admin.resetRouterConnections(admin.waitForPrimary());
+
+            assertThatThrownBy(() -> errorCode.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            String query = "SELECT ID FROM information_schema.PROCESSLIST WHERE INFO LIKE 'ALTER%' AND TIME > 0";
+            waitUntil(
+                    "the statement waits again",
+                    () -> !queryColumn(lockHolder, query).isEmpty());
+            table.executeSql("KILL QUERY " + waitForAlterSession(table));
+            assertThat(errorCode.get()).isEqualTo(1317);
+            assertThat(table.waitForState(id, State.ROLLED_BACK).error()).contains("1317");
+        }
+        table.runControl("cancel").assertExitCode(0);
     }
 
     @Test

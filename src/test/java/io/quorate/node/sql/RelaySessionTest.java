@@ -43,6 +43,7 @@ import io.quorate.node.admin.TrafficMonitor;
 import io.quorate.node.replica.Replica;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
+import io.quorate.sql.CommitTag;
 import io.quorate.sql.TestEngine;
 import io.quorate.sql.TestLog;
 import io.quorate.store.payload.SessionResult;
@@ -57,6 +58,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -200,6 +202,7 @@ class RelaySessionTest {
 
     @Test
     void endsSessionInsteadOfDenyingEffectOfAbandonedMigration() throws InterruptedException {
+        engine.recordMigration(new CommitTag(SESSION_ID, 2));
         StreamClient connection = attachSession(1, 1);
         connection.sendMessage(new Request(2, 0, 0, TestPackets.createQuery("ALTER TABLE t DROP n"), false));
 
@@ -241,12 +244,13 @@ class RelaySessionTest {
     @Test
     void reportsUnknownOutcomeAfterResultHasExpired() throws InterruptedException {
         assertThat(retryIncrement(attachSession(1, 1)).getType()).isEqualTo(Responses.OK);
-        for (long otherSessionId = 1; engine.getStore().getExpiredSessionIndex() == 0; otherSessionId++) {
-            log.submit(1, new WriteEntryBuilder().build(new SessionResult(otherSessionId, 2, 0, 0)), _ -> {});
-        }
+        evictSessionResults();
 
-        assertThat(Responses.readError(retryIncrement(attachSession(2, 1))).getCode())
-                .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        StreamClient connection = attachSession(2, 1);
+        sendIncrement(connection, 0);
+
+        assertThat(Responses.readError(connection.readPacket()).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(connection.readPacket()).isNull();
         assertCounterEquals(1);
     }
 
@@ -499,6 +503,78 @@ class RelaySessionTest {
                 .writeByte(0)
                 .writeByte(1)
                 .writeShort(0xFC);
+    }
+
+    @Test
+    void retriesStatementsThatCannotHaveCommittedAfterResultsHaveExpired() throws InterruptedException {
+        engine.raiseGroupVersion();
+        evictSessionResults();
+
+        assertThat(TestPackets.decodePacket(executeQuery(attachSession(1, 1), "SELECT n FROM t", 0)
+                                .packets())
+                        .getType())
+                .isNotEqualTo(Responses.ERROR);
+        StreamClient connection = attachAfterLostTransaction();
+        assertThat(Responses.readError(retryIncrement(connection)).getCode()).isEqualTo(ErrorCode.DEADLOCK);
+
+        StreamClient committer = sendAttach(3, 1, new SessionState(true, false, 0, 0, Map.of()));
+        assertThat(readMessage(committer)).isInstanceOf(Attached.class);
+        sendQuery(committer, "COMMIT", 0);
+        assertThat(Responses.readError(committer.readPacket()).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(committer.readPacket()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE IF EXISTS t, absent",
+                "CREATE TABLE other (id INT PRIMARY KEY) ENGINE=MyISAM",
+                "DROP DATABASE test"
+            })
+    void recoversWarningsAndDatabaseOfCommittedDdl(String statement) throws InterruptedException {
+        engine.raiseGroupVersion();
+        StreamClient first = attachSession(1, 1);
+        Map<Long, byte[]> entries = executeQuery(first, "SET sql_mode = ''", Request.FIRST_ATTEMPT)
+                .update()
+                .entries();
+        List<byte[]> expected = executeAndDescribeSession(first, statement, Request.FIRST_ATTEMPT);
+
+        StreamClient second = sendAttach(2, 1, new SessionState(false, false, 0, 0, entries));
+        assertThat(readMessage(second)).isInstanceOf(Attached.class);
+
+        assertThat(executeAndDescribeSession(second, statement, 0)).containsExactlyElementsOf(expected);
+    }
+
+    @Test
+    void answersUnknownDatabaseOnlyWithMajority() throws InterruptedException {
+        StreamClient connection = attachSession(1, 1);
+        Supplier<PacketWriter> command =
+                () -> new PacketWriter().writeByte(Command.INIT_DB).writeString("abs`ent");
+        assertThat(Responses.readError(executeCommand(connection, command.get()).getFirst()))
+                .hasMessage("Unknown database 'abs`ent'");
+        engine.openSession().executeAll("DROP DATABASE test");
+
+        log.loseMajority();
+
+        assertThat(Responses.readError(executeCommand(connection, command.get()).getFirst())
+                        .getCode())
+                .isEqualTo(ErrorCode.WRITE_REFUSED);
+        assertThat(Responses.readError(sendAttach(2, 1).readPacket()).getCode()).isEqualTo(ErrorCode.WRITE_REFUSED);
+    }
+
+    private static List<byte[]> executeAndDescribeSession(
+            StreamClient connection, String statement, long retryAfterIndex) throws InterruptedException {
+        return List.of(
+                executeQuery(connection, statement, retryAfterIndex).packets(),
+                executeQuery(connection, "SHOW WARNINGS", Request.FIRST_ATTEMPT).packets(),
+                executeQuery(connection, "SELECT DATABASE()", Request.FIRST_ATTEMPT)
+                        .packets());
+    }
+
+    private void evictSessionResults() {
+        for (long otherSessionId = 1; engine.getStore().getExpiredSessionIndex() == 0; otherSessionId++) {
+            log.submit(1, new WriteEntryBuilder().build(new SessionResult(otherSessionId, 2, 0, 0)), _ -> {});
+        }
     }
 
     /** Returns the packets that the client would receive. */
