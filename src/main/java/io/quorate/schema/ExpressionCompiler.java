@@ -20,5 +20,5 @@ public interface ExpressionCompiler {
         void completeRow(@Nullable Object[] values);
     }
 
-    RowEvaluator compileExpressions(TableDefinition table, RowExpressions expressions);
+    RowEvaluator compileExpressions(TableDefinition table, RowExpressions expressions, ConversionVersion version);
 }

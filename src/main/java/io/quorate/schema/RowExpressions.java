@@ -66,12 +66,13 @@ public record RowExpressions(List<Column> generatedColumns, List<CheckConstraint
                         .filter(check -> !satisfied.contains(check.condition())
                                 || !Collections.disjoint(
                                         changedIds, check.condition().columnIds()))
-                        .filter(check -> !holdsForAddedColumns(check, source, target))
+                        .filter(check -> !holdsForAddedColumns(check, source, target, version))
                         .toList());
     }
 
     /** Returns whether {@code check} refers only to added columns, and accepts the values that they have in all rows. */
-    private static boolean holdsForAddedColumns(CheckConstraint check, TableDefinition source, TableDefinition target) {
+    private static boolean holdsForAddedColumns(
+            CheckConstraint check, TableDefinition source, TableDefinition target, ConversionVersion version) {
         if (check.condition().columnIds().stream()
                 .anyMatch(id -> source.findColumnById(id).isPresent()
                         || target.findColumnById(id).orElseThrow().isGenerated())) {
@@ -79,7 +80,7 @@ public record RowExpressions(List<Column> generatedColumns, List<CheckConstraint
         }
         try {
             ExpressionCompiler.INSTANCE
-                    .compileExpressions(target, new RowExpressions(List.of(), List.of(check)))
+                    .compileExpressions(target, new RowExpressions(List.of(), List.of(check)), version)
                     .completeRow(
                             target.columns().stream().map(Column::initialValue).toArray());
             return true;

@@ -2,6 +2,7 @@ package io.quorate.schema.codec;
 
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Column;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ExpressionCompiler;
 import io.quorate.schema.RowExpressions;
 import io.quorate.schema.TableDefinition;
@@ -30,9 +31,10 @@ final class RowCompletion {
             TableDefinition source,
             TableDefinition target,
             RowExpressions expressions,
+            ConversionVersion version,
             @Nullable Consumer<ValueChange> changeHandler) {
         this.changeHandler = changeHandler;
-        evaluator = ExpressionCompiler.INSTANCE.compileExpressions(target, expressions);
+        evaluator = ExpressionCompiler.INSTANCE.compileExpressions(target, expressions, version);
         codec = new RowCodec(target);
         operandPositions = new boolean[target.columns().size()];
         for (int position = 0; position < operandPositions.length; position++) {

@@ -85,7 +85,8 @@ public final class RowConverter {
         this.changeHandler = changeHandler;
         row = new ParsedRow(source, RowCodec.countFields(source.columns()));
         RowExpressions expressions = RowExpressions.ofChange(source, target, version);
-        completion = expressions.isEmpty() ? null : new RowCompletion(source, target, expressions, changeHandler);
+        completion =
+                expressions.isEmpty() ? null : new RowCompletion(source, target, expressions, version, changeHandler);
         List<Step> planned = new ArrayList<>();
         int fieldCount = RowCodec.countFields(target.columns());
         for (int id = 0; id < fieldCount; id++) {

@@ -1,5 +1,6 @@
 package io.quorate.sql.stored;
 
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.expression.Evaluator;
@@ -20,6 +21,7 @@ final class BoundedContext implements SessionlessContext {
     private static final long BASE_WORK_UNITS = 5_000;
     private static final long MAX_WORK_UNITS = 200_000;
 
+    private final ConversionVersion version;
     private final StatementMemory memory;
     private final IdentityHashMap<Evaluator, @Nullable Object> constants = new IdentityHashMap<>();
 
@@ -30,7 +32,8 @@ final class BoundedContext implements SessionlessContext {
     private long retainedWorkUnits;
     private int retainedConstantCount;
 
-    private BoundedContext(long poolBytes) {
+    private BoundedContext(long poolBytes, ConversionVersion version) {
+        this.version = version;
         memory = new StatementMemory(
                 new MemoryAdmission(MemoryAccount.createPool(poolBytes)),
                 new ExecutionControl(),
@@ -39,16 +42,16 @@ final class BoundedContext implements SessionlessContext {
     }
 
     /** Returns a context for one evaluation. Its outcome there defines whether an evaluation is within the limits. */
-    static BoundedContext createSingleUse() {
-        return new BoundedContext(POOL_BYTES);
+    static BoundedContext createSingleUse(ConversionVersion version) {
+        return new BoundedContext(POOL_BYTES, version);
     }
 
     /**
      * Returns a context that keeps its constants from row to row. Its memory limit leaves room for computing them again,
      * so a row that is within its limits is also within those of {@link #createSingleUse}.
      */
-    static BoundedContext createReusable() {
-        return new BoundedContext(POOL_BYTES / 2);
+    static BoundedContext createReusable(ConversionVersion version) {
+        return new BoundedContext(POOL_BYTES / 2, version);
     }
 
     void startRow(long operandBytes) {
@@ -62,7 +65,7 @@ final class BoundedContext implements SessionlessContext {
 
     @Override
     public boolean usesVersion2Results() {
-        return true;
+        return !version.isAtLeast(ConversionVersion.V3);
     }
 
     @Override

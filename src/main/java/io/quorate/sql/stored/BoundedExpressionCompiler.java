@@ -1,6 +1,7 @@
 package io.quorate.sql.stored;
 
 import io.quorate.schema.Column;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.ExpressionCompiler;
 import io.quorate.schema.RowExpressions;
@@ -17,9 +18,12 @@ public final class BoundedExpressionCompiler implements ExpressionCompiler {
     private static final class BoundedEvaluator implements RowEvaluator {
         private final List<Column> columns;
         private final TableExpressions expressions;
-        private BoundedContext reusedContext = BoundedContext.createReusable();
+        private final ConversionVersion version;
+        private BoundedContext reusedContext;
 
-        BoundedEvaluator(TableDefinition table, RowExpressions selected) {
+        BoundedEvaluator(TableDefinition table, RowExpressions selected, ConversionVersion version) {
+            this.version = version;
+            reusedContext = BoundedContext.createReusable(version);
             columns = table.columns();
             expressions = new TableExpressions(table, selected);
         }
@@ -34,8 +38,8 @@ public final class BoundedExpressionCompiler implements ExpressionCompiler {
                     throw e;
                 }
                 // Earlier rows can be the cause, and they differ among nodes.
-                reusedContext = BoundedContext.createReusable();
-                evaluateRow(values, operandBytes, BoundedContext.createSingleUse());
+                reusedContext = BoundedContext.createReusable(version);
+                evaluateRow(values, operandBytes, BoundedContext.createSingleUse(version));
             }
         }
 
@@ -64,7 +68,8 @@ public final class BoundedExpressionCompiler implements ExpressionCompiler {
     }
 
     @Override
-    public RowEvaluator compileExpressions(TableDefinition table, RowExpressions expressions) {
-        return new BoundedEvaluator(table, expressions);
+    public RowEvaluator compileExpressions(
+            TableDefinition table, RowExpressions expressions, ConversionVersion version) {
+        return new BoundedEvaluator(table, expressions, version);
     }
 }

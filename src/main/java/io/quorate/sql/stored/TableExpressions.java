@@ -3,6 +3,7 @@ package io.quorate.sql.stored;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.quorate.schema.Column;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.RowExpressions;
 import io.quorate.schema.SqlException;
@@ -98,7 +99,9 @@ public final class TableExpressions {
             Column column = table.columns().get(position);
             return Expression.ofColumn(column.type(), column.nullable(), position);
         };
-        return new ExpressionBinder(new Binding(BoundedContext.createSingleUse()), false, resolver).bindNode(syntax);
+        // A definition must also bind on the nodes of earlier releases.
+        return new ExpressionBinder(new Binding(BoundedContext.createSingleUse(ConversionVersion.V2)), false, resolver)
+                .bindNode(syntax);
     }
 
     /**

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** Evaluates stored expressions for a {@code statement}, which accounts for them and decides whether a warning is an error. */
 record WriteContext(EvaluationContext statement) implements SessionlessContext {
     @Override
+    public boolean usesVersion2Results() {
+        return statement.usesVersion2Results();
+    }
+
+    @Override
     public void addWarning(SqlException condition) {
         statement.addWarning(condition);
     }

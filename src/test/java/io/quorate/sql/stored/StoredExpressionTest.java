@@ -1,10 +1,12 @@
 package io.quorate.sql.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Collation;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
@@ -12,14 +14,17 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.codec.RowConverter;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Text;
 import io.quorate.sql.TestEngine;
 import io.quorate.sql.TestSession;
 import io.quorate.sql.ddl.CreateTable;
 import io.quorate.sql.ddl.DdlParser;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -120,6 +125,20 @@ class StoredExpressionTest {
     }
 
     /** Returns a test, on one converter, of whether the row with a given {@code n} is within the limits. */
+    @ParameterizedTest
+    @ValueSource(strings = {"s NOT LIKE 'a\u200Db'", "t = '10:00:00.4'"})
+    void keepsResultsOfVersion2InItsMigrations(String condition) {
+        TableDefinition source = createTable("s VARCHAR(9) COLLATE utf8mb4_unicode_ci, t TIME");
+        TableDefinition target = alterTable(source, "ADD CHECK (" + condition + ")");
+        byte[] row = new RowCodec(source).encodeRow(new Object[] {1L, Text.of("a b"), Duration.ofHours(10)});
+        Consumer<ConversionVersion> converter =
+                version -> new RowConverter(source, target, ZoneOffset.UTC, version, null)
+                        .convertRow(row, 0, row.length, new ByteWriter());
+
+        assertThatThrownBy(() -> converter.accept(ConversionVersion.V2)).hasMessageContaining("is violated");
+        assertThatCode(() -> converter.accept(ConversionVersion.V3)).doesNotThrowAnyException();
+    }
+
     private static LongPredicate createFitTest(String actions) {
         TableDefinition source = createTable("n INT");
         RowConverter converter = new RowConverter(source, alterTable(source, actions), ZoneOffset.UTC);
