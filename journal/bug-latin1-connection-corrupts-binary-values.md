@@ -9,4 +9,7 @@ restores the bytes for binary and `BIT` columns.
 `StatementScanner.convertFromLatin1` had two related defects. It converted `N'...'`, whose bytes are UTF-8 already, and the part of a
 `_binary` literal after a doubled quote, which is how a client escapes under `NO_BACKSLASH_ESCAPES`.
 
-`ParameterTest.storesLatin1BytesInBinaryColumns` and a new method of `StatementScannerTest` show them, and failed without the fixes.
+The `DEFAULT` of a binary column had the same fault. DDL is parsed again from its text, without the session, so such a literal is now
+given the `_latin1` introducer, which `DefaultParser` honors.
+
+Two methods of `ParameterTest` and a new method of `StatementScannerTest` show them, and failed without the fixes.

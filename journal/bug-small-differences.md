@@ -8,16 +8,19 @@ Two models found them: one compared the SQL engine with MySQL, and one tested cl
 | `LIKE` matched a space with an ignorable character | Single characters were compared with padding | The same |
 | `'... 10:30:00 +0000 UTC'` was error 1525 | Any text after the seconds and a space or letter is now a warning | The same |
 | `EST`, `MST`, `HST`, `ROC`, `GMT+0` were unknown zones | Java omits these links | `time-zones.sql` |
+| A read of a table created after the snapshot was 1213 | It is 1412, which fails only the statement; an insert succeeds | `StatementEffectTest` |
+| `FOUND_ROWS()` omitted the offset | The outermost `Limit` records the skipped rows | `found-rows.sql` |
 | `LAST_INSERT_ID(NULL)` kept the earlier value | It now stores 0 | `evaluation-order.sql` |
 | `SELECT (SELECT MAX(id)) FROM t` returned every row | MySQL aggregates in the outer query. This is now error 1235; subqueries were offered only on system tables and constants. | The same |
 | Insert ids after `LAST_INSERT_ID(0)`, skipped rows and `INSERT ... SELECT` | `Insertion` follows MySQL's rules | `StatementEffectTest` |
 | A name of both source and target in `ON DUPLICATE KEY UPDATE` meant the target | It is error 1052 | `ambiguous-names.sql` |
 | `SELECT 1, 1 UNION SELECT 2, 3` was error 1052 | `*` expanded by label. Random upserts for the id fixes found this. | The same |
-| A user variable lost the collation of its column | `SessionState` keeps it, in a final section that earlier releases ignore | `StatementEffectTest` |
+| A user variable lost the collation of its column | `SessionState` keeps it, in a final section that earlier releases ignore | `variable-collations.sql`, `StatementEffectTest` |
 | `COM_RESET_CONNECTION` restored the handshake's character set | It restores the server's | `ParameterTest` |
 | Some invalid DDL committed the transaction where MySQL's parser rejects it first | Those checks precede the commit | `implicit-commits.sql` |
 
-The first three change what a stored expression computes, so a migration uses the old results while `usesVersion2Results` is true.
+The first three change what a stored expression computes, so a migration that was planned below group version 3 keeps the old
+results. A method added to `StoredExpressionTest` compares the two versions.
 
 `StatementDifferentialIT` gained a comparison of generated ids. A longer run that mixed explicit and generated ids in one statement
 differed in 6 of 400 seeds, in the ids that were skipped after a duplicate row. MySQL also commits before some errors in names and

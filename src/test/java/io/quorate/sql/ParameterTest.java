@@ -23,6 +23,16 @@ class ParameterTest extends EngineTestBase {
     }
 
     @Test
+    void storesLatin1BytesInBinaryDefaults() {
+        first.executeAll(
+                "SET NAMES latin1",
+                "CREATE TABLE p (id SERIAL PRIMARY KEY, v VARBINARY(2) DEFAULT '‰ÿ', b BLOB DEFAULT ('‰ÿ'), s CHAR(2) DEFAULT '‰ÿ')",
+                "INSERT INTO p VALUES ()");
+
+        assertThat(first.execute("SELECT HEX(v), HEX(b), HEX(s) FROM p")).isEqualTo("89FF|89FF|E280B0C3BF");
+    }
+
+    @Test
     void restoresServerCharacterSetAtReset() {
         first.updateSession(session -> session.setConnectionCollation(Collation.LATIN1_SWEDISH_CI));
         assertThat(first.execute("SELECT @@character_set_client")).isEqualTo("latin1");

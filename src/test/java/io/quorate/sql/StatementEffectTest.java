@@ -48,6 +48,20 @@ class StatementEffectTest extends EngineTestBase {
         assertThat(second.execute("SELECT @w = 'ab', @w = 'Ab'")).isEqualTo("0|1");
     }
 
+    @Test
+    void failsOnlyTheStatementThatSearchesTableNewerThanSnapshot() {
+        first.executeAll("BEGIN", "INSERT INTO t (id) VALUES (3)", "SELECT id FROM t");
+        second.executeAll("CREATE TABLE u (id INT PRIMARY KEY)");
+
+        assertThat(first.execute("SELECT * FROM u")).isEqualTo("error 1412");
+        assertThat(first.execute("INSERT INTO u VALUES (1)")).isEqualTo("ok 1");
+        assertThat(first.execute("DELETE FROM u WHERE id = 1")).isEqualTo("error 1412");
+        first.executeAll("COMMIT");
+
+        assertThat(second.execute("SELECT COUNT(*) FROM t")).isEqualTo("3");
+        assertThat(second.execute("SELECT * FROM u")).isEqualTo("1");
+    }
+
     private long executeInsert(String statement) {
         return first.startStatement(statement).join().update().insertId();
     }

@@ -85,10 +85,6 @@ final class SessionState {
         return variableCollations.get(name);
     }
 
-    void setUserVariable(String name, @Nullable Object value) {
-        setUserVariable(name, value, null);
-    }
-
     void setUserVariable(String name, @Nullable Object value, @Nullable Collation collation) {
         long addedBytes = estimateBytes(name, value) - estimateBytes(name, userVariables.get(name));
         try {

@@ -10,6 +10,7 @@ import io.quorate.sql.UpdateResult;
 import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
+import io.quorate.sql.parse.TokenCursor;
 import io.quorate.sql.plan.Explanation;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.syntax.Node;
@@ -17,9 +18,8 @@ import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,8 @@ final class StatementExecutor {
             case Statement.UnlockTables _ -> runCommand(createLockExecutor()::unlockTables);
             case Statement.FlushTables(boolean readLock) ->
                 runCommand(() -> createLockExecutor().flushTables(readLock));
-            case Statement.Ddl(String text) -> new Outcome(executeDdl(text), null, ExecutionControl.COMPLETED);
+            case Statement.Ddl(String text) ->
+                new Outcome(executeDdl(markDefaults(text)), null, ExecutionControl.COMPLETED);
             case Statement.ShowWarnings(boolean errorsOnly) ->
                 runner.results.writeRowSet(session.diagnostics.toRowSet(errorsOnly));
             case Statement.Show show -> runner.results.writeRowSet(executeShow(show));
@@ -102,13 +103,13 @@ final class StatementExecutor {
         if (transactions.isLarge()) {
             execution.control.requireWorker();
         }
-        return commit
-                ? new Outcome(
-                        UpdateResult.EMPTY,
-                        null,
-                        transactions.commit(
-                                execution.createSessionResult(UpdateResult.EMPTY), execution.createLockRequester()))
-                : runCommand(transactions::rollback);
+        if (!commit) {
+            return runCommand(transactions::rollback);
+        }
+        CompletableFuture<@Nullable Void> outcome =
+                transactions.commit(execution.createSessionResult(UpdateResult.EMPTY), execution.createLockRequester());
+        transactions.clearNextCharacteristics();
+        return new Outcome(UpdateResult.EMPTY, null, outcome);
     }
 
     private void beginTransaction(Statement.Begin begin) {
@@ -130,13 +131,14 @@ final class StatementExecutor {
     /** Evaluates and checks all values before it changes any variable, as MySQL does. */
     private void setVariables(List<Statement.Assignment> assignments) {
         SessionSettings settings = session.state.getSettings();
-        Map<String, @Nullable Object> userVariables = new HashMap<>();
+        List<Runnable> userAssignments = new ArrayList<>();
         List<String> sessionVariableNames = new ArrayList<>();
         String nextIsolation = null;
         Boolean nextReadOnly = null;
         for (Statement.Assignment assignment : assignments) {
             if (!(assignment.target() instanceof Node.SystemVariable(String name, Node.VariableScope scope))) {
-                userVariables.put(((Node.UserVariable) assignment.target()).name(), evaluateNode(assignment.value()));
+                userAssignments.add(
+                        evaluateAssignment(((Node.UserVariable) assignment.target()).name(), assignment.value()));
             } else if (scope != Node.VariableScope.GLOBAL) {
                 SessionSettings changed = settings.withValue(
                         name,
@@ -164,8 +166,15 @@ final class StatementExecutor {
         if (settings.isAutocommit() && !session.isAutocommit()) {
             execution.commitImplicitly();
         }
-        userVariables.forEach(session.state::setUserVariable);
+        userAssignments.forEach(Runnable::run);
         session.state.setSettings(settings);
+    }
+
+    /** Returns the action that assigns the current value of {@code node} to the user variable {@code name}. */
+    private Runnable evaluateAssignment(String name, Node node) {
+        Expression operand = execution.createBinder(List.of()).bindNode(node);
+        Object value = Conversions.toVariableValue(operand).evaluate(execution);
+        return () -> session.state.setUserVariable(name, value, Conversions.findVariableCollation(operand));
     }
 
     private @Nullable Object evaluateNode(Node node) {
@@ -204,16 +213,23 @@ final class StatementExecutor {
         return new LockStatementExecutor(runner, execution);
     }
 
+    private String markDefaults(String ddl) {
+        return session.state.getSettings().getConnectionCollation().getCharacterSet() == CharacterSet.LATIN1
+                ? TokenCursor.introduceLatin1Defaults(ddl, execution.getLexicalMode())
+                : ddl;
+    }
+
     private UpdateResult executeDdl(String text) {
         execution.control.requireWorker();
         session.checkRole(Role.ADMIN, "DDL");
-        transactions.checkWritable();
         if (session.isInTransaction()) {
             transactions.checkEpoch();
             session.services.ddl.checkSupported(text, execution);
         }
         session.requireWritableEpoch();
         execution.commitImplicitly();
+        transactions.clearNextCharacteristics();
+        transactions.checkWritable();
         // A reply such as "table exists" has no log entry, and must not come from a deposed primary.
         runner.confirmRead();
         try (var _ = execution.lockSchema()) {

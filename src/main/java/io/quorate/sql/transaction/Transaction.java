@@ -75,6 +75,10 @@ public final class Transaction {
     private boolean hasLargeCommitPermit;
 
     private @Nullable ReadView snapshot;
+
+    /** Whether an earlier statement has opened {@link #snapshot}. */
+    private boolean hasEarlierSnapshot;
+
     private @Nullable SnapshotNames snapshotNames;
 
     public Transaction(TransactionManager manager, LockOwner owner, boolean repeatableRead, boolean readOnly) {
@@ -142,8 +146,25 @@ public final class Transaction {
     /** Returns the snapshot for a read of {@code table} without locks. */
     public ReadView getSnapshot(TableLayout table) {
         ReadView view = openSnapshot();
+        checkSearchable(table);
         checkLayout(table);
         return view;
+    }
+
+    /** Throws error 1412, which fails only the statement, if {@code table} was created after the snapshot. */
+    public void checkSearchable(TableLayout table) {
+        if (isCreatedAfterSnapshot(table)) {
+            throw new SqlException(
+                    ErrorCode.TABLE_DEFINITION_CHANGED, "Table definition has changed, please retry transaction");
+        }
+    }
+
+    private boolean isCreatedAfterSnapshot(TableLayout table) {
+        TableDefinition definition = table.getDefinition();
+        return hasEarlierSnapshot
+                && snapshot != null
+                && snapshot.getCatalog().findTable(definition.id()) == null
+                && snapshot.getCatalog().findTable(definition.database(), definition.name()) == null;
     }
 
     /** Returns this transaction's locks and writes in {@code table}, or null if it has none. */
@@ -197,7 +218,7 @@ public final class Transaction {
                 throw createLayoutError(table);
             }
         }
-        if (snapshot != null && !table.isCurrent(snapshot.getCatalog())) {
+        if (snapshot != null && !table.isCurrent(snapshot.getCatalog()) && !isCreatedAfterSnapshot(table)) {
             if (snapshotNames == null) {
                 snapshotNames = new SnapshotNames(snapshot.getCatalog());
             }
@@ -227,6 +248,7 @@ public final class Transaction {
     }
 
     public void endStatement() {
+        hasEarlierSnapshot = isRepeatableRead() && snapshot != null;
         locks.setPriorityRequest(null);
         tables.forEach(TableWrites::endStatement);
         if (!repeatableRead) {

@@ -1,0 +1,118 @@
+CREATE TABLE k (id INT PRIMARY KEY, p INT)
+--> ok 0
+INSERT INTO k VALUES (1, -1)
+--> ok 1
+SET TRANSACTION READ ONLY
+--> ok 0
+UPDATE k SET p = 0 WHERE id = 1
+--> error 1792
+UPDATE k SET p = 1 WHERE id = 1
+--> error 1792
+SET TRANSACTION READ ONLY
+--> ok 0
+COMMIT
+--> ok 0
+UPDATE k SET p = 2 WHERE id = 1
+--> ok 1
+SET TRANSACTION READ ONLY
+--> ok 0
+CREATE TABLE z (a INT)
+--> ok 0
+UPDATE k SET p = 3 WHERE id = 1
+--> ok 1
+SET TRANSACTION READ ONLY
+--> ok 0
+SELECT 1
+--> (1) [INT]
+UPDATE k SET p = 4 WHERE id = 1
+--> error 1792
+ROLLBACK
+--> ok 0
+SET TRANSACTION READ ONLY
+--> ok 0
+LOCK TABLES k READ
+--> ok 0
+UNLOCK TABLES
+--> ok 0
+UPDATE k SET p = 5 WHERE id = 1
+--> ok 1
+ROLLBACK
+--> ok 0
+SET TRANSACTION READ ONLY
+--> ok 0
+UNLOCK TABLES
+--> ok 0
+UPDATE k SET p = 6 WHERE id = 1
+--> error 1792
+ROLLBACK
+--> ok 0
+SET autocommit = 0
+--> ok 0
+SET TRANSACTION READ ONLY
+--> ok 0
+SET autocommit = 1
+--> ok 0
+UPDATE k SET p = 7 WHERE id = 1
+--> error 1792
+ROLLBACK
+--> ok 0
+SET TRANSACTION READ ONLY
+--> ok 0
+FLUSH TABLES
+--> ok 0
+UPDATE k SET p = 9 WHERE id = 1
+--> ok 1
+ROLLBACK
+--> ok 0
+SET TRANSACTION READ ONLY
+--> ok 0
+SELECT COUNT(*) FROM k
+--> (1) [INT]
+UPDATE k SET p = 10 WHERE id = 1
+--> ok 1
+SET autocommit = 0
+--> ok 0
+SET TRANSACTION READ ONLY
+--> ok 0
+ROLLBACK
+--> ok 0
+UPDATE k SET p = 11
+--> ok 1
+COMMIT
+--> ok 0
+SET TRANSACTION READ ONLY
+--> ok 0
+BEGIN
+--> ok 0
+UPDATE k SET p = 12
+--> error 1792
+CREATE TABLE y (a INT)
+--> ok 0
+UPDATE k SET p = 13
+--> ok 1
+ROLLBACK
+--> ok 0
+SET SESSION TRANSACTION READ ONLY
+--> ok 0
+CREATE TABLE x (a INT)
+--> error 1792
+SET TRANSACTION READ WRITE
+--> ok 0
+CREATE TABLE x (a INT)
+--> error 1792
+SET SESSION TRANSACTION READ WRITE
+--> ok 0
+SET TRANSACTION READ ONLY
+--> ok 0
+LOCK TABLES k WRITE
+--> ok 0
+UPDATE k SET p = 14
+--> ok 1
+UNLOCK TABLES
+--> ok 0
+START TRANSACTION READ ONLY
+--> ok 0
+LOCK TABLES k WRITE
+--> ok 0
+UNLOCK TABLES
+--> ok 0
