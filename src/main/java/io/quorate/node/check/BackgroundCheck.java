@@ -2,9 +2,12 @@ package io.quorate.node.check;
 
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.admin.check.CheckApi;
+import io.quorate.cluster.admin.check.ScanPosition;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
+import io.quorate.store.check.TableIndex;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -63,7 +66,7 @@ final class BackgroundCheck {
             runUnpacedSteps(requiredIndexes);
             return;
         }
-        runner.removeUnusedReference();
+        runner.advanceReference();
         if (nextStep.isExpired() && !isBuildRunning.getAsBoolean()) {
             runPacedStep();
         }
@@ -73,7 +76,7 @@ final class BackgroundCheck {
     private Map<String, Long> listRequiredIndexes() {
         Map<String, Long> indexes = new TreeMap<>(arbiter.listPassRequests());
         CheckState.Reference reference = CheckState.readState(context.store()).reference();
-        if (reference != null) {
+        if (reference != null && reference.pendingNodes() == null) {
             indexes.put(reference.node(), reference.logIndex());
         }
         indexes.keySet().retainAll(context.listMembers(_ -> true));
@@ -120,9 +123,13 @@ final class BackgroundCheck {
     }
 
     private CheckApi.StepResult runStep(Set<String> requiredNodes) {
-        CheckApi.StepResult result =
-                runner.runStep(new CheckApi.StepRequest(progress.pass().listNextPositions(), false), requiredNodes);
-        PassProgress next = progress.recordStep(result);
+        List<ScanPosition> positions = progress.pass().listNextPositions();
+        CheckApi.StepResult result = runner.runStep(new CheckApi.StepRequest(positions, false), requiredNodes);
+        Set<Long> keyspaceIds =
+                TableIndex.listIndexes(context.store().getCatalog()).keySet();
+        // The rows of a rewritten table are in keyspaces that this pass does not read.
+        boolean isPlanCurrent = positions.stream().allMatch(position -> keyspaceIds.contains(position.keyspaceId()));
+        PassProgress next = (isPlanCurrent ? progress : progress.discardCoverage()).recordStep(result);
         if (next.pass().isFinished() || nextSave.isExpired()) {
             runner.updateState(state -> state.withProgress(next));
             nextSave = Deadline.after(SAVE_INTERVAL);

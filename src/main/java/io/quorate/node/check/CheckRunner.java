@@ -5,6 +5,7 @@ import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.admin.check.Finding;
 import io.quorate.cluster.admin.check.ScanPosition;
+import io.quorate.replication.ReplicationStatus;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -86,22 +88,27 @@ final class CheckRunner {
             throw OperationException.ofRefusal("cannot repair group %s from node=%s, which is not a reachable member"
                     .formatted(context.group(), node));
         }
+        if (listReplicas(ReplicationStatus.ReplicaStatus::awaitingSnapshot).contains(node)) {
+            throw OperationException.ofRefusal(
+                    "cannot repair group %s from node=%s, which lacks writes that the log no longer holds"
+                            .formatted(context.group(), node));
+        }
         // A finding that names an absent member would otherwise withhold the repair of every node that it names.
         updateState(state -> state.withFindings(state.openFindings().removeFindings(OpenFindings::isProtecting))
-                .withReference(new CheckState.Reference(node, context.store().getAppliedIndex())));
+                .withReference(new CheckState.Reference(node, context.store().getAppliedIndex(), null)));
     }
 
-    /** Returns to the majority's verdicts once a pass has compared the nodes with the reference, and all are repaired. */
-    void removeUnusedReference() {
+    /** Returns to the majority's verdicts for the nodes that a pass has compared with the reference, once they are repaired. */
+    void advanceReference() {
         CheckState state = CheckState.readState(context.store());
         CheckState.Reference reference = state.reference();
-        if (reference != null
-                && (!context.listMembers(_ -> true).contains(reference.node())
-                        || (state.progress().hasCovered(reference.node(), reference.logIndex())
-                                && arbiter.fetchDamage().entrySet().stream()
-                                        .noneMatch(entry -> entry.getValue()
-                                                && !entry.getKey().equals(reference.node()))))) {
-            updateState(current -> reference.equals(current.reference()) ? current.withReference(null) : current);
+        if (reference == null) {
+            return;
+        }
+        CheckState.Reference next = ReferenceProgress.computeNextReference(
+                reference, state.progress(), context.listMembers(_ -> true), arbiter::fetchDamage);
+        if (!reference.equals(next)) {
+            updateState(current -> reference.equals(current.reference()) ? current.withReference(next) : current);
         }
     }
 
@@ -119,8 +126,12 @@ final class CheckRunner {
     }
 
     private Set<String> listUnreachableNodes() {
+        return listReplicas(replica -> !replica.reachable() || replica.awaitingSnapshot());
+    }
+
+    private Set<String> listReplicas(Predicate<ReplicationStatus.ReplicaStatus> condition) {
         return awaitResult(context.replica().fetchStatus()).replicas().stream()
-                .filter(replica -> !replica.reachable() || replica.awaitingSnapshot())
+                .filter(condition)
                 .map(replica -> replica.id().name())
                 .collect(Collectors.toSet());
     }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 
 /** Starts a node's part in the consistency check, and exposes its endpoints, alerts and metrics. */
@@ -75,20 +76,28 @@ public final class CheckService implements AutoCloseable {
         List<NodeStatus.Alert> alerts = new ArrayList<>();
         String checkCommand = "quorate group check " + context.group();
         damageMonitor.describeDamage().ifPresent(damage -> alerts.add(new NodeStatus.Alert(damage, checkCommand)));
+        String repairCommand = "quorate group repair " + context.group() + " --from NODE";
+        if (damageMonitor.isSnapshotWithheld()) {
+            alerts.add(new NodeStatus.Alert(
+                    "needs a snapshot to catch up, but may hold the only copy of some rows", repairCommand));
+        }
         if (context.commits().getWritableEpoch() == CommitService.NO_EPOCH) {
             return alerts;
         }
         CheckState state = CheckState.readState(context.store());
-        if (state.reference() != null) {
+        if (state.getReferenceNode() != null) {
             alerts.add(new NodeStatus.Alert("repairing the nodes that differ from " + state.getReferenceNode(), null));
+        }
+        if (!state.getPendingNodes().isEmpty()) {
+            alerts.add(new NodeStatus.Alert(
+                    "the group repair waits for nodes=" + String.join(",", new TreeSet<>(state.getPendingNodes())),
+                    null));
         }
         state.openFindings().findings().stream()
                 .limit(MAX_ALERT_COUNT)
                 .forEach(finding -> alerts.add(new NodeStatus.Alert(
                         finding.formatDescription(),
-                        OpenFindings.isProtecting(finding)
-                                ? "quorate group repair " + context.group() + " --from NODE"
-                                : checkCommand)));
+                        OpenFindings.isProtecting(finding) ? repairCommand : checkCommand)));
         return alerts;
     }
 

@@ -16,10 +16,15 @@ record CheckState(
         PassProgress progress,
         OpenFindings openFindings,
         @Nullable Reference reference) {
-    /** From {@code logIndex} on, the data of {@code node} takes the place of the majority's. */
-    record Reference(String node, long logIndex) {}
+    /**
+     * From {@code logIndex} on, the data of {@code node} takes the place of the majority's.
+     *
+     * @param pendingNodes null until the nodes that were present equal {@code node}. Afterwards it lists the other nodes,
+     *     which do not serve, and whose data the majority of the remaining voters overrules.
+     */
+    record Reference(String node, long logIndex, @Nullable Set<String> pendingNodes) {}
 
-    /** Omits the findings of dropped keyspaces. */
+    /** Returns the findings for the current keyspaces. */
     static CheckState readState(Store store) {
         byte[] record = store.readMetadata(CheckEntry.STATE_KEY);
         if (record == null) {
@@ -29,14 +34,28 @@ record CheckState(
         if (state.openFindings.findings().isEmpty()) {
             return state;
         }
-        Set<Long> keyspaceIds = TableIndex.listIndexes(store.getCatalog()).keySet();
-        return state.withFindings(
-                state.openFindings.removeFindings(finding -> !keyspaceIds.contains(finding.keyspaceId())));
+        return state.withFindings(state.openFindings.mapToIndexes(TableIndex.listIndexes(store.getCatalog())));
     }
 
+    /** Returns the node that alone decides every comparison, or null if a majority does. */
     @Nullable
     String getReferenceNode() {
-        return reference == null ? null : reference.node();
+        return reference == null || reference.pendingNodes != null ? null : reference.node;
+    }
+
+    Set<String> getPendingNodes() {
+        return reference == null || reference.pendingNodes == null ? Set.of() : reference.pendingNodes;
+    }
+
+    /** Returns the node whose data an operator has preferred to that of {@code node}, or null. */
+    @Nullable
+    String getRepairSource(String node) {
+        return reference != null && getPendingNodes().contains(node) ? reference.node : getReferenceNode();
+    }
+
+    /** Returns whether {@code node} may hold the only copy of some rows. */
+    boolean isProtected(String node) {
+        return openFindings.isProtected(node) || node.equals(getReferenceNode());
     }
 
     CheckState withProgress(PassProgress newProgress) {

@@ -103,6 +103,7 @@ final class CheckStep {
                     Finding.Kind.NO_MAJORITY,
                     List.copyOf(members),
                     finding.keyspaceId(),
+                    finding.tableId(),
                     finding.table(),
                     finding.index(),
                     logIndex));
@@ -149,8 +150,8 @@ final class CheckStep {
     }
 
     private CheckApi.RangeResult evaluateRange(TableIndex index, SortedMap<String, RangeDigest> digests) {
-        RangeVerdict verdict =
-                RangeVerdict.compareDigests(digests, voters, state.getReferenceNode(), index.isPrimaryKey());
+        RangeVerdict verdict = RangeVerdict.compareDigests(
+                digests, voters, state.getReferenceNode(), state.getPendingNodes(), index.isPrimaryKey());
         Map<Finding.Kind, List<String>> nodesByKind = new TreeMap<>(verdict.inconsistentNodes());
         if (!corruptNodes.isEmpty()) {
             nodesByKind.put(Finding.Kind.CORRUPT, List.copyOf(corruptNodes));
@@ -161,6 +162,7 @@ final class CheckStep {
                         entry.getKey(),
                         entry.getValue(),
                         index.getKeyspaceId(),
+                        index.table().id(),
                         index.getTableName(),
                         index.getIndexName(),
                         logIndex))

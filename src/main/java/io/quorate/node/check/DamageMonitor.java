@@ -9,6 +9,7 @@ import io.quorate.replication.Member;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
+import io.quorate.store.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -24,12 +25,15 @@ import org.slf4j.LoggerFactory;
 final class DamageMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DamageMonitor.class);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
+    private static final String PENDING_REASON = "it has not been compared with the copy that a group repair chose";
+
     private final CheckContext context;
     private final TableRepair repair;
     private final QuarantineFiles files;
     private final RepairArbiter arbiter = new RepairArbiter(new LocalNode());
     private final PeerService<Request, Response> service;
     private volatile QuarantineFiles.@Nullable Marker marker;
+    private volatile boolean isComparisonPending;
 
     /** Must precede the start of replication, so that a quarantined node never serves. */
     DamageMonitor(CheckContext context, TableRepair repair, QuarantineFiles files) {
@@ -48,6 +52,7 @@ final class DamageMonitor {
             context.store().setDamaged(true);
             suspendService(saved);
         }
+        repair.setCatchUpCondition(this::isCatchUpPermitted);
     }
 
     RepairArbiter getArbiter() {
@@ -69,6 +74,10 @@ final class DamageMonitor {
                 : Optional.empty();
     }
 
+    boolean isSnapshotWithheld() {
+        return repair.isSnapshotWithheld() && !repair.isRunning();
+    }
+
     /** Quarantines this node, unless a snapshot has replaced the tables of {@code view}. */
     synchronized void recordDifference(ReadView view, String description) {
         view.markDamaged();
@@ -79,6 +88,7 @@ final class DamageMonitor {
     }
 
     void pollDamage() {
+        CheckState.Reference pendingReference = updatePendingComparison();
         releaseReference();
         QuarantineFiles.Marker current = marker;
         boolean damaged = context.store().isDamaged();
@@ -86,6 +96,60 @@ final class DamageMonitor {
         current = marker;
         if (current != null) {
             advanceRepair(current);
+        } else if (pendingReference != null) {
+            // The request makes the primary run a pass that includes this node.
+            arbiter.requestLease(pendingReference.logIndex());
+        }
+    }
+
+    /** A snapshot must not replace tables that may hold the only copy of some rows. Blocks. */
+    private boolean isCatchUpPermitted() {
+        QuarantineFiles.Marker current = marker;
+        if (current != null
+                && current.isDivergent()
+                && context.store().isDamaged()
+                && context.store().getAppliedIndex() > 0) {
+            // Only a repair, which keeps a copy, replaces them.
+            return false;
+        }
+        // The local state is outdated, so the primary decides whether the protection has ended.
+        return readLocalState()
+                        .filter(state -> state.isProtected(context.getNodeName()))
+                        .isEmpty()
+                || arbiter.requestLease(RepairArbiter.NO_DIFFERENCE).isPresent();
+    }
+
+    /** Suspends service while a repair from a chosen node has not covered this node, and returns its reference or null. */
+    private synchronized CheckState.@Nullable Reference updatePendingComparison() {
+        // Without another member to compare with, as after a recovery, the suspension would never end.
+        CheckState.Reference reference = readLocalState()
+                .filter(state -> state.getPendingNodes().contains(context.getNodeName())
+                        && !state.getPendingNodes().containsAll(context.listMembers(_ -> true)))
+                .map(CheckState::reference)
+                .orElse(null);
+        if (isComparisonPending != (reference != null)) {
+            isComparisonPending = reference != null;
+            if (marker == null) {
+                updateService();
+            }
+        }
+        return reference;
+    }
+
+    private void updateService() {
+        if (isComparisonPending) {
+            repair.suspendService(PENDING_REASON);
+        } else {
+            repair.resumeService();
+        }
+    }
+
+    /** Returns an empty result if the tables are too damaged to read it. */
+    private Optional<CheckState> readLocalState() {
+        try {
+            return Optional.of(CheckState.readState(context.store()));
+        } catch (StoreException e) {
+            return Optional.empty();
         }
     }
 
@@ -111,6 +175,7 @@ final class DamageMonitor {
         }
         CheckState.Reference reference = CheckState.readState(context.store()).reference();
         if (reference != null
+                && reference.pendingNodes() == null
                 && reference.node().equals(context.getNodeName())
                 && reference.logIndex() >= current.differenceIndex()) {
             context.store().setDamaged(false);
@@ -163,7 +228,7 @@ final class DamageMonitor {
     private void endQuarantine() {
         files.deleteMarker();
         marker = null;
-        repair.resumeService();
+        updateService();
     }
 
     /** If every node that could serve has a corrupt file, failing the reads of that file is better than failing all. */
@@ -193,6 +258,11 @@ final class DamageMonitor {
         @Override
         public boolean isRepairRunning() {
             return repair.isRunning();
+        }
+
+        @Override
+        public boolean isSnapshotWithheld() {
+            return repair.isSnapshotWithheld();
         }
 
         @Override

@@ -2,8 +2,10 @@ package io.quorate.node.check;
 
 import io.quorate.cluster.admin.check.Finding;
 import io.quorate.cluster.admin.check.ScanPosition;
+import io.quorate.store.check.TableIndex;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -29,6 +31,28 @@ record OpenFindings(List<Finding> findings) {
                 && Collections.disjoint(finding.nodes(), position.missedNodes()));
     }
 
+    /** Moves the protecting findings of a rewritten table to its new keyspaces, and omits the other ones without a keyspace. */
+    OpenFindings mapToIndexes(Map<Long, TableIndex> indexes) {
+        return new OpenFindings(findings.stream()
+                .flatMap(finding -> indexes.containsKey(finding.keyspaceId())
+                        ? Stream.of(finding)
+                        : indexes.values().stream()
+                                .filter(index -> isProtecting(finding) && isRewrittenIndex(finding, index))
+                                .map(index -> finding.withKeyspaceId(index.getKeyspaceId())))
+                .toList());
+    }
+
+    private static boolean isRewrittenIndex(Finding finding, TableIndex index) {
+        boolean isSameTable = finding.tableId() == 0
+                ? finding.table().equals(index.getTableName())
+                : finding.tableId() == index.table().id();
+        // A rewrite can replace the primary key with one of another name.
+        boolean isPrimaryKey =
+                finding.kind() == Finding.Kind.EXTRA_ROWS || finding.index().equals("PRIMARY");
+        return isSameTable
+                && (isPrimaryKey ? index.isPrimaryKey() : finding.index().equals(index.getIndexName()));
+    }
+
     OpenFindings removeFindings(Predicate<Finding> condition) {
         return new OpenFindings(findings.stream().filter(condition.negate()).toList());
     }
@@ -46,6 +70,6 @@ record OpenFindings(List<Finding> findings) {
     }
 
     static boolean isProtecting(Finding finding) {
-        return finding.kind() != Finding.Kind.INDEX_MISMATCH;
+        return finding.kind() == Finding.Kind.EXTRA_ROWS || finding.kind() == Finding.Kind.NO_MAJORITY;
     }
 }

@@ -12,7 +12,7 @@ import java.util.TreeSet;
  * The current background pass, and what the completed ones have covered. Immutable and free of I/O.
  *
  * @param startIndex a log index that precedes every comparison of {@code pass}
- * @param coveredNodes the nodes that {@code pass} has compared in every range so far
+ * @param coveredNodes the nodes that {@code pass} has compared in every range so far, without a finding that protects them
  * @param coveredIndexes for each node, the start index of the last pass that compared all of its data
  */
 record PassProgress(
@@ -27,10 +27,17 @@ record PassProgress(
         return new PassProgress(completedPassCount, new CheckPass(plan.positions()), logIndex, members, coveredIndexes);
     }
 
+    /** Returns this progress with a current pass that covers no node. */
+    PassProgress discardCoverage() {
+        return new PassProgress(completedPassCount, pass, startIndex, Set.of(), coveredIndexes);
+    }
+
     PassProgress recordStep(CheckApi.StepResult step) {
         CheckPass next = pass.advancePositions(step.remaining());
         Set<String> nodes = new TreeSet<>(coveredNodes);
-        step.ranges().forEach(range -> nodes.removeIf(node -> !range.hasVerdictFor(node)));
+        step.ranges()
+                .forEach(range -> nodes.removeIf(
+                        node -> !range.hasVerdictFor(node) || new OpenFindings(range.findings()).isProtected(node)));
         if (!next.isFinished()) {
             return new PassProgress(completedPassCount, next, startIndex, nodes, coveredIndexes);
         }

@@ -27,6 +27,7 @@ record QuarantineDecision(Map<String, String> reasons, List<Finding> exemptFindi
         Set<String> intactVoters = new TreeSet<>(voters);
         intactVoters.removeIf(node -> !node.equals(state.getReferenceNode())
                 && damage.getOrDefault(node, state.openFindings().isProtected(node)));
+        intactVoters.removeAll(state.getPendingNodes());
         QuarantineDecision decision = new QuarantineDecision(new TreeMap<>(), new ArrayList<>());
         for (Finding finding : findings) {
             for (String node : finding.nodes()) {

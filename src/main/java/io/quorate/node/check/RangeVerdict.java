@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,31 +20,37 @@ import org.jspecify.annotations.Nullable;
  */
 record RangeVerdict(Set<String> confirmedNodes, Map<Finding.Kind, List<String>> inconsistentNodes) {
     /**
-     * Compares {@code digests}, which must be exhaustive and detailed unless all are equal.
+     * Compares {@code digests}, which are sorted by node and must be exhaustive and detailed unless all are equal.
      *
      * @param voters every voter of the group, with or without a digest
      * @param reference the node whose digest takes the place of the majority's, or null
+     * @param pendingNodes the nodes whose digests an operator's choice has overruled
      */
     static RangeVerdict compareDigests(
-            SortedMap<String, RangeDigest> digests,
+            Map<String, RangeDigest> digests,
             Set<String> voters,
             @Nullable String reference,
+            Set<String> pendingNodes,
             boolean isPrimaryKey) {
-        Set<String> decidingNodes = reference == null ? voters : Set.of(reference);
+        Set<String> decidingNodes = new TreeSet<>(reference == null ? voters : Set.of(reference));
+        decidingNodes.removeAll(pendingNodes);
         RangeDigest majority = digests.values().stream()
                 .filter(candidate -> hasMajority(
                         digests, decidingNodes, digest -> digest.entries().equals(candidate.entries())))
                 .findFirst()
                 .orElse(null);
         if (majority == null) {
+            List<String> nodes = digests.keySet().stream()
+                    .filter(node -> !pendingNodes.contains(node))
+                    .toList();
             boolean differ = reference == null
-                    && digests.values().stream()
+                    && nodes.stream()
+                                    .map(digests::get)
                                     .map(RangeDigest::entries)
                                     .distinct()
                                     .count()
                             > 1;
-            return new RangeVerdict(
-                    Set.of(), differ ? Map.of(Finding.Kind.NO_MAJORITY, List.copyOf(digests.keySet())) : Map.of());
+            return new RangeVerdict(Set.of(), differ ? Map.of(Finding.Kind.NO_MAJORITY, nodes) : Map.of());
         }
         boolean isMajorityIntact = hasMajority(
                 digests,
@@ -59,7 +64,9 @@ record RangeVerdict(Set<String> confirmedNodes, Map<Finding.Kind, List<String>> 
                 if (digest.mismatchCount() > 0) {
                     verdict.addNode(isMajorityIntact ? Finding.Kind.DIFFERS : Finding.Kind.INDEX_MISMATCH, node);
                 }
-            } else if (reference != null || majorityKeys.containsAll(digest.keyHashes())) {
+            } else if (reference != null
+                    || pendingNodes.contains(node)
+                    || majorityKeys.containsAll(digest.keyHashes())) {
                 verdict.addNode(Finding.Kind.DIFFERS, node);
             } else if (isPrimaryKey) {
                 // Extra index entries that match the node's rows are decided by the comparison of those rows.

@@ -22,9 +22,14 @@ final class RepairArbiter {
     /** A pass waits this long for a node that has stopped requesting its repair, as during a restart. */
     private static final Duration PASS_REQUEST_TIMEOUT = Duration.ofMinutes(1);
 
-    /** {@code differenceIndex} is the log index at which the tables of the sender were found to differ. */
-    record Request(boolean requestsRepair, long differenceIndex) {
-        static final Request STATUS = new Request(false, NO_DIFFERENCE);
+    /**
+     * A request for the state of a node, or for the lease.
+     *
+     * @param differenceIndex the log index at which the tables of the sender were found to differ
+     * @param awaitsSnapshot whether the sender cannot apply the log, so that no pass can compare it
+     */
+    record Request(boolean requestsRepair, long differenceIndex, boolean awaitsSnapshot) {
+        static final Request STATUS = new Request(false, NO_DIFFERENCE, false);
     }
 
     /** {@code source} is the only node that a permitted repair may copy, or null if any intact node may be. */
@@ -43,6 +48,8 @@ final class RepairArbiter {
         boolean isDamaged();
 
         boolean isRepairRunning();
+
+        boolean isSnapshotWithheld();
 
         /** Returns null unless the node is the primary. */
         @Nullable
@@ -87,7 +94,8 @@ final class RepairArbiter {
 
     /** Acquires or renews the lease, and returns the response that grants it. Blocks. */
     Optional<Response> requestLease(long differenceIndex) {
-        return host.callPrimary(new Request(true, differenceIndex)).filter(Response::repairPermitted);
+        return host.callPrimary(new Request(true, differenceIndex, host.isSnapshotWithheld()))
+                .filter(Response::repairPermitted);
     }
 
     /** Returns whether each member that responds is damaged. Blocks. */
@@ -112,20 +120,27 @@ final class RepairArbiter {
         return new Response(
                 host.isDamaged(),
                 isStarting || host.isRepairRunning(),
-                state != null && tryGrantLease(sender, request.differenceIndex(), state),
-                state == null ? null : state.getReferenceNode());
+                state != null && tryGrantLease(sender, request, state),
+                state == null ? null : state.getRepairSource(sender));
     }
 
-    private synchronized boolean tryGrantLease(String node, long differenceIndex, CheckState state) {
-        if (state.openFindings().isProtected(node) || node.equals(state.getReferenceNode())) {
+    private synchronized boolean tryGrantLease(String node, Request request, CheckState state) {
+        if (state.isProtected(node)) {
             passRequests.remove(node);
             return false;
         }
         long nowNanos = host.getNanos();
+        long differenceIndex = request.differenceIndex();
         if (differenceIndex != NO_DIFFERENCE && !state.progress().hasCovered(node, differenceIndex)) {
             // Any table may hold rows that only this node has.
-            passRequests.put(node, new PassRequest(differenceIndex, nowNanos));
-            return false;
+            if (!request.awaitsSnapshot()) {
+                passRequests.put(node, new PassRequest(differenceIndex, nowNanos));
+                return false;
+            }
+            passRequests.remove(node);
+            if (state.getRepairSource(node) == null) {
+                return false;
+            }
         }
         if (leaseHolder != null && !leaseHolder.equals(node) && nowNanos - renewalNanos < LEASE_DURATION.toNanos()) {
             return false;

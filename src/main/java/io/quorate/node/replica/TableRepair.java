@@ -8,6 +8,7 @@ import io.quorate.replication.RoleState;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,15 @@ public final class TableRepair {
     @Nullable
     String getSuspensionReason() {
         return suspensionReason;
+    }
+
+    /** See {@link SnapshotInstaller#setCatchUpCondition}. */
+    public void setCatchUpCondition(BooleanSupplier condition) {
+        snapshots.setCatchUpCondition(condition);
+    }
+
+    public boolean isSnapshotWithheld() {
+        return snapshots.isSnapshotWithheld();
     }
 
     public boolean isRunning() {

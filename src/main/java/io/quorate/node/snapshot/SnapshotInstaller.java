@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -23,6 +24,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,9 @@ public final class SnapshotInstaller implements AutoCloseable {
     private final Map<NodeId, String> lastErrors = new HashMap<>();
     private long lastProgressNanos = System.nanoTime();
     private volatile Requirement requirement = new Requirement(0, List::of);
+    private volatile BooleanSupplier isCatchUpPermitted = () -> true;
+    private volatile boolean isWithheld;
+    private @Nullable Future<?> permissionRetry;
     private volatile boolean isAttemptRunning;
     private volatile long remainingBytes;
     private volatile long availableBytes = Long.MAX_VALUE;
@@ -77,6 +82,16 @@ public final class SnapshotInstaller implements AutoCloseable {
     /** Returns whether a snapshot may soon replace the tables. */
     public boolean isSnapshotPending() {
         return isAttemptRunning || !isFinished();
+    }
+
+    /** A requested snapshot replaces the tables only while {@code condition}, which may block, is true. Repairs ignore it. */
+    public void setCatchUpCondition(BooleanSupplier condition) {
+        isCatchUpPermitted = condition;
+    }
+
+    /** Returns whether a requested snapshot waits for the {@linkplain #setCatchUpCondition condition}. */
+    public boolean isSnapshotWithheld() {
+        return isWithheld && !isFinished();
     }
 
     /** Returns the size of the files that the current transfer has yet to receive, or 0 if there is none. */
@@ -111,7 +126,10 @@ public final class SnapshotInstaller implements AutoCloseable {
                         // Lets apply finish its queued entries, and the peers reach that index.
                         LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
                         tryInstallFromAny(
-                                orderSources(sources, Long.MAX_VALUE).stream(), store::getAppliedIndex, isEnded);
+                                orderSources(sources, Long.MAX_VALUE).stream(),
+                                store::getAppliedIndex,
+                                isEnded,
+                                () -> true);
                     }
                     endTransfer();
                     return !store.isDamaged();
@@ -124,15 +142,27 @@ public final class SnapshotInstaller implements AutoCloseable {
     }
 
     private void installRequiredSnapshot() {
+        if (permissionRetry != null) {
+            permissionRetry.cancel(false);
+        }
         while (!isFinished()) {
+            isWithheld = !isCatchUpPermitted.getAsBoolean();
+            if (isWithheld) {
+                // Frees the thread for a repair.
+                permissionRetry = executor.schedule(
+                        this::installRequiredSnapshot, RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                return;
+            }
             List<NodeId> sources = orderSources(requirement.sources().get(), getStalledMillis());
             // Evaluated before each attempt, so that a source which has just failed gets its time to restart.
             Stream<NodeId> eligibleSources = sources.stream()
                     .filter(source -> orderSources(sources, getStalledMillis()).contains(source));
-            if (!tryInstallFromAny(eligibleSources, () -> requirement.minimumIndex(), this::isFinished)) {
+            if (!tryInstallFromAny(
+                    eligibleSources, () -> requirement.minimumIndex(), this::isFinished, isCatchUpPermitted)) {
                 LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
             }
         }
+        isWithheld = false;
         if (!executor.isShutdown()) {
             endTransfer();
         }
@@ -166,12 +196,14 @@ public final class SnapshotInstaller implements AutoCloseable {
                 .orElse(sources);
     }
 
-    private boolean tryInstallFromAny(Stream<NodeId> sources, LongSupplier minimumIndex, BooleanSupplier isEnded) {
-        return sources.anyMatch(
-                source -> isEnded.getAsBoolean() || tryInstallFrom(source, minimumIndex.getAsLong(), isEnded));
+    private boolean tryInstallFromAny(
+            Stream<NodeId> sources, LongSupplier minimumIndex, BooleanSupplier isEnded, BooleanSupplier isPermitted) {
+        return sources.anyMatch(source ->
+                isEnded.getAsBoolean() || tryInstallFrom(source, minimumIndex.getAsLong(), isEnded, isPermitted));
     }
 
-    private boolean tryInstallFrom(NodeId source, long minimumIndex, BooleanSupplier isEnded) {
+    private boolean tryInstallFrom(
+            NodeId source, long minimumIndex, BooleanSupplier isEnded, BooleanSupplier isPermitted) {
         isAttemptRunning = true;
         try (RequestChannel channel = context.network().openRequestChannel(source, SnapshotMessage.SERVICE)) {
             Path download = new SnapshotDownload(channel::sendRequest, directory.root(), source, isEnded)
@@ -180,7 +212,7 @@ public final class SnapshotInstaller implements AutoCloseable {
             PreparedSnapshot snapshot = ExportedFiles.containsBuilds(copy)
                     ? store.prepareSnapshotWithBuilds(copy)
                     : store.prepareSnapshot(copy);
-            if (installer.apply(snapshot).join()) {
+            if (isPermitted.getAsBoolean() && installer.apply(snapshot).join()) {
                 LOG.info("installed a snapshot: source={}, applied index={}", source, snapshot.getAppliedIndex());
             }
             return true;

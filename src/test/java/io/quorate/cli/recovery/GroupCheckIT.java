@@ -5,6 +5,7 @@ import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.NodeConfig;
+import io.quorate.log.LogSettings;
 import io.quorate.node.DataDirectory;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
@@ -208,14 +209,57 @@ class GroupCheckIT {
 
         CLUSTER.getProcess(nodes.get(3)).kill();
         repairGroupFrom(nodes.getFirst());
+        assertThat(listProblems()).contains("the group repair waits for nodes=");
         CLUSTER.startProcess(nodes.get(3));
-        waitUntil("the returned node is compared", () -> checkGroup().exitCode() == 1);
-        repairGroupFrom(nodes.getFirst());
 
         table.waitForRowsOnEveryMember(List.of());
         checkGroup().assertExitCode(0);
         assertThat(outgoing).isDirectoryNotContaining("glob:**absent-peer");
         assertThat(minority.dataDirectory().resolve("quarantine")).isDirectoryContaining("glob:**/tables-*");
+    }
+
+    @Test
+    void keepsExtraRowsThroughARewriteAndAnAbsenceBeyondTheLogRetention() throws Exception {
+        CLUSTER.executeSql(GROUP, "CREATE TABLE shop.filler (id INT PRIMARY KEY, content LONGBLOB)");
+        List<String> nodes = table.listVoterIds();
+        String absentNode = nodes.getLast();
+        damage.runWithoutBackgroundCheck(
+                () -> nodes.subList(0, 3).forEach(node -> damage.truncateIndexes(node, "items", 0, 0, 1)));
+        checkGroup().assertExitCode(1);
+        for (String node : nodes.subList(3, 5)) {
+            table.waitForReadRefusal(CLUSTER.getConfig().getNode(node), "quarantined");
+        }
+        waitUntil("an intact node is the primary", () -> nodes.indexOf(CLUSTER.waitForPrimary(GROUP)) < 3);
+
+        CLUSTER.executeSql(GROUP, "ALTER TABLE shop.items MODIFY id BIGINT, ALGORITHM=COPY");
+        assertThat(listProblems()).contains("quorate group repair g1");
+
+        CLUSTER.getProcess(absentNode).stop();
+        CLUSTER.executeSql(
+                GROUP,
+                IntStream.range(0, 200)
+                        .mapToObj(number ->
+                                "REPLACE INTO shop.filler VALUES (1, REPEAT('%04d', 1 << 18))".formatted(number))
+                        .toArray(String[]::new));
+        Path log = new DataDirectory(CLUSTER.getConfig()
+                        .getNode(CLUSTER.waitForPrimary(GROUP))
+                        .dataDirectory())
+                .getLogDirectory();
+        waitUntil(
+                "the log is trimmed",
+                () -> Directories.listChildren(log).stream()
+                                .mapToLong(file -> file.toFile().length())
+                                .sum()
+                        < LogSettings.SMALL.retentionBytes() * 5 / 4);
+        CLUSTER.startProcess(absentNode);
+        waitUntil("the snapshot is withheld", () -> listProblems().contains("needs a snapshot to catch up"));
+        table.waitForReadRefusal(CLUSTER.getConfig().getNode(absentNode), "");
+        CLUSTER.runCommand("group", "repair", GROUP, "--from", absentNode, "--yes")
+                .assertExitCode(3);
+
+        repairGroupFrom(nodes.get(3));
+        table.assertCompleteOnEveryMember();
+        waitUntil("every node is compared", () -> checkGroup().exitCode() == 0);
     }
 
     private static void repairGroupFrom(String source) {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class OpenFindingsTest {
     private static Finding createFinding(String node, long keyspaceId) {
-        return new Finding(Finding.Kind.EXTRA_ROWS, List.of(node), keyspaceId, "shop.items", "PRIMARY", 50);
+        return new Finding(Finding.Kind.EXTRA_ROWS, List.of(node), keyspaceId, 3, "shop.items", "PRIMARY", 50);
     }
 
     @Test

@@ -33,7 +33,7 @@ class QuarantineDecisionTest {
         }
 
         QuarantineDecision decision = QuarantineDecision.chooseNodes(
-                List.of(new Finding(kind, List.of("n1", "n2"), 7, "shop.items", "PRIMARY", 50)),
+                List.of(new Finding(kind, List.of("n1", "n2"), 7, 3, "shop.items", "PRIMARY", 50)),
                 Set.copyOf(VOTERS),
                 damage,
                 new CheckState(PassProgress.INITIAL, new OpenFindings(List.of()), null));

@@ -15,6 +15,10 @@ class RangeVerdictTest {
 
     /** A letter is a key and its case the value; '!' is an index mismatch, '0' no entry and '-' no response. */
     private static RangeVerdict compareNodes(String contents, String reference, boolean isPrimaryKey) {
+        return RangeVerdict.compareDigests(createDigests(contents), VOTERS, reference, Set.of(), isPrimaryKey);
+    }
+
+    private static SortedMap<String, RangeDigest> createDigests(String contents) {
         SortedMap<String, RangeDigest> digests = new TreeMap<>();
         int number = 0;
         for (String content : contents.split(" ", -1)) {
@@ -32,7 +36,19 @@ class RangeVerdictTest {
                                         .toList()));
             }
         }
-        return RangeVerdict.compareDigests(digests, VOTERS, reference, isPrimaryKey);
+        return digests;
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ab ab a a a    | {DIFFERS=[n3, n4, n5]}
+            a a ab ab a    | {DIFFERS=[n3, n4]}
+            ab - a a a     | {}
+            """)
+    void overrulesNodesThatARepairHasNotCompared(String contents, String expected) {
+        assertThat(RangeVerdict.compareDigests(createDigests(contents), VOTERS, null, Set.of("n3", "n4", "n5"), true)
+                        .inconsistentNodes())
+                .hasToString(expected);
     }
 
     @ParameterizedTest

@@ -26,6 +26,7 @@ class RepairArbiterTest {
     private CheckState state = new CheckState(PassProgress.INITIAL, new OpenFindings(List.of()), null);
     private String primary = "n1";
     private long nowNanos;
+    private boolean isSnapshotWithheld;
 
     @Test
     void grantsTheLeaseToAnotherNodeOnlyAfterItsHolderStopsRenewing() {
@@ -80,12 +81,44 @@ class RepairArbiterTest {
     void withholdsTheRepairOfANodeWithExtraRows() {
         runStep(50, MEMBERS, List.of());
         state = state.withFindings(new OpenFindings(
-                List.of(new Finding(Finding.Kind.EXTRA_ROWS, List.of("n5"), 7, "shop.items", "PRIMARY", 51))));
+                List.of(new Finding(Finding.Kind.EXTRA_ROWS, List.of("n5"), 7, 3, "shop.items", "PRIMARY", 51))));
 
         tryStartRepair("n5", 50);
         tryStartRepair("n4", 50);
 
         assertThat(repairingNodes).containsExactly("n4");
+    }
+
+    @Test
+    void rejectsAPassThatFoundExtraRowsAfterTheirFindingHasEnded() {
+        Finding finding = new Finding(Finding.Kind.EXTRA_ROWS, List.of("n5"), 7, 3, "shop.items", "PRIMARY", 51);
+        state = state.withProgress(state.progress()
+                .startPass(new CheckApi.Plan(List.of(POSITION)), 50, MEMBERS)
+                .recordStep(new CheckApi.StepResult(
+                        51,
+                        List.of(),
+                        List.of(new CheckApi.RangeResult(
+                                1, MEMBERS, Set.of("n1", "n2", "n3", "n4"), List.of(finding))))));
+
+        tryStartRepair("n5", 50);
+
+        assertThat(repairingNodes).isEmpty();
+    }
+
+    @Test
+    void repairsANodeThatNoPassCanCompareOnlyAfterAnOperatorHasChosenACopy() {
+        isSnapshotWithheld = true;
+        tryStartRepair("n5", 50);
+        assertThat(repairingNodes).isEmpty();
+        assertThat(nodes.get(primary).arbiter.listPassRequests()).isEmpty();
+
+        state = state.withReference(new CheckState.Reference("n2", 60, Set.of("n4")));
+        tryStartRepair("n5", 50);
+        assertThat(repairingNodes).isEmpty();
+
+        state = state.withReference(new CheckState.Reference("n2", 70, Set.of("n5")));
+        assertThat(nodes.get("n5").arbiter.requestLease(50).map(Response::source))
+                .contains("n2");
     }
 
     private void runStep(long startIndex, Set<String> comparedNodes, List<ScanPosition> remaining) {
@@ -132,6 +165,11 @@ class RepairArbiterTest {
         @Override
         public boolean isRepairRunning() {
             return repairingNodes.contains(name);
+        }
+
+        @Override
+        public boolean isSnapshotWithheld() {
+            return isSnapshotWithheld;
         }
 
         @Override

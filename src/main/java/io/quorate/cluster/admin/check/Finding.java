@@ -2,8 +2,13 @@ package io.quorate.cluster.admin.check;
 
 import java.util.List;
 
-/** An inconsistency in one index of {@code table} at {@code logIndex}. */
-public record Finding(Kind kind, List<String> nodes, long keyspaceId, String table, String index, long logIndex) {
+/**
+ * An inconsistency in one index of {@code table} at {@code logIndex}.
+ *
+ * @param tableId is 0 in a finding that an earlier release recorded
+ */
+public record Finding(
+        Kind kind, List<String> nodes, long keyspaceId, long tableId, String table, String index, long logIndex) {
     public enum Kind {
         /** The nodes lack or have changed entries on which a majority agrees. They are quarantined and repaired. */
         DIFFERS,
@@ -19,6 +24,10 @@ public record Finding(Kind kind, List<String> nodes, long keyspaceId, String tab
     /** Returns whether the group repairs nothing by itself. */
     public boolean needsOperator() {
         return kind != Kind.DIFFERS && kind != Kind.CORRUPT;
+    }
+
+    public Finding withKeyspaceId(long newKeyspaceId) {
+        return new Finding(kind, nodes, newKeyspaceId, tableId, table, index, logIndex);
     }
 
     public boolean isSameCondition(Finding other) {

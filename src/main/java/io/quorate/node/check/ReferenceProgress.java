@@ -1,0 +1,50 @@
+package io.quorate.node.check;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides for which nodes a repair from a chosen node has ended. */
+final class ReferenceProgress {
+    private ReferenceProgress() {}
+
+    /**
+     * Returns null once every member equals the chosen copy, or no member is known to hold that copy.
+     *
+     * @param damageFetcher returns whether each responding member is damaged
+     */
+    static CheckState.@Nullable Reference computeNextReference(
+            CheckState.Reference reference,
+            PassProgress progress,
+            Set<String> members,
+            Supplier<Map<String, Boolean>> damageFetcher) {
+        Set<String> previousNodes = reference.pendingNodes();
+        Set<String> pendingNodes = new TreeSet<>(previousNodes == null ? members : previousNodes);
+        pendingNodes.retainAll(members);
+        pendingNodes.remove(reference.node());
+        Set<String> coveredNodes = new TreeSet<>(pendingNodes);
+        coveredNodes.removeIf(node -> !progress.hasCovered(node, reference.logIndex()));
+        if (previousNodes == null && !members.contains(reference.node())) {
+            return null;
+        }
+        if (previousNodes == null && !progress.hasCovered(reference.node(), reference.logIndex())) {
+            return reference;
+        }
+        Map<String, Boolean> damage = coveredNodes.isEmpty() ? Map.of() : damageFetcher.get();
+        if (previousNodes == null && coveredNodes.stream().anyMatch(node -> damage.getOrDefault(node, false))) {
+            return reference;
+        }
+        pendingNodes.removeIf(node -> coveredNodes.contains(node) && !damage.getOrDefault(node, true));
+        String source = members.contains(reference.node())
+                ? reference.node()
+                : members.stream()
+                        .filter(node -> !pendingNodes.contains(node))
+                        .findFirst()
+                        .orElse(null);
+        return source == null || pendingNodes.isEmpty()
+                ? null
+                : new CheckState.Reference(source, reference.logIndex(), pendingNodes);
+    }
+}
