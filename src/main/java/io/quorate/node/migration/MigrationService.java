@@ -185,7 +185,9 @@ public final class MigrationService implements AutoCloseable {
         Replica replica = group.replica();
         OptionalLong snapshotIndex = leftOutRecovery.chooseSnapshotIndex(
                 blocked, replica.getCommitIndex(), local.store().estimateTableBytes(), System.nanoTime());
-        if (snapshotIndex.isPresent() || replica.isSnapshotPending()) {
+        // A quarantined node gets no snapshot to catch up, and remains a possible source of a repair only by building.
+        boolean mustBuild = local.store().isDamaged() && !blocked.report().isFailed();
+        if ((snapshotIndex.isPresent() && !mustBuild) || replica.isSnapshotPending()) {
             var _ = builds.stopApplyForSnapshot()
                     .thenAccept(
                             appliedIndex -> replica.requestSnapshot(Math.max(appliedIndex, snapshotIndex.orElse(0))));
