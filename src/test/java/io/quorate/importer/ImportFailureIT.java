@@ -9,6 +9,7 @@ import static io.quorate.testing.SqlAssertions.queryString;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.cluster.Address;
 import io.quorate.cluster.admin.importer.SourceOptions;
@@ -404,10 +405,25 @@ class ImportFailureIT {
         assertThat(app.waitForError()).contains("lacks transactions that are already imported");
     }
 
-    private void executeWhileDisconnected(String... statements) throws IOException, SQLException {
-        pointAtServerWithoutTransactions();
-        executeOn(SOURCE, statements);
-        app.startImport(SOURCE);
+    /** The import reconnects by itself, because {@code start} would compare every row again. */
+    private static void executeWhileDisconnected(String... statements) throws SQLException {
+        try (Connection source = SOURCE.openConnection()) {
+            executeSql(source, "SET sql_log_bin = 0", "ALTER USER importer ACCOUNT LOCK");
+            try {
+                ClusterFixture.waitUntil("the import is disconnected", () -> {
+                    List<String> ids = queryColumn(
+                            source, "SELECT ID FROM information_schema.PROCESSLIST WHERE USER = 'importer'");
+                    // A connection may have ended meanwhile.
+                    ids.forEach(id -> {
+                        var _ = catchThrowable(() -> executeSql(source, "KILL " + id));
+                    });
+                    return ids.isEmpty();
+                });
+                executeOn(SOURCE, statements);
+            } finally {
+                executeSql(source, "ALTER USER importer ACCOUNT UNLOCK");
+            }
+        }
     }
 
     private static String readOutput(CommandResult result) {
