@@ -9,7 +9,6 @@ import com.github.shyiko.mysql.binlog.event.EventType;
 import com.github.shyiko.mysql.binlog.event.GtidEventData;
 import com.github.shyiko.mysql.binlog.event.GtidTaggedEventData;
 import com.github.shyiko.mysql.binlog.event.MySqlGtid;
-import com.github.shyiko.mysql.binlog.event.QueryEventData;
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import com.github.shyiko.mysql.binlog.event.TransactionPayloadEventData;
 import com.github.shyiko.mysql.binlog.event.deserialization.ByteArrayEventDataDeserializer;
@@ -44,6 +43,7 @@ public final class BinlogDecoder {
 
     private final String database;
     private final DatabaseReferences references;
+    private final DatabaseReferences nonUtf8References;
     private final Map<String, SourceTable> tablesByName;
     private final Consumer<SourceTransaction> consumer;
 
@@ -62,10 +62,11 @@ public final class BinlogDecoder {
         this.database = database;
         this.consumer = consumer;
         references = new DatabaseReferences(database);
+        nonUtf8References = new DatabaseReferences(database, false);
         tablesByName = tables.stream().collect(Collectors.toMap(SourceTable::getName, table -> table));
     }
 
-    /** Returns a deserializer that leaves rows and compressed transactions to this class. */
+    /** Returns a deserializer that leaves rows, statements and compressed transactions to this class. */
     static EventDeserializer createDeserializer() {
         EventDeserializer deserializer = new EventDeserializer();
         for (EventType type : EventType.values()) {
@@ -76,6 +77,7 @@ public final class BinlogDecoder {
                 });
             }
         }
+        deserializer.setEventDataDeserializer(EventType.QUERY, new ByteArrayEventDataDeserializer());
         deserializer.setEventDataDeserializer(EventType.TRANSACTION_PAYLOAD, input -> {
             TransactionPayloadEventData data = new TransactionPayloadEventData();
             data.setPayload(input.read(input.available()));
@@ -147,22 +149,24 @@ public final class BinlogDecoder {
         }
     }
 
-    private void decodeStatement(QueryEventData query) {
-        String sql = query.getSql();
+    private void decodeStatement(ByteArrayEventData data) {
+        LoggedStatement statement = LoggedStatement.decodeStatement(data.getData());
+        String sql = statement.sql();
         if (sql.equals("BEGIN")) {
             hasBegun = true;
             return;
         }
         boolean isEnd = !hasBegun || sql.equals("COMMIT") || sql.equals("ROLLBACK");
         if (!sql.equals("COMMIT") && !STATEMENT_WITHOUT_EFFECT.matcher(sql).lookingAt()) {
-            checkStatement(sql, query.getDatabase());
+            checkStatement(statement);
         }
         if (isEnd) {
             emitPart(true);
         }
     }
 
-    private void checkStatement(String sql, String defaultDatabase) {
+    private void checkStatement(LoggedStatement statement) {
+        String sql = statement.sql();
         if (sql.startsWith("XA ")) {
             throw createError("the source ran an XA transaction, which an import cannot follow");
         }
@@ -174,9 +178,9 @@ public final class BinlogDecoder {
         } else if (hasBegun && !sql.startsWith("CREATE TABLE")) {
             // Through a view or a trigger, a statement in any database can change the imported tables.
             throw createError("a session of the source logged a statement instead of rows, expected binlog_format=ROW");
-        } else if ((defaultDatabase.equals(database)
+        } else if ((statement.defaultDatabase().equals(database)
                         && !QUALIFIED_TRUNCATE.matcher(sql).lookingAt())
-                || references.canOccurIn(sql)) {
+                || (statement.isUtf8() ? references : nonUtf8References).canOccurIn(sql)) {
             throw createError("DDL ran on the source: " + sql.substring(0, Math.min(sql.length(), MAX_EXCERPT_LENGTH)));
         }
     }

@@ -1,0 +1,62 @@
+package io.quorate.importer.source;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.schema.ByteReader;
+
+/**
+ * The body of a query event. MySQL logs a statement in the character set of its client.
+ *
+ * @param sql has one character for each byte unless {@code isUtf8}
+ */
+record LoggedStatement(String defaultDatabase, String sql, boolean isUtf8) {
+    // The codes of the status variables that MySQL writes first.
+    private static final int FLAGS = 0;
+    private static final int SQL_MODE = 1;
+    private static final int AUTO_INCREMENT = 3;
+    private static final int CHARACTER_SETS = 4;
+    private static final int CATALOG = 6;
+
+    private static final int UNKNOWN_COLLATION_ID = 0;
+
+    static LoggedStatement decodeStatement(byte[] body) {
+        ByteReader input = new ByteReader(body);
+        // The thread id and the execution time.
+        input.skip(2 * Integer.BYTES);
+        int databaseLength = (int) BinlogValues.readUnsigned(input, Byte.BYTES);
+        // The error code.
+        input.skip(Short.BYTES);
+        byte[] variables = input.readBytes((int) BinlogValues.readUnsigned(input, Short.BYTES));
+        String database = new String(input.readBytes(databaseLength), UTF_8);
+        input.skip(Byte.BYTES);
+        boolean isUtf8 = isUtf8Collation(readClientCollationId(new ByteReader(variables)));
+        return new LoggedStatement(
+                database, new String(input.readBytes(input.remaining()), isUtf8 ? UTF_8 : ISO_8859_1), isUtf8);
+    }
+
+    private static int readClientCollationId(ByteReader variables) {
+        while (variables.hasRemaining()) {
+            switch ((int) BinlogValues.readUnsigned(variables, Byte.BYTES)) {
+                case FLAGS, AUTO_INCREMENT -> variables.skip(Integer.BYTES);
+                case SQL_MODE -> variables.skip(Long.BYTES);
+                case CATALOG -> variables.skip((int) BinlogValues.readUnsigned(variables, Byte.BYTES));
+                case CHARACTER_SETS -> {
+                    return (int) BinlogValues.readUnsigned(variables, Short.BYTES);
+                }
+                default -> {
+                    return UNKNOWN_COLLATION_ID;
+                }
+            }
+        }
+        return UNKNOWN_COLLATION_ID;
+    }
+
+    /** Returns whether {@code id} is a collation of utf8mb3 or utf8mb4. */
+    static boolean isUtf8Collation(int id) {
+        return switch (id) {
+            case 33, 45, 46, 76, 83 -> true;
+            default -> (id >= 192 && id <= 247) || (id >= 255 && id <= 323);
+        };
+    }
+}
