@@ -96,6 +96,9 @@ final class ImportRun {
 
     /** The address can lead to another server than in the previous run. */
     private void checkSource(SourceConnection connection) {
+        SourceInspector inspector =
+                new SourceInspector(connection, context.schema().database());
+        inspector.checkServer();
         ImportProgress progress = writer.getProgress();
         connection.requireTransactions(writer.getPosition().formatStartedGtids());
         progress.snapshots().values().forEach(connection::requireTransactions);
@@ -103,7 +106,7 @@ final class ImportRun {
                 progress.checksChanges()
                         ? progress.verification().gtids()
                         : progress.position().gtids());
-        new SourceInspector(connection, context.schema().database()).readUnchangedTables(context.tables());
+        inspector.readUnchangedTables(context.tables());
     }
 
     /** Starts timing the current state, and returns whether that is {@code state}. */
@@ -132,6 +135,7 @@ final class ImportRun {
     void completeImport() {
         try (SourceConnection connection = new SourceConnection(context.source(), RESPONSE_TIMEOUT)) {
             SourceInspector inspector = inspectReadOnlySource(connection);
+            inspector.checkServer();
             GtidSet finalGtids = connection.readVisibleGtids();
             List<SourceTable> finalTables = inspector.readUnchangedTables(context.tables());
             waitForChecks(finalGtids);

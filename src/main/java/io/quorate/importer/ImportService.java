@@ -145,11 +145,22 @@ public final class ImportService implements AutoCloseable {
                     "import %s belongs to database %s; choose another id".formatted(request.id(), database));
         }
         // Options that do not work must not replace those of a running import.
-        new SourceConnection(request.source(), ImportRun.RESPONSE_TIMEOUT).close();
+        try (SourceConnection connection = new SourceConnection(request.source(), ImportRun.RESPONSE_TIMEOUT)) {
+            new SourceInspector(connection, database).checkServer();
+        }
         synchronized (this) {
             StoredImport stored = stopImport(request.id());
+            ImportProgress progress = stored.getProgress();
+            // Before its settings were corrected, this server may have omitted writes from its binary log.
+            boolean needsVerification = progress.checksChanges()
+                    && (progress.error() != null
+                            || !stored.settings()
+                                    .sourceName()
+                                    .equals(request.source().toString()));
+            // The source is replaced only after the verification is recorded.
+            runner.commitProgress(
+                    epoch, stored, (needsVerification ? progress.startVerification() : progress).withError(null), null);
             runner.commitSettings(epoch, stored.id(), request.source(), request.maxRowsPerSecond());
-            runner.commitProgress(epoch, stored, stored.getProgress().withError(null), null);
         }
     }
 

@@ -155,7 +155,9 @@ final class KeylessTables {
                 Cursor cursor = view.openCursor(new Chunk(table, null, null))) {
             while (cursor.next()) {
                 context.scope().checkRunning();
-                difference.addAndGet(-hashImage(table, cursor.getValue()));
+                byte[] image = cursor.getValue();
+                view.checkUniqueKeysOfImage(image);
+                difference.addAndGet(-hashImage(table, image));
             }
         }
         long rowCount = readRows(

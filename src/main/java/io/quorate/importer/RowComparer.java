@@ -52,8 +52,10 @@ final class RowComparer implements AutoCloseable {
         try (RowComparer comparer = new RowComparer(context, connection, chunk.getTable(), chunk::containsKey);
                 Cursor cursor = comparer.view.openCursor(chunk)) {
             Merge merge = comparer.new Merge(cursor);
-            long rowCount = chunk.readSourceRows(
-                    connection, (key, image) -> comparer.compareRow(key, image, merge.advanceTo(key)));
+            long rowCount = chunk.readSourceRows(connection, (key, image) -> {
+                comparer.compareRow(key, image, merge.advanceTo(key));
+                comparer.view.checkUniqueKeysOfImage(image);
+            });
             merge.advanceTo(null);
             return rowCount;
         }

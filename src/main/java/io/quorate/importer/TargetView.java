@@ -19,10 +19,12 @@ final class TargetView implements AutoCloseable {
     private final ReadView view;
     private final SourceTable table;
     private final TableDefinition definition;
+    private final boolean hasUniqueKey;
     private final Map<Long, KeyCodec> keyCodecs = new HashMap<>();
 
     TargetView(Store store, SourceTable table) {
         definition = table.getTarget(store.getCatalog());
+        hasUniqueKey = definition.secondaryIndexes().stream().anyMatch(IndexDefinition::unique);
         this.view = store.openReadView();
         this.table = table;
     }
@@ -48,6 +50,13 @@ final class TargetView implements AutoCloseable {
                             table.describeRow(values) + " is a duplicate entry for key " + index.name());
                 }
             }
+        }
+    }
+
+    /** Like {@link #checkUniqueKeys}, and decodes {@code image} only if the table has a unique key. */
+    void checkUniqueKeysOfImage(byte[] image) {
+        if (hasUniqueKey) {
+            checkUniqueKeys(table.decodeRow(image));
         }
     }
 

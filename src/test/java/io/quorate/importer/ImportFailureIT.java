@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an import refuses, what stops it, and what clients and other programs can do meanwhile. */
 class ImportFailureIT {
@@ -283,6 +284,46 @@ class ImportFailureIT {
                 "SET sql_log_bin = 1",
                 "UPDATE app.items SET code = 1 WHERE id = 2");
         assertThat(app.waitForError()).contains("duplicate entry for key code");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id INT PRIMARY KEY", "id INT"})
+    void verificationFindsDuplicateInUniqueKey(String idColumn) throws Exception {
+        executeOn(
+                SOURCE,
+                "CREATE TABLE app.codes (" + idColumn + ", code INT UNIQUE)",
+                "INSERT INTO app.codes VALUES (2, 7), (3, 8)");
+        startAndFollow();
+        executeOn(
+                SOURCE,
+                "SET sql_log_bin = 0",
+                "DELETE FROM app.codes WHERE id = 2",
+                "SET sql_log_bin = 1",
+                "INSERT INTO app.codes VALUES (1, 7)");
+        try (Connection target = CLUSTER.connectToPrimary("g1")) {
+            ClusterFixture.waitUntil(
+                    "the duplicate is applied", () -> queryLong(target, "SELECT COUNT(*) FROM app.codes") == 3);
+        }
+        if (idColumn.contains("PRIMARY")) {
+            app.waitForError();
+        }
+
+        assertThat(app.runCommand("verify").assertExitCode(1).stdout()).contains("duplicate entry for key code");
+    }
+
+    @Test
+    void checksSettingsOfSourceAfterStartAndVerifiesAgain() throws Exception {
+        startAndFollow();
+        executeOn(SOURCE, "SET GLOBAL binlog_order_commits = OFF");
+        try {
+            assertThat(readOutput(app.startImport(SOURCE).assertExitCode(3))).contains("binlog_order_commits='OFF'");
+            assertThat(app.completeImport(SOURCE).assertExitCode(1).stdout()).contains("binlog_order_commits='OFF'");
+        } finally {
+            executeOn(SOURCE, "SET GLOBAL binlog_order_commits = ON");
+        }
+        executeOn(SOURCE, "SET sql_log_bin = 0", "INSERT INTO app.items (id) VALUES (4)");
+
+        assertThat(app.startImport(SOURCE, "--wait").assertExitCode(1).stdout()).contains("is only on the source");
     }
 
     @Test

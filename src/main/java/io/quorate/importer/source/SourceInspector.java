@@ -95,10 +95,21 @@ public final class SourceInspector {
                 problems.add(object + " cannot be imported; --tables-only proceeds without it");
             }
         });
+        throwProblems();
+        return new SourceSchema(database, collation.orElseThrow(), gtids, tables, warnings, request.jsonAsText());
+    }
+
+    /** Throws {@link ImportException} with every setting and missing privilege that prevents a started import. */
+    public void checkServer() {
+        checkSettings();
+        checkPrivileges();
+        throwProblems();
+    }
+
+    private void throwProblems() {
         if (!problems.isEmpty()) {
             throw new ImportException("cannot import database " + database + ":\n  " + String.join("\n  ", problems));
         }
-        return new SourceSchema(database, collation.orElseThrow(), gtids, tables, warnings, request.jsonAsText());
     }
 
     /** Returns the current tables, and stops the import unless their definitions are those of {@code expectedTables}. */
