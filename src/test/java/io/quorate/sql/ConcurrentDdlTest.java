@@ -141,10 +141,16 @@ class ConcurrentDdlTest extends EngineTestBase {
         assertThat(first.execute("SELECT COUNT(*) FROM t")).isEqualTo("error 1213");
     }
 
-    @Test
-    void abortsSnapshotWhoseColumnNameHasMoved() {
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT n FROM t; SELECT n FROM t; error 1213
+            UPDATE t SET n = 1 WHERE id = 1; UPDATE t SET n = 1 WHERE id = 2; error 1213
+            UPDATE t SET n = 1 WHERE id = 1; SELECT n FROM t; error 1213
+            UPDATE t SET n = 1 WHERE id = 1; COMMIT; ok 0
+            """)
+    void abortsStatementWhoseColumnNameHasMoved(String earlier, String later, String expected) {
         changeMetadata(EngineTestBase::addColumn);
-        first.executeAll("BEGIN", "SELECT n FROM t");
+        first.executeAll("BEGIN", earlier);
 
         changeMetadata(table -> table.withColumns(table.columns().stream()
                 .map(column -> switch (column.name()) {
@@ -154,7 +160,7 @@ class ConcurrentDdlTest extends EngineTestBase {
                 })
                 .toList()));
 
-        assertThat(first.execute("SELECT n FROM t")).isEqualTo("error 1213");
+        assertThat(first.execute(later)).isEqualTo(expected);
     }
 
     private CompletableFuture<TestSession.Reply> startUncommittedStatement(String statement) {

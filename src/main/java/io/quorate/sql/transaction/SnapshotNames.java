@@ -1,11 +1,9 @@
 package io.quorate.sql.transaction;
 
-import io.quorate.schema.Column;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -13,30 +11,10 @@ import java.util.Map;
  * DDL a name could select other data of the same snapshot than it did before.
  */
 final class SnapshotNames {
-    private static final class Binding {
-        private final long tableId;
-        private final Map<String, Integer> columnIds = new HashMap<>();
-
-        Binding(TableDefinition table) {
-            tableId = table.id();
-            bindColumns(table);
-        }
-
-        boolean bindColumns(TableDefinition table) {
-            for (Column column : table.declaredColumns()) {
-                if (columnIds.computeIfAbsent(column.name().toLowerCase(Locale.ROOT), _ -> column.id())
-                        != column.id()) {
-                    return false;
-                }
-            }
-            return true;
-        }
-    }
-
     private final Catalog snapshotCatalog;
 
     /** By database and table name. */
-    private final Map<List<String>, Binding> bindings = new HashMap<>();
+    private final Map<List<String>, ColumnNames> bindings = new HashMap<>();
 
     SnapshotNames(Catalog snapshotCatalog) {
         this.snapshotCatalog = snapshotCatalog;
@@ -44,10 +22,10 @@ final class SnapshotNames {
 
     /** Returns false if a name in {@code table} had another meaning in the snapshot or in an earlier call. */
     boolean bindNames(TableDefinition table) {
-        Binding binding = bindings.computeIfAbsent(List.of(table.database(), table.name()), _ -> {
+        ColumnNames binding = bindings.computeIfAbsent(List.of(table.database(), table.name()), _ -> {
             TableDefinition original = snapshotCatalog.findTable(table.database(), table.name());
-            return new Binding(original == null ? table : original);
+            return new ColumnNames(original == null ? table : original);
         });
-        return binding.tableId == table.id() && binding.bindColumns(table);
+        return binding.bindNames(table);
     }
 }

@@ -35,6 +35,8 @@ public final class TableWrites {
     private final Store store;
     private final UncommittedRows uncommittedRows;
     private TableLayout table;
+    private @Nullable ColumnNames columnNames;
+    private boolean hasReusedName;
     private @Nullable AutoIncrementCounter counter;
     private @Nullable RowLocker locker;
 
@@ -244,8 +246,19 @@ public final class TableWrites {
         if (losesLocks || current.findAutoIncrementColumnId() != table.findAutoIncrementColumnId()) {
             throw Transaction.createLayoutError(table);
         }
+        if (columnNames == null) {
+            columnNames = new ColumnNames(table.getDefinition());
+        }
+        hasReusedName |= !columnNames.bindNames(current.getDefinition());
         table = current;
         counter = counter == null ? null : epochState.getCounter(current, store);
+    }
+
+    /** A transaction can commit after a column name has moved, but a further statement could use the wrong column. */
+    void checkColumnNames() {
+        if (hasReusedName) {
+            throw Transaction.createLayoutError(table);
+        }
     }
 
     private void checkNotAborted() {

@@ -172,6 +172,7 @@ public final class Transaction {
         for (TableWrites writes : tables) {
             if (writes.getTable().getDefinition().id() == table.getDefinition().id()) {
                 writes.adoptCurrentLayout();
+                writes.checkColumnNames();
                 if (writes.getTable().getVersion() != table.getVersion()) {
                     throw Suspension.planAgain();
                 }
