@@ -7,4 +7,4 @@ The grace period and the tolerated delay of the primary grow with the elapsed ti
 The controller now reads that difference once, and continues with the monotonic clock. The tolerated delay uses only the time that this
 primary has measured, so an offset between nodes cannot extend it either; after a failover, a slow primary is replaced sooner. The grace period has its cap of 60 s.
 
-`MigrationControllerTest.replacesASlowPrimaryDespiteAJumpOrOffsetOfItsClock` covers a jump and an offset.
+`MigrationControllerTest.replacesASlowPrimaryDespiteAJumpOrOffsetOfItsClock` failed without the fix, for a jump and for an offset.

@@ -29,11 +29,6 @@ public final class RowNumberColumn {
                 .filter(column -> column.name().equals(NAME));
     }
 
-    /** Returns {@code table} with the column, which it may already have. */
-    public static TableDefinition addTo(TableDefinition table) {
-        return findIn(table).isPresent() ? table : addTo(table, "");
-    }
-
     /**
      * Returns {@code table} with the column of the migration {@code migrationId}, which its comment names. That replaces
      * the column of another migration. It is NULL in a row that has no number yet.

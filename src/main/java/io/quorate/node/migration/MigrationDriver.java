@@ -162,9 +162,7 @@ final class MigrationDriver {
                         .completeOnTimeout(
                                 true, MigrationSubmitter.SPACE_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
             }
-            MigrationPlan plan = services.planner()
-                    .planStart(migration.spec(), Instant.now())
-                    .adaptToGroupVersion(services.migrations().getGroupVersion());
+            MigrationPlan plan = services.planner().planStart(migration.spec(), Instant.now());
             return plan.usesRowNumbers() && numbering == null
                     ? startNumbering(migration, plan)
                     : commitEntry(new MigrationEntry.Start(migration.getId(), plan));
@@ -190,16 +188,25 @@ final class MigrationDriver {
     private CompletableFuture<?> startNumbering(Migration migration, MigrationPlan plan) {
         TableDefinition table = plan.source();
         MigrationPlan preparation = services.planner().planNumbering(plan);
-        return services.committer()
-                .runWithWritesHeld(
-                        List.of(table.id()),
-                        () -> commitEntry(new MigrationEntry.Prepare(migration.getId(), preparation)))
+        return discardStaleCheckpoint(migration, table)
+                .thenCompose(_ -> services.committer()
+                        .runWithWritesHeld(
+                                List.of(table.id()),
+                                () -> commitEntry(new MigrationEntry.Prepare(migration.getId(), preparation))))
                 .thenRun(() -> numbering = new PacedNumbering(
                         services.engine()
                                 .get()
                                 .openRowNumbering(
                                         table, epoch, services.migrations().findNumberingKey(migration.getId())),
                         nextKey -> commitNumberingCheckpoint(migration, nextKey)));
+    }
+
+    /** A checkpoint of an earlier release refers to a row number column that {@code table} replaces. */
+    private CompletableFuture<?> discardStaleCheckpoint(Migration migration, TableDefinition table) {
+        return services.planner().keepsRowNumbers(table)
+                        || services.migrations().findNumberingKey(migration.getId()) == null
+                ? CompletableFuture.completedFuture(null)
+                : commitNumberingCheckpoint(migration, new byte[0]);
     }
 
     private CompletableFuture<?> commitNumberingCheckpoint(Migration migration, byte[] nextKey) {

@@ -83,6 +83,10 @@ final class MigrationPlanner {
     }
 
     MigrationPlan planChange(MigrationSpec spec, Instant time) {
+        return planLayout(spec, time).adaptToGroupVersion(store.getGroupVersion());
+    }
+
+    private MigrationPlan planLayout(MigrationSpec spec, Instant time) {
         Catalog catalog = store.getCatalog();
         TableDefinition source = catalog.findTable(spec.tableId());
         if (source == null) {
@@ -107,7 +111,7 @@ final class MigrationPlanner {
         CheckNames.checkAvailable(plan.target(), catalog.listTables());
         store.getGroupVersion().checkTable(plan.target());
         if (new TableChange(source, plan.target()).addsFirstAutoIncrementColumn()) {
-            TableDefinition numbered = RowNumberColumn.addTo(source);
+            TableDefinition numbered = RowNumberColumn.addTo(source, spec.id());
             // Other new columns must not get the id of the row number column.
             TableDefinition target = alter.planChange(RowNumberColumn.removeFrom(numbered), time, spec.zone())
                     .target();
@@ -134,10 +138,14 @@ final class MigrationPlanner {
         TableDefinition table = plan.source();
         MigrationPlan preparation =
                 new MigrationPlan(plan.layoutVersion(), RowNumberColumn.removeFrom(table), table, plan.autoIncrement());
-        boolean hasNumbers = Optional.ofNullable(store.getCatalog().findTable(table.id()))
+        return keepsRowNumbers(table) ? preparation : resetCounter(preparation);
+    }
+
+    /** Returns whether the stored table already has the row number column of {@code numbered}. */
+    boolean keepsRowNumbers(TableDefinition numbered) {
+        return Optional.ofNullable(store.getCatalog().findTable(numbered.id()))
                 .flatMap(RowNumberColumn::findIn)
-                .isPresent();
-        return hasNumbers ? preparation : resetCounter(preparation);
+                .equals(RowNumberColumn.findIn(numbered));
     }
 
     private MigrationPlan requireExactValues(MigrationPlan plan) {

@@ -1,6 +1,7 @@
 package io.quorate.node.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.testing.ClusterFixture;
@@ -116,6 +117,24 @@ class RowNumberingIT {
         table.executeOnBothTables("ALTER TABLE items ADD COLUMN priority INT NOT NULL DEFAULT 7");
 
         table.assertEqualsExpected();
+    }
+
+    @Test
+    void numbersRowsAgainAfterAnotherMigrationHasFailed() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        try (Connection connection = table.connectToPrimary()) {
+            assertThatThrownBy(() -> SqlAssertions.executeSql(
+                            connection, "ALTER TABLE items ADD number TINYINT AUTO_INCREMENT UNIQUE"))
+                    .hasMessageContaining("Out of range");
+        }
+
+        table.executeSql(
+                "DELETE FROM items WHERE id <= " + (MigratingTable.ROW_COUNT - 2),
+                "ALTER TABLE items ADD number TINYINT AUTO_INCREMENT UNIQUE, AUTO_INCREMENT = 5",
+                "INSERT INTO items (id, code, price, channel, zip) VALUES (5000, 'new', 1, 'web', '1')");
+
+        assertThat(queryPrimary(table, "SELECT number FROM items ORDER BY id"))
+                .containsExactly(List.of("5"), List.of("6"), List.of("7"));
     }
 
     private static void startSlowNumbering(MigratingTable table) {
