@@ -112,6 +112,16 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                         .equals(RowExpressions.ofChange(source, target, ConversionVersion.V3));
     }
 
+    /** Returns whether a value can convert differently in two time zones. A text can have an offset. */
+    public boolean dependsOnTimeZone() {
+        return listColumnChanges().anyMatch(change -> {
+            TypeKind from = change.source().type().kind();
+            TypeKind to = change.target().type().kind();
+            return (from == TypeKind.TIMESTAMP) != (to == TypeKind.TIMESTAMP)
+                    || (to.isTemporal() && !from.isTemporal());
+        });
+    }
+
     /** Returns whether a conversion prints DOUBLE values, as that to JSON does for the numbers in a text. */
     public boolean printsDoubles() {
         return listColumnChanges().anyMatch(change -> {

@@ -74,7 +74,8 @@ final class AlterStatements {
                 null,
                 false);
         return migrations.get().listUnfinished().stream()
-                .filter(migration -> migration.spec().hasSameChange(spec))
+                .filter(migration -> StatementEquivalence.haveSameEffect(
+                        migration.spec(), spec, migrations.get().isQueueHead(migration) ? table : null))
                 .map(Migration::getId)
                 .findFirst()
                 .map(id -> execution.awaitMigration(id, () -> execution.recordAttachment(id)))

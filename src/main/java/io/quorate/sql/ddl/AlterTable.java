@@ -74,6 +74,11 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         return new AlterPlan(target, clauses.getAutoIncrement());
     }
 
+    /** Returns the name that the table has after this statement. */
+    public TableName resolveTargetName() {
+        return clauses.resolveName(table);
+    }
+
     private static Column assignInitialValue(TableDefinition source, Column column, Instant now, ZoneId zone) {
         if (column.isGenerated()) {
             return column;

@@ -1,0 +1,47 @@
+package io.quorate.node.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.migration.MigrationSpec;
+import io.quorate.schema.Collation;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.ddl.CreateTable;
+import io.quorate.sql.ddl.DdlParser;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares a statement with a migration of the same text that was started in UTC and the database {@code shop}. */
+class StatementEquivalenceTest {
+    private static final TableDefinition TABLE = ((CreateTable) DdlParser.parseStatement(
+                    "CREATE TABLE t (id INT PRIMARY KEY, local DATETIME, instant TIMESTAMP NULL, s TEXT)", "shop"))
+            .buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            MODIFY local TIMESTAMP NULL                   | shop    | +05:00 | false | false
+            MODIFY local TIMESTAMP NULL                   | archive | UTC    | true  | true
+            MODIFY instant VARCHAR(30)                    | shop    | +05:00 | false | false
+            MODIFY s DATETIME                             | shop    | +05:00 | false | false
+            ADD c DATETIME DEFAULT CURRENT_TIMESTAMP      | shop    | +05:00 | false | false
+            ADD c TIMESTAMP DEFAULT '2020-01-01 00:00:00' | shop    | +05:00 | false | false
+            ADD KEY (instant), MODIFY local DATE          | archive | +05:00 | false | true
+            ADD KEY (instant)                             | shop    | +05:00 | true  | false
+            FORCE, RENAME TO u                            | archive | UTC    | false | false
+            FORCE, RENAME TO shop.u                       | archive | UTC    | false | true
+            """)
+    void attachesOnlyIfTheSessionCannotChangeTheResult(
+            String clauses, String database, ZoneId zone, boolean isQueued, boolean expectedAttachment) {
+        assertThat(StatementEquivalence.haveSameEffect(
+                        createSpec(clauses, "shop", ZoneOffset.UTC),
+                        createSpec(clauses, database, zone),
+                        isQueued ? null : TABLE))
+                .isEqualTo(expectedAttachment);
+    }
+
+    private static MigrationSpec createSpec(String clauses, String defaultDatabase, ZoneId zone) {
+        return new MigrationSpec(
+                "m1", 1, "shop", "t", "ALTER TABLE shop.t " + clauses, defaultDatabase, zone, null, false);
+    }
+}
