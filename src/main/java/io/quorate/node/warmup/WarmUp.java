@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -162,11 +163,15 @@ public final class WarmUp {
         return Text.of(Long.toHexString(round).repeat((int) (round % 50)));
     }
 
-    private Client openClient(String sql, LongFunction<Object[]> parameters) {
+    private Client openClient(String sql, LongFunction<Object[]> parameters) throws InterruptedException {
         Session session = engine.openSession(
                 new SessionOptions(++lastConnectionId, "warm-up", "localhost", Role.ADMIN, true, tasks::add, () -> {}));
         byte[] text = sql.getBytes(StandardCharsets.UTF_8);
-        return new Client(session, session.prepare(text).join(), parameters);
+        CompletableFuture<PreparedStatement> preparation = session.prepare(text);
+        while (!preparation.isDone()) {
+            tasks.take().run();
+        }
+        return new Client(session, preparation.join(), parameters);
     }
 
     private void runRounds(List<Client> clients, int roundCount) throws InterruptedException {
