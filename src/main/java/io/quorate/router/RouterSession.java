@@ -21,8 +21,10 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -40,6 +42,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     static final Duration HOLD_TIMEOUT = Duration.ofSeconds(15);
 
     private static final Duration FAILED_ROUTE_BACKOFF = Duration.ofSeconds(1);
+    private static final Duration MAX_IDLE_ATTACHMENT_BACKOFF = Duration.ofSeconds(30);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** What a connection's earlier logins have seen, by group. COM_CHANGE_USER starts a new session. */
@@ -76,6 +79,10 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     /** Whether {@code node} was chosen for a KILL, and may not have applied all that the session has seen. */
     private boolean attachedForKill;
 
+    /** Whether {@code node} has an attachment that takes no request; see {@link Attach#isIdle}. */
+    private boolean attachedIdle;
+
+    private Duration idleAttachmentBackoff = FAILED_ROUTE_BACKOFF;
     private boolean idleAttachmentScheduled;
     private boolean loginAccepted;
     private boolean nodeIsNew;
@@ -116,6 +123,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
             if (node != null && policy.isRouteLost(group.getTable(), node.getRoute())) {
                 handleNodeFailure("it is unreachable or no longer the primary");
             } else {
+                expireFailedRoutes();
                 attachIfIdle();
             }
         });
@@ -188,7 +196,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
                 && switch (error.getCode()) {
                     // A node can stop serving reads or step down while it checks the login or restores the session.
                     case WRITE_REFUSED -> true;
-                    case TOO_MANY_CONNECTIONS, OUT_OF_RESOURCES -> !needsNode();
+                    case TOO_MANY_CONNECTIONS, OUT_OF_RESOURCES, MALFORMED_PACKET -> attachedIdle;
                     default -> false;
                 };
     }
@@ -204,7 +212,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
             return;
         }
         Route route = policy.selectRoute(group.getTable(), failedRoutes);
-        // Idle readers must not use up the connections of the primary.
+        // The primary is spared the idle readers.
         if (route != null && (isWritable() || !route.isPrimary())) {
             attachToNode(route, false);
         } else {
@@ -221,8 +229,10 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
                         expireFailedRoutes();
                         attachIfIdle();
                     },
-                    FAILED_ROUTE_BACKOFF.toNanos(),
+                    idleAttachmentBackoff.toNanos(),
                     TimeUnit.NANOSECONDS);
+            idleAttachmentBackoff =
+                    Collections.min(List.of(idleAttachmentBackoff.multipliedBy(2), MAX_IDLE_ATTACHMENT_BACKOFF));
         }
     }
 
@@ -241,7 +251,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         Route route = selectRoute(table, killTarget);
         if (route == null) {
             holdRequest(table, table.superseded());
-        } else if (!route.equals(attachedRoute) || (attachedForKill && killTarget == null)) {
+        } else if (!route.equals(attachedRoute) || attachedIdle || (attachedForKill && killTarget == null)) {
             startHoldTimeout();
             attachToNode(route, killTarget != null && !isWritable());
         } else if (killTarget != null
@@ -295,15 +305,17 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
                 proof,
                 forKill ? state.createSnapshot(0) : state.createSnapshot(),
                 loginAccepted && request == null
-                        ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idleSinceNanos)
+                        ? Math.max(1, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idleSinceNanos))
                         : 0);
         node = NodeStream.open(eventLoop, router, route, attach, this);
         nodeIsNew = true;
         attachedForKill = forKill;
+        attachedIdle = attach.isIdle();
     }
 
     private void handleAttached(RelayMessage.Attached attached) {
         attachedRoute = requireNonNull(node).getRoute();
+        idleAttachmentBackoff = FAILED_ROUTE_BACKOFF;
         state.applyUpdate(attached.update());
         if (request != null) {
             routeRequest();

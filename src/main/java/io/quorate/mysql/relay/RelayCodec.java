@@ -39,6 +39,9 @@ public final class RelayCodec {
     /** A request that is not executable. A node of release 0.1.0 answers it with an error, which ends the session. */
     private static final int OUTCOME_REQUEST = 0x89;
 
+    /** An idle attachment. A node of an earlier release, which would count it as a connection, answers error 1835. */
+    private static final int IDLE_ATTACH = 0x8A;
+
     private RelayCodec() {}
 
     public static byte[] encodeMessage(RelayMessage message) {
@@ -83,7 +86,7 @@ public final class RelayCodec {
                             in.readVarLong(),
                             in.readVarLong(),
                             readMap(in, in::readString, in::readString));
-                case ATTACH -> readAttach(in);
+                case ATTACH, IDLE_ATTACH -> readAttach(in);
                 case ATTACHED -> new Attached(in.readString(), readSessionState(in));
                 case DETACH -> new Detach();
                 case REQUEST, OUTCOME_REQUEST ->
@@ -149,7 +152,7 @@ public final class RelayCodec {
     }
 
     private static void writeAttach(Attach attach, ByteWriter out) {
-        out.writeBytes(new byte[] {(byte) ATTACH, FORMAT_VERSION});
+        out.writeBytes(new byte[] {(byte) (attach.isIdle() ? IDLE_ATTACH : ATTACH), FORMAT_VERSION});
         out.writeLong(attach.sessionId());
         out.writeVarInt(attach.generation());
         out.writeVarLong(attach.epoch());

@@ -62,6 +62,14 @@ public sealed interface RelayMessage {
             this(sessionId, generation, epoch, login, proof, state, 0);
         }
 
+        /**
+         * Returns whether the attachment only lets the node apply KILL, wait_timeout and revoked passwords. It takes no
+         * request; the router attaches again for that.
+         */
+        public boolean isIdle() {
+            return idleMillis > 0 && !state.holdsResources();
+        }
+
         /** Returns a copy to keep after the restoration, without the entries of the state, which can be large. */
         public Attach withoutEntries() {
             SessionState summary = new SessionState(

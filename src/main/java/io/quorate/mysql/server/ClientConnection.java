@@ -61,6 +61,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     private boolean commandRunning;
     private boolean dispatching;
     private boolean reading;
+    private boolean countsAsIdleAttachment;
     private boolean closeAfterCommand;
     private boolean closed;
 
@@ -175,6 +176,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     /** Sends the last packets of the running command's response, if it has any, and starts the next command. */
     public void finishCommand(byte[] packets) {
         commandRunning = false;
+        replySequenceId = 1;
         releaseCommandMemory();
         if (packets.length > 0) {
             if (closeAfterCommand) {
@@ -190,6 +192,15 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     public void releaseCommandMemory() {
         admission.releaseMemory(runningPacketReservation);
         runningPacketReservation = 0;
+    }
+
+    /** Counts this stream toward the limit on idle attachments instead of that on connections, if that has room. */
+    public boolean tryCountAsIdleAttachment() {
+        if (!countsAsIdleAttachment && limits.tryAcquireIdleAttachment()) {
+            countsAsIdleAttachment = true;
+            limits.releaseConnection();
+        }
+        return countsAsIdleAttachment;
     }
 
     /** Replaces the limit of max_allowed_packet. */
@@ -330,7 +341,11 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         admission.close();
         deferredInput.clear();
         if (handler != null) {
-            limits.releaseConnection();
+            if (countsAsIdleAttachment) {
+                limits.releaseIdleAttachment();
+            } else {
+                limits.releaseConnection();
+            }
             handler.close();
             handler = null;
         }

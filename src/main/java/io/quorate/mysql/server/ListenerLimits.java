@@ -12,6 +12,10 @@ public final class ListenerLimits {
 
     private final int maxConnections;
     private final Semaphore connections;
+
+    /** The idle sessions that routers have moved here, which need little memory and must not displace others. */
+    private final Semaphore idleAttachments;
+
     private final MemoryPool requestMemory;
     private final MemoryPool responseMemory;
     private final MemoryPool deferredInputMemory;
@@ -19,6 +23,7 @@ public final class ListenerLimits {
     public ListenerLimits(int maxConnections, int poolBytes) {
         this.maxConnections = maxConnections;
         connections = new Semaphore(maxConnections);
+        idleAttachments = new Semaphore(maxConnections);
         requestMemory = new MemoryPool("requests, prepared statements and cursors", poolBytes);
         responseMemory = new MemoryPool("unread responses", poolBytes);
         deferredInputMemory =
@@ -54,6 +59,14 @@ public final class ListenerLimits {
         if (!connections.tryAcquire()) {
             throw new SqlException(ErrorCode.TOO_MANY_CONNECTIONS, "Too many connections: limit=" + maxConnections);
         }
+    }
+
+    boolean tryAcquireIdleAttachment() {
+        return idleAttachments.tryAcquire();
+    }
+
+    void releaseIdleAttachment() {
+        idleAttachments.release();
     }
 
     void releaseConnection() {

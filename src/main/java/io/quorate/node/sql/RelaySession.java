@@ -4,6 +4,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
+import io.quorate.mysql.PayloadReader;
 import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.relay.RelayMessage.Attach;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +119,9 @@ final class RelaySession implements ResponseTarget {
     }
 
     void executeRequest(Request request) {
+        if (attach.isIdle()) {
+            throw PayloadReader.createMalformedError("request on an idle attachment");
+        }
         idleTimer.markBusy();
         if (request.retryAfterIndex() == Request.FIRST_ATTEMPT || attach.epoch() == Attach.READ_ONLY) {
             executeCommand(request, sink -> reportAbandonment(request, sink));
@@ -210,7 +215,12 @@ final class RelaySession implements ResponseTarget {
         if (state.isNewSession() && !attach.login().database().isEmpty()) {
             session.useDatabase(attach.login().database());
         }
-        processor.restoreState(state.entries());
+        Map<Long, byte[]> entries = new HashMap<>(state.entries());
+        if (attach.isIdle()) {
+            // Prepared statements would take memory from the sessions that have requests.
+            entries.keySet().retainAll(Set.of(StateRecorder.SQL_STATE_KEY, StateRecorder.STATEMENT_STATE_KEY));
+        }
+        processor.restoreState(entries);
         changedEntries.clear();
         session.setLastInsertId(state.lastInsertId());
         session.setTransactionLost(state.inTransaction());

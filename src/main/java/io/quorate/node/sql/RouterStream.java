@@ -45,7 +45,9 @@ final class RouterStream implements CommandHandler {
     }
 
     private void attachSession(RelayMessage.Attach attach) {
-        String refusal = findRefusal(attach);
+        String refusal = attach.isIdle() && !connection.tryCountAsIdleAttachment()
+                ? "too many idle attachments"
+                : findRefusal(attach);
         if (refusal != null) {
             connection.finishCommand(RelayCodec.encodeMessage(new RelayMessage.Refusal(refusal)));
             return;

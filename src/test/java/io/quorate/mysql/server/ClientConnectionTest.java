@@ -222,6 +222,18 @@ class ClientConnectionTest {
     }
 
     @Test
+    void numbersErrorOfIdleConnectionAsFirstReply() {
+        EmbeddedClient client = connectAndLogIn();
+        client.sendBytes(TestPackets.encodePacket(new byte[] {Command.QUERY}));
+        lastConnection.setReplySequenceId(6);
+        lastConnection.finishCommand(new byte[0]);
+
+        lastConnection.closeWithError(new SqlException(ErrorCode.QUERY_INTERRUPTED, "killed"));
+
+        assertThat(client.pollPacket().nextSequenceId()).isEqualTo(2);
+    }
+
+    @Test
     void sendsRunningCommandsResponseBeforeClosing() {
         EmbeddedClient client = connectAndLogIn();
         client.sendBytes(TestPackets.encodePacket(new byte[] {Command.PING}));

@@ -72,10 +72,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RelaySessionTest {
     private static final long SESSION_ID = -1;
     private static final long INITIAL_LAST_INSERT_ID = 99;
+    private static final int MAX_CONNECTIONS = 20;
     private static final String PASSWORD = "password";
 
     private final EventLoopGroup eventLoops = NettyTransport.createEventLoopGroup("test", 2);
-    private final ListenerLimits limits = new ListenerLimits(100, 128 << 20);
+    private final ListenerLimits limits = new ListenerLimits(MAX_CONNECTIONS, 128 << 20);
     private TestEngine engine;
     private TestLog log;
     private Authenticator authenticator;
@@ -575,6 +576,25 @@ class RelaySessionTest {
         for (long otherSessionId = 1; engine.getStore().getExpiredSessionIndex() == 0; otherSessionId++) {
             log.submit(1, new WriteEntryBuilder().build(new SessionResult(otherSessionId, 2, 0, 0)), _ -> {});
         }
+    }
+
+    @Test
+    void limitsIdleAttachmentsSeparatelyFromSessionsWithRequests() throws InterruptedException {
+        StreamClient active = attachSession(1, 1);
+        PacketWriter preparation =
+                new PacketWriter().writeByte(Command.STMT_PREPARE).writeString("SELECT 1");
+        active.sendMessage(new Request(2, Request.FIRST_ATTEMPT, 0, new Packet(preparation.drainBytes(), 1)));
+        SessionState state = ((Response) readMessage(active)).update();
+        executeControlCommand(active, Command.RESET_CONNECTION);
+
+        for (long sessionId = 1; sessionId <= MAX_CONNECTIONS; sessionId++) {
+            assertThat(readMessage(sendAttach(sessionId, 1, 1, state, 1))).isInstanceOf(Attached.class);
+        }
+
+        assertThat(limits.getConnectionCount()).isEqualTo(1);
+        limits.getRequestMemory().reserveMemory(limits.getRequestMemory().getCapacityBytes());
+        assertThat(readMessage(sendAttach(MAX_CONNECTIONS + 1, 1, 1, state, 1))).isInstanceOf(Refusal.class);
+        assertThat(findErrorCode(attachSession(2, 1), "UPDATE t SET n = 1")).isNull();
     }
 
     /** Returns the packets that the client would receive. */
