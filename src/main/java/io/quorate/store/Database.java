@@ -236,8 +236,14 @@ final class Database extends ReferenceCounted {
 
     /** Returns the metadata records whose keys start with {@code prefix}, by the rest of the key. */
     SortedMap<String, byte[]> listMetadata(String prefix) {
+        try (ReadOptions readOptions = new ReadOptions()) {
+            return listMetadata(prefix, readOptions);
+        }
+    }
+
+    SortedMap<String, byte[]> listMetadata(String prefix, ReadOptions readOptions) {
         SortedMap<String, byte[]> records = new TreeMap<>();
-        try (RocksIterator iterator = rocksDb.newIterator()) {
+        try (RocksIterator iterator = rocksDb.newIterator(readOptions)) {
             for (iterator.seek(prefix.getBytes(UTF_8)); iterator.isValid(); iterator.next()) {
                 String key = new String(iterator.key(), UTF_8);
                 if (!key.startsWith(prefix)) {

@@ -4,6 +4,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 
@@ -84,6 +85,12 @@ public final class ReadView implements AutoCloseable {
     /** Opens an ascending cursor that adds nothing to the block cache. */
     public Cursor openUncachedCursor(long keyspaceId, byte[] start, byte @Nullable [] end) {
         return new Cursor(version, getKeyspace(keyspaceId), start.length == 0 ? null : start, end, false, false);
+    }
+
+    /** Like {@link Store#listMetadata}, at the index of this view. */
+    public SortedMap<String, byte[]> listMetadata(String prefix) {
+        checkOpen();
+        return version.listMetadata(prefix);
     }
 
     /** Like {@link Store#markDamaged}, without effect if a snapshot has replaced the data of this view. */

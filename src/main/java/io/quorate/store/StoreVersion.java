@@ -4,6 +4,7 @@ import io.quorate.store.cache.RowKey;
 import io.quorate.store.catalog.Catalog;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -72,6 +73,14 @@ final class StoreVersion extends ReferenceCounted {
             return database.getRocksDb().get(readOptions, key.getBytes(StandardCharsets.UTF_8));
         } catch (RocksDBException e) {
             throw new StoreException("cannot read metadata record " + key, e);
+        }
+    }
+
+    SortedMap<String, byte[]> listMetadata(String prefix) {
+        try {
+            return database.listMetadata(prefix, readOptions);
+        } catch (StoreException e) {
+            throw database.recordFailure(e);
         }
     }
 

@@ -12,6 +12,7 @@ import io.quorate.store.ApplyResult;
 import io.quorate.store.Batch;
 import io.quorate.store.EntryHandler;
 import io.quorate.store.Store;
+import io.quorate.store.check.MetadataDigester;
 import io.quorate.store.payload.PayloadKind;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * or changed. The apply thread changes them, and any thread may read them.
  */
 public final class AccountRegistry implements EntryHandler {
-    private static final String KEY_PREFIX = "account/";
+    private static final String KEY_PREFIX = MetadataDigester.ACCOUNT_PREFIX;
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_ACCOUNTS = 1_000;
     private static final Set<String> INTERNAL_USERS = Set.of(Credentials.INTERNAL_USER, RelayMessage.ROUTER_USER);

@@ -5,7 +5,6 @@ import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.admin.check.ScanPosition;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
-import io.quorate.store.check.TableIndex;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -126,7 +125,7 @@ final class BackgroundCheck {
         List<ScanPosition> positions = progress.pass().listNextPositions();
         CheckApi.StepResult result = runner.runStep(new CheckApi.StepRequest(positions, false), requiredNodes);
         Set<Long> keyspaceIds =
-                TableIndex.listIndexes(context.store().getCatalog()).keySet();
+                CheckedIndex.listIndexes(context.store().getCatalog()).keySet();
         // The rows of a rewritten table are in keyspaces that this pass does not read.
         boolean isPlanCurrent = positions.stream().allMatch(position -> keyspaceIds.contains(position.keyspaceId()));
         PassProgress next = (isPlanCurrent ? progress : progress.discardCoverage()).recordStep(result);

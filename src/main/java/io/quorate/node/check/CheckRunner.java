@@ -9,7 +9,6 @@ import io.quorate.replication.ReplicationStatus;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
-import io.quorate.store.check.TableIndex;
 import io.quorate.store.payload.CheckEntry;
 import java.util.Map;
 import java.util.Set;
@@ -44,7 +43,10 @@ final class CheckRunner {
     CheckApi.Plan planPass() {
         requireEpoch();
         long logIndex = context.store().getAppliedIndex();
-        return new CheckApi.Plan(TableIndex.listIndexes(context.store().getCatalog()).keySet().stream()
+        // Earlier releases answer with an empty digest.
+        boolean comparesMetadata = context.store().getGroupVersion().isAtLeast(GroupVersion.V3);
+        return new CheckApi.Plan(CheckedIndex.listIndexes(context.store().getCatalog()).keySet().stream()
+                .filter(keyspaceId -> comparesMetadata || keyspaceId != CheckedIndex.METADATA.keyspaceId())
                 .map(keyspaceId -> new ScanPosition(keyspaceId, "", logIndex, Set.of()))
                 .toList());
     }

@@ -1,7 +1,6 @@
 package io.quorate.node.check;
 
 import io.quorate.store.Store;
-import io.quorate.store.check.TableIndex;
 import io.quorate.store.payload.CheckEntry;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +33,7 @@ record CheckState(
         if (state.openFindings.findings().isEmpty()) {
             return state;
         }
-        return state.withFindings(state.openFindings.mapToIndexes(TableIndex.listIndexes(store.getCatalog())));
+        return state.withFindings(state.openFindings.mapToIndexes(CheckedIndex.listIndexes(store.getCatalog())));
     }
 
     /** Returns the node that alone decides every comparison, or null if a majority does. */

@@ -10,7 +10,6 @@ import io.quorate.replication.Member;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.check.RangeDigest;
 import io.quorate.store.check.RangeQuery;
-import io.quorate.store.check.TableIndex;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,7 +73,7 @@ final class CheckStep {
     /** {@code catalog} is that of the entry's index. No request waits for {@code unreachableNodes}. */
     CheckApi.StepResult compareRanges(CheckApi.StepRequest request, Catalog catalog, Set<String> unreachableNodes) {
         respondingNodes.removeAll(unreachableNodes);
-        Map<Long, TableIndex> indexes = TableIndex.listIndexes(catalog);
+        Map<Long, CheckedIndex> indexes = CheckedIndex.listIndexes(catalog);
         openFindings = openFindings.removeFindings(finding -> Collections.disjoint(finding.nodes(), members));
         Queue<ScanPosition> positions = new ArrayDeque<>(request.positions());
         positions.removeIf(position -> !indexes.containsKey(position.keyspaceId()));
@@ -118,12 +117,12 @@ final class CheckStep {
                 respondingNodes, new DigestServer.Request(viewId, logIndex, null, differences), RESPONSE_TIMEOUT);
     }
 
-    private Optional<ScanPosition> advancePosition(ScanPosition position, TableIndex index, boolean exhaustive) {
+    private Optional<ScanPosition> advancePosition(ScanPosition position, CheckedIndex index, boolean exhaustive) {
         // A sample could miss an open finding, and says little about a small table.
         boolean looksUpAll =
                 exhaustive || position.startKey().isEmpty() || openFindings.hasIndexMismatch(position.keyspaceId());
         RangeQuery query =
-                new RangeQuery(index.table().id(), index.indexNumber(), position.startKey(), null, looksUpAll, false);
+                new RangeQuery(index.tableId(), index.indexNumber(), position.startKey(), null, looksUpAll, false);
         SortedMap<String, RangeDigest> digests = fetchDigests(query);
         String nextKey = findLowestNextKey(digests);
         if (digests.values().stream().distinct().count() > 1) {
@@ -149,7 +148,7 @@ final class CheckStep {
         return Optional.empty();
     }
 
-    private CheckApi.RangeResult evaluateRange(TableIndex index, SortedMap<String, RangeDigest> digests) {
+    private CheckApi.RangeResult evaluateRange(CheckedIndex index, SortedMap<String, RangeDigest> digests) {
         RangeVerdict verdict = RangeVerdict.compareDigests(
                 digests, voters, state.getReferenceNode(), state.getPendingNodes(), index.isPrimaryKey());
         Map<Finding.Kind, List<String>> nodesByKind = new TreeMap<>(verdict.inconsistentNodes());
@@ -161,19 +160,21 @@ final class CheckStep {
                 .map(entry -> new Finding(
                         entry.getKey(),
                         entry.getValue(),
-                        index.getKeyspaceId(),
-                        index.table().id(),
-                        index.getTableName(),
-                        index.getIndexName(),
+                        index.keyspaceId(),
+                        index.tableId(),
+                        index.tableName(),
+                        index.indexName(),
                         logIndex))
                 .toList();
         for (Finding finding : findings) {
             openFindings = openFindings.addFinding(finding);
         }
-        long entryCount = digests.values().stream()
-                .mapToLong(digest -> digest.entries().entryCount())
-                .max()
-                .orElse(0);
+        long entryCount = index.equals(CheckedIndex.METADATA)
+                ? 0
+                : digests.values().stream()
+                        .mapToLong(digest -> digest.entries().entryCount())
+                        .max()
+                        .orElse(0);
         return new CheckApi.RangeResult(entryCount, digests.keySet(), verdict.confirmedNodes(), findings);
     }
 

@@ -2,7 +2,6 @@ package io.quorate.node.check;
 
 import io.quorate.cluster.admin.check.Finding;
 import io.quorate.cluster.admin.check.ScanPosition;
-import io.quorate.store.check.TableIndex;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -32,25 +31,25 @@ record OpenFindings(List<Finding> findings) {
     }
 
     /** Moves the protecting findings of a rewritten table to its new keyspaces, and omits the other ones without a keyspace. */
-    OpenFindings mapToIndexes(Map<Long, TableIndex> indexes) {
+    OpenFindings mapToIndexes(Map<Long, CheckedIndex> indexes) {
         return new OpenFindings(findings.stream()
                 .flatMap(finding -> indexes.containsKey(finding.keyspaceId())
                         ? Stream.of(finding)
                         : indexes.values().stream()
                                 .filter(index -> isProtecting(finding) && isRewrittenIndex(finding, index))
-                                .map(index -> finding.withKeyspaceId(index.getKeyspaceId())))
+                                .map(index -> finding.withKeyspaceId(index.keyspaceId())))
                 .toList());
     }
 
-    private static boolean isRewrittenIndex(Finding finding, TableIndex index) {
+    private static boolean isRewrittenIndex(Finding finding, CheckedIndex index) {
         boolean isSameTable = finding.tableId() == 0
-                ? finding.table().equals(index.getTableName())
-                : finding.tableId() == index.table().id();
+                ? finding.table().equals(index.tableName())
+                : finding.tableId() == index.tableId();
         // A rewrite can replace the primary key with one of another name.
         boolean isPrimaryKey =
                 finding.kind() == Finding.Kind.EXTRA_ROWS || finding.index().equals("PRIMARY");
         return isSameTable
-                && (isPrimaryKey ? index.isPrimaryKey() : finding.index().equals(index.getIndexName()));
+                && (isPrimaryKey ? index.isPrimaryKey() : finding.index().equals(index.indexName()));
     }
 
     OpenFindings removeFindings(Predicate<Finding> condition) {

@@ -38,6 +38,9 @@ public final class RangeDigester {
 
     /** An index that the view's catalog lacks has no entries. */
     public static RangeDigest digestRange(ReadView view, RangeQuery query) {
+        if (query.tableId() == MetadataDigester.ID) {
+            return MetadataDigester.digestMetadata(view, query.detailed());
+        }
         TableDefinition table = view.getCatalog().findTable(query.tableId());
         return table == null || query.indexNumber() >= table.indexes().size()
                 ? new RangeDigest(EntryDigest.EMPTY, null, 0, List.of())

@@ -262,6 +262,19 @@ class GroupCheckIT {
         waitUntil("every node is compared", () -> checkGroup().exitCode() == 0);
     }
 
+    @Test
+    void repairsNodeThatLacksAnAccount() throws Exception {
+        CLUSTER.runCommand("user", "add", "auditor").assertExitCode(0);
+        String node = CLUSTER.listReplicas(GROUP).getFirst();
+        long repairCount = countEvents("repair");
+        damage.deleteMetadata(node, "account/");
+
+        waitUntil(node + " is repaired", () -> checkGroup().exitCode() == 0 && countEvents("repair") > repairCount);
+
+        assertThat(CLUSTER.runCommand("events", GROUP).stdout())
+                .contains("data differs from the majority: nodes=" + node + " table=(definitions and accounts)");
+    }
+
     private static void repairGroupFrom(String source) {
         waitUntil(
                 "the repair has started",

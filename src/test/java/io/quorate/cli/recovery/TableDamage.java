@@ -47,6 +47,19 @@ record TableDamage(ClusterFixture cluster) {
         cluster.waitUntilHealthy(RecoveryFixture.GROUP);
     }
 
+    /** Restarts {@code nodeId} without the last metadata record whose key starts with {@code prefix}. */
+    void deleteMetadata(String nodeId, String prefix) {
+        stopAfterApply(nodeId);
+        try (Store store = Store.open(getTablesDirectory(nodeId), StoreOptions.SMALL)) {
+            store.getApplier()
+                    .getBatch()
+                    .deleteMetadata(prefix + store.listMetadata(prefix).lastKey());
+            store.getApplier().writeBatch();
+            store.flush();
+        }
+        cluster.startProcess(nodeId);
+    }
+
     /** Restarts {@code nodeId}, which flushes its tables. */
     void restartNode(String nodeId) {
         stopAfterApply(nodeId);

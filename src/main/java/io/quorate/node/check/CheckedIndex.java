@@ -1,0 +1,33 @@
+package io.quorate.node.check;
+
+import io.quorate.store.catalog.Catalog;
+import io.quorate.store.check.MetadataDigester;
+import io.quorate.store.check.TableIndex;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** What a pass compares: an index of a table, where number 0 is the primary key, or {@link #METADATA}. */
+record CheckedIndex(long keyspaceId, long tableId, int indexNumber, String tableName, String indexName) {
+    static final CheckedIndex METADATA =
+            new CheckedIndex(MetadataDigester.ID, MetadataDigester.ID, 0, "(definitions and accounts)", "PRIMARY");
+
+    /** Returns the metadata, the primary keys and the other indexes, in that order and by keyspace id. */
+    static Map<Long, CheckedIndex> listIndexes(Catalog catalog) {
+        Map<Long, CheckedIndex> indexes = new LinkedHashMap<>();
+        indexes.put(METADATA.keyspaceId, METADATA);
+        TableIndex.listIndexes(catalog)
+                .forEach((id, index) -> indexes.put(
+                        id,
+                        new CheckedIndex(
+                                id,
+                                index.table().id(),
+                                index.indexNumber(),
+                                index.getTableName(),
+                                index.getIndexName())));
+        return indexes;
+    }
+
+    boolean isPrimaryKey() {
+        return indexNumber == 0;
+    }
+}
