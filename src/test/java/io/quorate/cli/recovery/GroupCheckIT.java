@@ -45,6 +45,16 @@ class GroupCheckIT {
         return CLUSTER.runCommand("status", "--problems").stdout();
     }
 
+    /** Repeats only a refusal, which a node gets until it has caught up after its restart. */
+    private static void switchOverTo(String node) {
+        waitUntil(node + " is the primary", () -> {
+            CommandResult result = CLUSTER.runCommand("switchover", GROUP, "--to", node, "--yes");
+            assertThat(result.exitCode()).as(result.stderr()).isIn(0, 3);
+            return result.exitCode() == 0;
+        });
+        assertThat(CLUSTER.waitForPrimary(GROUP)).isEqualTo(node);
+    }
+
     private static long countEvents(String type) {
         return CLUSTER.runCommand("events", GROUP)
                 .stdout()
@@ -103,9 +113,11 @@ class GroupCheckIT {
     void backgroundCheckDeposesAndRepairsPrimaryWithEmptyTable() throws Exception {
         String node = CLUSTER.listReplicas(GROUP).getFirst();
         long repairCount = countEvents("repair");
-        damage.truncateIndexes(node, "items", 0, 0, 1);
-        // Refused if a background pass has already found the damage.
-        CLUSTER.runCommand("switchover", GROUP, "--to", node, "--yes");
+        damage.runWithoutBackgroundCheck(() -> {
+            damage.truncateIndexes(node, "items", 0, 0, 1);
+            switchOverTo(node);
+            assertThat(table.readRows(node)).isEmpty();
+        });
 
         waitUntil(node + " is repaired", () -> countEvents("repair") > repairCount);
 
@@ -130,11 +142,7 @@ class GroupCheckIT {
         damage.runWithoutBackgroundCheck(() -> {
             damage.truncateIndexes(nodes.get(0), "items", 4999, 0);
             damage.truncateIndexes(nodes.get(1), "items", 4999, 1);
-            waitUntil(
-                    "the damaged node is the primary",
-                    () -> CLUSTER.runCommand("switchover", GROUP, "--to", nodes.get(0), "--yes")
-                                    .exitCode()
-                            == 0);
+            switchOverTo(nodes.get(0));
             assertThat(checkGroup().assertExitCode(1).stdout())
                     .contains(nodes.get(0) + " result=inconsistent", nodes.get(1) + " result=inconsistent");
         });
