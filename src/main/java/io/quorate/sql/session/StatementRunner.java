@@ -279,7 +279,7 @@ final class StatementRunner {
         }
         session.setLastInsertId(requireNonNull(execution).effects.getLastInsertId());
         if (update == null) {
-            session.previousFoundRows = results.getRowCount();
+            session.previousFoundRows = results.getRowCount() + execution.effects.getSkippedRowCount();
         }
     }
 
