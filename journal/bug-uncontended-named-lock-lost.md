@@ -10,4 +10,4 @@ The primary now renews a record once 25,000 newer results exist. Each node compu
 1,000 new sessions, so no format changes. A record can still be lost if about 24,000 new sessions or lock names commit
 between two checks, which are a second apart. With over 25,000 locks held at once, the renewals never pause; that number was 50,000.
 
-`SessionTest.renewsRecordOfNamedLockBeforeItsEviction` shows it.
+`SessionTest.renewsRecordOfNamedLockBeforeItsEviction` failed without the fix.
