@@ -6,6 +6,7 @@ Two models found them: one compared the SQL engine with MySQL, and one tested cl
 |---|---|---|
 | `t >= '10:00:00.4'` missed a `TIME` of 10:00:00 | `Comparison` now rounds a constant of another type to the column's scale | `constant-comparisons.sql` |
 | `LIKE` matched a space with an ignorable character | Single characters were compared with padding | The same |
+| `LIKE` under `utf8mb4_unicode_ci` found all emoji equal | They share one weight, but MySQL's `LIKE` compares their code points. A model that tested these fixes found it. | The same |
 | `'... 10:30:00 +0000 UTC'` was error 1525 | Any text after the seconds and a space or letter is now a warning | The same |
 | `EST`, `MST`, `HST`, `ROC`, `GMT+0` were unknown zones | Java omits these links | `time-zones.sql` |
 | A read of a table created after the snapshot was 1213 | It is 1412, which fails only the statement; an insert succeeds | `StatementEffectTest` |
@@ -19,7 +20,7 @@ Two models found them: one compared the SQL engine with MySQL, and one tested cl
 | `COM_RESET_CONNECTION` restored the handshake's character set | It restores the server's | `ParameterTest` |
 | Some invalid DDL committed the transaction where MySQL's parser rejects it first | Those checks precede the commit | `implicit-commits.sql` |
 
-The first three change what a stored expression computes, so a migration that was planned below group version 3 keeps the old
+The first four change what a stored expression computes, so a migration that was planned below group version 3 keeps the old
 results. A method added to `StoredExpressionTest` compares the two versions.
 
 `StatementDifferentialIT` gained a comparison of generated ids. A longer run that mixed explicit and generated ids in one statement

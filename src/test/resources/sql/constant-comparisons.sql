@@ -80,3 +80,7 @@ SELECT id, u LIKE 'a b', v LIKE 'a b', w LIKE 'a b' FROM s
 --> (1|1|1|1; 2|0|0|0; 3|1|1|1; 4|0|0|0) [INT, INT, INT, INT]
 SELECT id, u LIKE 'a\0b', v LIKE 'a\0b', w LIKE 'a\0b' FROM s
 --> (1|0|0|0; 2|1|1|1; 3|0|0|0; 4|1|1|1) [INT, INT, INT, INT]
+INSERT INTO s VALUES (5, '😀', '😀', '😀'), (6, '😁', '😁', '😁'), (7, '�', '�', '�')
+--> ok 3
+SELECT id, u LIKE '😀', v LIKE '😀', w LIKE '😀', u = '😀', u LIKE '_' FROM s WHERE id > 4
+--> (5|1|1|1|1|1; 6|0|0|0|1|1; 7|0|0|0|0|1) [INT, INT, INT, INT, INT, INT]

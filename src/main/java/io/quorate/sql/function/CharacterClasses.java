@@ -17,13 +17,18 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  */
 final class CharacterClasses {
     private static final int BLOCK_SIZE = 256;
+
+    /** Starts with 0xFF, and is below the numbers in {@link #longKeyClasses}. */
+    private static final long FIRST_SUPPLEMENTARY_CLASS = Integer.MIN_VALUE;
+
     private static final Map<Rules, CharacterClasses> INSTANCES = new ConcurrentHashMap<>();
 
-    private record Rules(Collation collation, boolean padsCharacters) {}
+    private record Rules(Collation collation, boolean usesVersion2Results) {}
 
     private final CollationKeys keys;
     private final boolean isCaseInsensitive;
     private final String suffix;
+    private final boolean separatesSupplementaryCharacters;
     private final AtomicReferenceArray<long[]> blocks =
             new AtomicReferenceArray<>(Character.MAX_CODE_POINT / BLOCK_SIZE + 1);
 
@@ -34,12 +39,15 @@ final class CharacterClasses {
         keys = CollationKeys.of(rules.collation);
         isCaseInsensitive = rules.collation.isCaseInsensitive();
         // A following character keeps PAD SPACE from removing the weight of a space.
-        suffix = rules.padsCharacters ? "" : ".";
+        suffix = rules.usesVersion2Results ? "" : ".";
+        // This collation sorts all supplementary characters as equal.
+        separatesSupplementaryCharacters =
+                !rules.usesVersion2Results && rules.collation == Collation.UTF8MB4_UNICODE_CI;
     }
 
-    /** With {@code padsCharacters}, a space equals each character that a PAD SPACE collation ignores. */
-    static CharacterClasses of(Collation collation, boolean padsCharacters) {
-        return INSTANCES.computeIfAbsent(new Rules(collation, padsCharacters), CharacterClasses::new);
+    /** With {@code usesVersion2Results}, two characters are equal exactly if they are equal as strings. */
+    static CharacterClasses of(Collation collation, boolean usesVersion2Results) {
+        return INSTANCES.computeIfAbsent(new Rules(collation, usesVersion2Results), CharacterClasses::new);
     }
 
     long getCharacterClass(int codePoint) {
@@ -58,6 +66,9 @@ final class CharacterClasses {
     }
 
     private long computeClass(int codePoint) {
+        if (separatesSupplementaryCharacters && Character.isSupplementaryCodePoint(codePoint)) {
+            return FIRST_SUPPLEMENTARY_CLASS - codePoint;
+        }
         byte[] key = keys.getKey((Character.toString(codePoint) + suffix).getBytes(UTF_8));
         if (key.length > Long.BYTES) {
             return longKeyClasses.computeIfAbsent(ByteBuffer.wrap(key), _ -> -1L - longKeyClasses.size());

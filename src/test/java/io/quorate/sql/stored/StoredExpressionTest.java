@@ -126,7 +126,7 @@ class StoredExpressionTest {
 
     /** Returns a test, on one converter, of whether the row with a given {@code n} is within the limits. */
     @ParameterizedTest
-    @ValueSource(strings = {"s NOT LIKE 'a\u200Db'", "t = '10:00:00.4'"})
+    @ValueSource(strings = {"s NOT LIKE 'a\u200Db'", "t = '10:00:00.4'", "CONCAT(s, '😀') NOT LIKE '%😁'"})
     void keepsResultsOfVersion2InItsMigrations(String condition) {
         TableDefinition source = createTable("s VARCHAR(9) COLLATE utf8mb4_unicode_ci, t TIME");
         TableDefinition target = alterTable(source, "ADD CHECK (" + condition + ")");
