@@ -19,6 +19,7 @@ import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -73,14 +74,34 @@ final class AlterStatements {
                 context.getTimeZone(),
                 null,
                 false);
-        return migrations.get().listUnfinished().stream()
-                .filter(migration -> StatementEquivalence.haveSameEffect(
-                        migration.spec(), spec, migrations.get().isQueueHead(migration) ? table : null))
+        return findIdenticalMigration(spec, table)
                 .map(Migration::getId)
-                .findFirst()
                 .map(id -> execution.awaitMigration(id, () -> execution.recordAttachment(id)))
                 .orElseGet(() -> execution.awaitMigration(
                         statementId, () -> submitter.submitMigration(epoch, spec, Controls.DEFAULT)));
+    }
+
+    /** Throws error 3572 if the text has another meaning, because running it afterwards would not undo that result. */
+    private Optional<Migration> findIdenticalMigration(MigrationSpec spec, TableDefinition table) {
+        Migrations current = migrations.get();
+        List<Migration> candidates = current.listUnfinished().stream()
+                .filter(migration -> migration.spec().hasSameChange(spec))
+                .toList();
+        Optional<Migration> identical = candidates.stream()
+                .filter(migration -> StatementEquivalence.haveSameEffect(
+                        migration.spec(), spec, current.isQueueHead(migration) ? table : null))
+                .findFirst();
+        if (identical.isEmpty() && !candidates.isEmpty()) {
+            MigrationSpec other = candidates.getFirst().spec();
+            throw new SqlException(
+                    ErrorCode.LOCK_NOWAIT,
+                    "The unfinished migration %s has the same text, but time_zone=%s and database=%s; use those to attach to it, or run 'quorate migration cancel %1$s'"
+                            .formatted(
+                                    other.id(),
+                                    other.zone().getId().equals("Z") ? "+00:00" : other.zone(),
+                                    other.defaultDatabase()));
+        }
+        return identical;
     }
 
     /** Implements {@link DdlService#hasMigration}. */

@@ -138,6 +138,23 @@ class AlterStatementIT {
     }
 
     @Test
+    void refusesTheTextOfAMigrationThatConvertsInAnotherTimeZone() throws Exception {
+        String statement = "ALTER TABLE t MODIFY d TIMESTAMP NULL";
+        try (Connection connection = createTable("id INT PRIMARY KEY, d DATETIME")) {
+            CLUSTER.runCommand("migration", "start", statement, "--database=scratch", "--id=in-utc", POSTPONE)
+                    .assertExitCode(0);
+            executeSql(connection, "SET time_zone = '+05:00'");
+            try {
+                Future<Integer> errorCode = startStatement(connection, statement);
+                waitUntil("the statement has ended", errorCode::isDone);
+                assertThat(errorCode.get()).isEqualTo(3572);
+            } finally {
+                CLUSTER.runCommand("migration", "cancel", "in-utc").assertExitCode(0);
+            }
+        }
+    }
+
+    @Test
     void countsChangedValuesInDryRun() throws SQLException {
         try (Connection connection = createTable("id INT PRIMARY KEY, c DECIMAL(8,3), d DATETIME")) {
             executeSql(
