@@ -25,8 +25,13 @@ class LeftOutNodeIT {
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1);
 
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
+    private record LeftOutResponses(List<List<String>> rows, CommandResult switchover) {}
+
     private MigratingTable table;
     private String leftOutNode;
+    private int logOffset;
 
     @ParameterizedTest
     @ValueSource(
@@ -36,15 +41,10 @@ class LeftOutNodeIT {
                 "MODIFY id BIGINT NOT NULL AUTO_INCREMENT, MODIFY price DECIMAL(14,4) NOT NULL"
             })
     void servesTheOldRowsAsAReplicaUntilItHasMergedTheLaterWrites(String change) throws Exception {
-        long servedIndex = leaveOutReplica(change);
+        LeftOutResponses responses = observeLeftOutNode(change);
 
-        List<List<String>> rows = readRows();
-        CommandResult switchover = CLUSTER.runCommand("switchover", GROUP, "--to", leftOutNode, "--yes");
-        // On a slow machine, a snapshot may have replaced the tables by now.
-        if (readStatus(leftOutNode).appliedIndex() == servedIndex) {
-            assertThat(rows).containsExactly(List.of("2000", "2000"));
-            switchover.assertExitCode(3);
-        }
+        assertThat(responses.rows()).containsExactly(List.of("2000", "2000"));
+        responses.switchover().assertExitCode(3);
 
         CLUSTER.createAdmin(GROUP).limitDisk(leftOutNode, Long.MAX_VALUE);
         table.writeRandomRows();
@@ -66,6 +66,23 @@ class LeftOutNodeIT {
         table.assertEqualsExpected();
     }
 
+    /** Only a snapshot, which is due after 10 s, may advance the node first. The attempt is then repeated. */
+    private LeftOutResponses observeLeftOutNode(String change) throws Exception {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            long servedIndex = leaveOutReplica(change);
+            LeftOutResponses responses = new LeftOutResponses(
+                    readRows(), CLUSTER.runCommand("switchover", GROUP, "--to", leftOutNode, "--yes"));
+            if (readStatus(leftOutNode).appliedIndex() == servedIndex) {
+                return responses;
+            }
+            waitUntil(
+                    "a snapshot explains why the node has advanced beyond index=" + servedIndex,
+                    () -> readNodeLog().indexOf("installed a snapshot", logOffset) >= 0);
+            CLUSTER.createAdmin(GROUP).limitDisk(leftOutNode, Long.MAX_VALUE);
+        }
+        throw new AssertionError("a snapshot preceded the checks in each of " + MAX_ATTEMPT_COUNT + " attempts");
+    }
+
     /** Returns the last index before the cut-over. */
     private long leaveOutReplica(String change) throws Exception {
         table = new MigratingTable(CLUSTER, change);
@@ -73,7 +90,7 @@ class LeftOutNodeIT {
         long commitIndex = readStatus(CLUSTER.waitForPrimary(GROUP)).commitIndex();
         waitUntil("the node has the rows", () -> readStatus(leftOutNode).appliedIndex() >= commitIndex);
         CLUSTER.waitUntilHealthy(GROUP);
-        int logOffset = readNodeLog().length();
+        logOffset = readNodeLog().length();
         CLUSTER.createAdmin(GROUP).limitDisk(leftOutNode, -1);
         table.startMigration(change, "--max-rows-per-second=1");
         waitUntil(
