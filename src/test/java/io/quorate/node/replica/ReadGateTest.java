@@ -76,7 +76,7 @@ class ReadGateTest {
         catchUp();
         gate.requireSnapshot(1000);
 
-        assertThat(allowsReadsAfter(60_000, BARRIER_INDEX)).isFalse();
+        assertThat(allowsReadsAfter(20_000, BARRIER_INDEX)).isFalse();
         assertThat(allowsReadsAfter(1, 1000)).isTrue();
     }
 
