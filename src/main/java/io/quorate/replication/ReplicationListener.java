@@ -17,7 +17,7 @@ public interface ReplicationListener {
     /** Reads with a ticket up to {@code ticket} are linearizable once {@code readIndex} is applied. */
     void onReadsConfirmed(long ticket, long readIndex);
 
-    /** Called once in a process run. The node serves no read until it has applied {@code barrierIndex}. */
+    /** Called once after the start and once after each request for a barrier. The node serves no read until it has applied {@code barrierIndex}. */
     void onReadBarrier(long barrierIndex);
 
     /** The reads that were unconfirmed when this node stepped down in a switchover are linearizable once {@code readIndex} is applied. */

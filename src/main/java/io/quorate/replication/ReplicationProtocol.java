@@ -2,6 +2,7 @@ package io.quorate.replication;
 
 import io.quorate.replication.message.Envelope;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,12 @@ public interface ReplicationProtocol {
 
     /** On the primary: commits one membership change. */
     void changeMembership(MembershipChange change, Consumer<OperationResult> callback);
+
+    /** Asks for another {@link ReplicationListener#onReadBarrier}, with a commit index from after this call. */
+    void requestReadBarrier();
+
+    /** Returns the highest commit index of a majority that has just reported the loss of the primary, if one has. */
+    OptionalLong findCommitIndexWithoutPrimary();
 
     /** Excludes this node until a primary contacts it, because an operator has removed it from the group. */
     OperationResult recordRemoval();

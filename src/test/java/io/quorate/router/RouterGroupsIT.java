@@ -7,8 +7,10 @@ import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.testing.ClusterFixture;
+import io.quorate.workload.group.GroupAdmin;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,7 @@ class RouterGroupsIT {
     static final ClusterFixture CLUSTER = new ClusterFixture(3).withRouters(1);
 
     private static final String READ_COUNTER = "SELECT value FROM counters WHERE id = 1";
+    private static final String COUNT_TABLES = "SELECT COUNT(*) FROM information_schema.TABLES";
 
     private final RouterClient router = new RouterClient(CLUSTER);
 
@@ -53,6 +56,50 @@ class RouterGroupsIT {
             } finally {
                 primaries.forEach(id -> CLUSTER.getProcess(id).resume());
             }
+        }
+    }
+
+    @Test
+    void refusesDirectReadsOnAnIsolatedReplicaAndMovesRoutedSessions() throws Exception {
+        router.resetDatabase();
+        GroupAdmin admin = CLUSTER.createAdmin(GROUP);
+        String isolated = CLUSTER.listReplicas(GROUP).getFirst();
+        List<String> peers =
+                admin.listNodeIds().stream().filter(id -> !id.equals(isolated)).toList();
+        List<Connection> routedReaders = new ArrayList<>();
+        try (Connection direct = CLUSTER.connectToNode(isolated)) {
+            while (routedReaders.size() < 12) {
+                routedReaders.add(router.connectForReads());
+            }
+            admin.blockPeers(isolated, peers);
+            // The group is idle, so the router sees no lag and leaves its sessions on the node until that refuses.
+            ClusterFixture.waitUntil(isolated + " refuses reads", () -> {
+                for (Connection reader : routedReaders) {
+                    queryLong(reader, COUNT_TABLES);
+                }
+                return !isReadable(direct);
+            });
+            for (Connection reader : routedReaders) {
+                assertThat(queryLong(reader, READ_COUNTER)).isZero();
+            }
+
+            admin.blockPeers(isolated, List.of());
+            ClusterFixture.waitUntil(isolated + " serves reads", () -> isReadable(direct));
+        } finally {
+            admin.blockPeers(isolated, List.of());
+            for (Connection reader : routedReaders) {
+                reader.close();
+            }
+        }
+    }
+
+    private static boolean isReadable(Connection connection) {
+        try {
+            queryLong(connection, COUNT_TABLES);
+            return true;
+        } catch (SQLException e) {
+            assertThat(e.getErrorCode()).isEqualTo(1290);
+            return false;
         }
     }
 

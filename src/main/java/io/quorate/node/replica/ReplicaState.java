@@ -16,6 +16,7 @@ final class ReplicaState {
     private volatile RoleState roleState;
     private volatile Membership membership = Membership.EMPTY;
     private volatile boolean caughtUp;
+    private volatile long readDeadlineNanos = System.nanoTime() + Long.MAX_VALUE / 2;
     private volatile @Nullable String exclusionReason;
     private volatile @Nullable String suspensionReason;
 
@@ -42,7 +43,7 @@ final class ReplicaState {
     }
 
     boolean isServingReads() {
-        return caughtUp && getExclusionReason() == null;
+        return caughtUp && System.nanoTime() - readDeadlineNanos < 0 && getExclusionReason() == null;
     }
 
     @Nullable
@@ -75,6 +76,11 @@ final class ReplicaState {
             suspensionReason = reason;
             listeners.forEach(Runnable::run);
         }
+    }
+
+    /** Reads are refused from {@code deadlineNanos}, even if the replication thread has not run since. */
+    void publishReadDeadline(long deadlineNanos) {
+        readDeadlineNanos = deadlineNanos;
     }
 
     void publishCaughtUp(boolean isCaughtUp) {

@@ -206,7 +206,7 @@ public final class ReplicationDriver implements AutoCloseable {
                 tableRepair.isApplyPaused() && !replies.hasUnqueuedCommits() && !commits.hasReadsAwaitingApply();
         feeder.queueEntries(paused ? Long.MAX_VALUE : snapshotIndex);
         commits.completePoll(appliedIndex);
-        setCaughtUp(readGate.allowsReads(role, store.getServedIndex(), handle.getApplyDelayNanos(), System.nanoTime()));
+        pollReadGate(role);
         awaitingApply = role == Role.STARTING
                 || !state.isServingReads()
                 || feeder.hasUnqueuedEntries()
@@ -216,6 +216,19 @@ public final class ReplicationDriver implements AutoCloseable {
             executor.requestPoll();
         }
         return delayMillis;
+    }
+
+    private void pollReadGate(Role role) {
+        long nowNanos = System.nanoTime();
+        protocol.findCommitIndexWithoutPrimary().ifPresent(index -> readGate.recordCommitIndex(index, nowNanos));
+        boolean allowsReads = readGate.allowsReads(role, store.getServedIndex(), handle.getApplyDelayNanos(), nowNanos);
+        if (allowsReads) {
+            state.publishReadDeadline(readGate.getReadDeadlineNanos());
+        }
+        setCaughtUp(allowsReads);
+        if (readGate.takeBarrierRequest()) {
+            protocol.requestReadBarrier();
+        }
     }
 
     private boolean mayDeferApply(Role role) {

@@ -165,6 +165,10 @@ final class NodeContext {
         hasSwitchoverReads = true;
     }
 
+    void discardReadBarrier() {
+        hasReadBarrier = false;
+    }
+
     boolean needsReadBarrier() {
         return !hasReadBarrier || hasSwitchoverReads;
     }

@@ -52,6 +52,10 @@ final class PrimaryRole implements RoleHandler {
         return role == Role.STARTING ? ReplicationProtocol.REFUSED : readConfirmer.issueTicket();
     }
 
+    void requestBarrierRound() {
+        readConfirmer.requestBarrierRound();
+    }
+
     void changeMembership(MembershipChange change, Consumer<OperationResult> callback) {
         membershipChanger.submit(change, callback);
     }

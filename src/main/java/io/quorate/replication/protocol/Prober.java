@@ -9,6 +9,7 @@ import io.quorate.replication.message.NodeReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -126,6 +127,16 @@ final class Prober {
     /** Returns whether the voters have had time to reply, and too few of them have. */
     boolean hasLostMajority() {
         return areRepliesOverdue() && !collectReachableSet().isMajority();
+    }
+
+    /** Nothing commits while a majority has lost the primary, so the data of that majority does not age. */
+    OptionalLong findCommitIndexWithoutPrimary() {
+        ReportSet lost = collectSetWithoutPrimary();
+        return lost.isMajority()
+                ? lost.reports().values().stream()
+                        .mapToLong(NodeReport::commitIndex)
+                        .max()
+                : OptionalLong.empty();
     }
 
     private boolean areRepliesOverdue() {

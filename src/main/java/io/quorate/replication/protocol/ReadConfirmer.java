@@ -13,6 +13,7 @@ final class ReadConfirmer {
     private long lastTicket;
     private long requestedRound;
     private long confirmedRound;
+    private long barrierRound;
 
     ReadConfirmer(NodeContext node, ReplicaSet replicas, Rounds rounds) {
         this.node = node;
@@ -26,6 +27,11 @@ final class ReadConfirmer {
         return lastTicket;
     }
 
+    /** Withholds this node's own barrier until a later round is confirmed, because it may have been deposed. */
+    void requestBarrierRound() {
+        barrierRound = rounds.requestRound();
+    }
+
     /** Must not be called until the first entry of the epoch is committed: the commit index may be outdated. */
     void poll() {
         long round = replicas.findSufficientValue(confirmedRound, rounds.getCurrentRound(), ReplicaRun::getRound);
@@ -37,7 +43,9 @@ final class ReadConfirmer {
         if (lastTicket > rounds.getCurrentRound() && confirmedRound >= requestedRound) {
             requestedRound = rounds.requestRound();
         }
-        node.setReadBarrier(commitIndex);
+        if (confirmedRound >= barrierRound) {
+            node.setReadBarrier(commitIndex);
+        }
         for (ReplicaStream stream : replicas.getStreams()) {
             ReplicaRun run = stream.getRun();
             if (run != null && run.takeReadBarrierRequest(confirmedRound)) {

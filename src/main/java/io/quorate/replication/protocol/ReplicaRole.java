@@ -10,6 +10,7 @@ import io.quorate.replication.message.Message.NotMember;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.Message.TailRequest;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A node that follows a primary, waits for a candidate to start, or probes because it has neither. */
@@ -176,6 +177,10 @@ final class ReplicaRole implements RoleHandler {
 
     boolean hasLostMajority() {
         return prober != null && prober.hasLostMajority();
+    }
+
+    OptionalLong findCommitIndexWithoutPrimary() {
+        return prober == null ? OptionalLong.empty() : prober.findCommitIndexWithoutPrimary();
     }
 
     boolean hasPromised(long token) {

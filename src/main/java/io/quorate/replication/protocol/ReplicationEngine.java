@@ -28,6 +28,7 @@ import io.quorate.replication.message.NodeReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -270,6 +271,19 @@ public final class ReplicationEngine implements ReplicationProtocol {
         return role instanceof PrimaryRole primary && epoch == node.getEpoch()
                 ? primary.requestReadConfirmation()
                 : REFUSED;
+    }
+
+    @Override
+    public void requestReadBarrier() {
+        node.discardReadBarrier();
+        if (role instanceof PrimaryRole primary) {
+            primary.requestBarrierRound();
+        }
+    }
+
+    @Override
+    public OptionalLong findCommitIndexWithoutPrimary() {
+        return role instanceof ReplicaRole replica ? replica.findCommitIndexWithoutPrimary() : OptionalLong.empty();
     }
 
     @Override

@@ -80,6 +80,67 @@ class ReadGateTest {
         assertThat(allowsReadsAfter(1, 1000)).isTrue();
     }
 
+    @Test
+    void refusesReadsAfter30SecondsOfSilenceUntilANewBarrierIsApplied() {
+        catchUp();
+        assertThat(gate.getReadDeadlineNanos()).isEqualTo(Duration.ofSeconds(30).toNanos());
+        assertThat(allowsReadsAfter(29_000, BARRIER_INDEX)).isTrue();
+        assertThat(gate.takeBarrierRequest()).isFalse();
+        assertThat(allowsReadsAfter(1000, BARRIER_INDEX)).isFalse();
+        assertThat(gate.takeBarrierRequest()).isTrue();
+
+        gate.setBarrier(1000);
+        gate.recordAppend(1000, BARRIER_INDEX, nowNanos);
+        assertThat(allowsReadsAfter(1, BARRIER_INDEX)).isFalse();
+        assertThat(allowsReadsAfter(1, 1000)).isTrue();
+        assertThat(gate.takeBarrierRequest()).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REPLICA", "PRIMARY"})
+    void refusesReadsAfterALongPauseDespiteQueuedAppendsAndAnOutdatedRole(Role role) {
+        catchUp();
+        nowNanos += Duration.ofSeconds(31).toNanos();
+        gate.recordAppend(BARRIER_INDEX, BARRIER_INDEX, nowNanos);
+
+        assertThat(gate.allowsReads(role, BARRIER_INDEX, 0, nowNanos)).isFalse();
+        assertThat(gate.takeBarrierRequest()).isTrue();
+    }
+
+    @Test
+    void refusesReadsOfALeftOutReplica30SecondsAfterTheCutOver() {
+        catchUp();
+        for (int second = 1; second <= 60; second++) {
+            gate.recordAppend(BARRIER_INDEX + second, BARRIER_INDEX + second, nowNanos);
+            assertThat(allowsReadsAfter(1000, BARRIER_INDEX))
+                    .as("second=%d", second)
+                    .isEqualTo(second < 30);
+        }
+        assertThat(allowsReadsAfter(4000, BARRIER_INDEX)).isFalse();
+
+        assertThat(allowsReadsAfter(1, 1000)).isTrue();
+        assertThat(gate.takeBarrierRequest()).isFalse();
+    }
+
+    @Test
+    void allowsReadsWithASteadyLagBelowTheLimit() {
+        catchUp();
+        for (int second = 1; second <= 120; second++) {
+            gate.recordAppend(BARRIER_INDEX + second, BARRIER_INDEX + second, nowNanos);
+            assertThat(allowsReadsAfter(1000, BARRIER_INDEX + Math.max(0, second - 25)))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void allowsReadsWhileAMajorityConfirmsThatNothingCommits() {
+        catchUp();
+        for (int second = 1; second <= 120; second++) {
+            gate.recordCommitIndex(BARRIER_INDEX, nowNanos);
+            assertThat(allowsReadsAfter(1000, BARRIER_INDEX)).isTrue();
+        }
+    }
+
     private void catchUp() {
         gate.setBarrier(BARRIER_INDEX);
         gate.recordAppend(BARRIER_INDEX, 0, nowNanos);

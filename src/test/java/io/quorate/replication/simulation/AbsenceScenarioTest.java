@@ -2,6 +2,7 @@ package io.quorate.replication.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +67,18 @@ class AbsenceScenarioTest extends GroupScenario {
 
         assertThat(group.checker.coverage).doesNotContainKey("snapshot files");
         assertThat(burstCount).isGreaterThan(100);
+    }
+
+    @Test
+    void reportsTheCommitIndexWithoutPrimaryOnlyFromAMajorityThatHasLostIt() {
+        n1.process.pause();
+        Stream.of(n2, n3, n4).forEach(machine -> machine.setDiskFault(Machine.DiskFault.FULL));
+        group.scheduler.runFor(20_000);
+        assertThat(n2.process.protocol.findCommitIndexWithoutPrimary()).hasValue(group.checker.getCommitIndex());
+
+        n3.crash();
+        group.scheduler.runFor(1000);
+        assertThat(n2.process.protocol.findCommitIndexWithoutPrimary()).isEmpty();
     }
 
     private void commitGradually(int writeCount) {
