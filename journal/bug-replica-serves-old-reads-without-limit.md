@@ -16,7 +16,8 @@ continue with full disks or an unverified majority. Refused connections do not c
 The apply delay of `quorate fault` does not count as lag, as before.
 
 **Tests.** `ReadGateTest` (silence, a pause, a left-out replica, steady lag), `AbsenceScenarioTest` (the majority's commit index) and
-`RouterGroupsIT.refusesDirectReadsOnAnIsolatedReplicaAndMovesRoutedSessions`.
+`RouterGroupsIT.refusesDirectReadsOnAnIsolatedReplicaAndMovesRoutedSessions`. On processes, an isolated replica of the previous release still returned an old row
+after 40 s; with the fix it answered 1290 from 30 s. The left-out case has the unit test only.
 
 **Changed tests.** `ReadGateTest` expected reads after 60 s of silence and an installed snapshot; that silence is now 20 s. `LeftOutNodeIT` skipped
 its assertions if the node's applied index had moved. It now requires a snapshot as the cause and repeats the attempt, so they always run.

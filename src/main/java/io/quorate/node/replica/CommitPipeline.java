@@ -164,7 +164,7 @@ final class CommitPipeline implements CommitService {
         if (!state.isServingReads()) {
             throw new SqlException(
                     ErrorCode.WRITE_REFUSED,
-                    "Node %s serves no reads until it has caught up with a primary after its start or an absence; use another node"
+                    "Node %s serves no reads until it has caught up with a primary after its start, an absence or 30 s of lag; use another node"
                             .formatted(state.getNodeId()));
         }
     }
