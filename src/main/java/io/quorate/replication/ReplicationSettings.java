@@ -8,6 +8,7 @@ package io.quorate.replication;
  * @param stallTimeoutMillis the time without commit, fsync or apply progress after which a primary steps down
  * @param maxBatchBytes the payload size at which an append message is closed
  * @param maxWindowBytes the limit on bytes sent to one replica and not yet fsynced by it
+ * @param maxSlowSyncWindowBytes the same limit for a replica that receives the entries but is slow to fsync them
  * @param maxPromotionBacklog the number of unapplied entries above which another node is preferred as primary
  */
 public record ReplicationSettings(
@@ -17,6 +18,7 @@ public record ReplicationSettings(
         int stallTimeoutMillis,
         int maxBatchBytes,
         int maxWindowBytes,
+        int maxSlowSyncWindowBytes,
         int maxPromotionBacklog) {
     public static final ReplicationSettings DEFAULT = createSettings(230);
 
@@ -24,7 +26,11 @@ public record ReplicationSettings(
     public static final ReplicationSettings SHARED_HOST = createSettings(DEFAULT.primaryTimeoutMillis);
 
     private static ReplicationSettings createSettings(int busyPrimaryTimeoutMillis) {
-        return new ReplicationSettings(50, 450, busyPrimaryTimeoutMillis, 4000, 256 << 10, 8 << 20, 10_000);
+        int windowBytes = 8 << 20;
+        // A replica keeps unsynced entries in its heap, and gives them the same share as a primary does.
+        int slowSyncWindowBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 16, windowBytes, 8 * windowBytes);
+        return new ReplicationSettings(
+                50, 450, busyPrimaryTimeoutMillis, 4000, 256 << 10, windowBytes, slowSyncWindowBytes, 10_000);
     }
 
     /** Returns the silence after which a primary no longer counts a replica as reachable. */

@@ -20,12 +20,16 @@ final class ReplicaStream {
     /** How long a new commit index waits for an append that carries it. */
     private static final int COMMIT_NOTICE_DELAY_MILLIS = 2;
 
+    /** From this wait for an fsync, the normal window could limit a replica to less than the write rate. */
+    private static final int SLOW_SYNC_MILLIS = 100;
+
     private final NodeContext node;
     private final LogOutline outline;
     private final NodeId id;
     private final Rounds rounds;
     private final ReplayPacer replayPacer;
     private final SendWindow window = new SendWindow();
+    private final SendWindow unreceivedWindow = new SendWindow();
     private @Nullable ReplicaRun run;
     private long recordedIndex;
     private long lastContactMillis;
@@ -63,6 +67,10 @@ final class ReplicaStream {
         lastContactMillis = node.nowMillis;
         recordedIndex = Math.max(recordedIndex, run.getDurableIndex());
         window.releaseThrough(run.getDurableIndex());
+        unreceivedWindow.releaseThrough(run.getDurableIndex());
+        if (outline.contains(reply.report().lastPosition())) {
+            unreceivedWindow.releaseThrough(reply.report().lastPosition().index());
+        }
         if (reply.round() >= rewindRound) {
             LogPosition hint = reply.mismatchHint();
             pipelining = hint == null;
@@ -70,6 +78,7 @@ final class ReplicaStream {
                 nextIndex = outline.findLastPossibleMatch(hint) + 1;
                 rewindRound = rounds.requestRound();
                 window.clear();
+                unreceivedWindow.clear();
                 if (reply.report().readiness() == Readiness.UNABLE) {
                     // A replica with a full disk discards entries, and every round would send them again.
                     nextBatchMillis = node.nowMillis + node.settings.primaryTimeoutMillis();
@@ -113,7 +122,8 @@ final class ReplicaStream {
                 break;
             }
             sendAppend(entries);
-            window.add(entries);
+            window.add(entries, node.nowMillis);
+            unreceivedWindow.add(entries, node.nowMillis);
             nextIndex += entries.size();
         }
         boolean roundDue = sentRound < rounds.getCurrentRound() && (reachable || heartbeatDue);
@@ -123,7 +133,14 @@ final class ReplicaStream {
     }
 
     private boolean hasWindowSpace() {
-        return pipelining ? window.getByteCount() < node.settings.maxWindowBytes() : window.getByteCount() == 0;
+        if (!pipelining) {
+            return window.getByteCount() == 0;
+        }
+        int maxUnsyncedBytes = window.getOldestAgeMillis(node.nowMillis) < SLOW_SYNC_MILLIS
+                ? node.settings.maxWindowBytes()
+                : node.settings.maxSlowSyncWindowBytes();
+        return window.getByteCount() < maxUnsyncedBytes
+                && unreceivedWindow.getByteCount() < node.settings.maxWindowBytes();
     }
 
     private void sendAppend(List<LogEntry> entries) {

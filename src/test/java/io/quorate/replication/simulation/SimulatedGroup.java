@@ -27,6 +27,7 @@ final class SimulatedGroup {
             ReplicationSettings.DEFAULT.stallTimeoutMillis(),
             24,
             2500,
+            8 * 2500,
             150);
 
     private static final long LIVENESS_TIMEOUT_MILLIS = 30_000;
