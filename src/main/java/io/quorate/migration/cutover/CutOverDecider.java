@@ -125,7 +125,7 @@ public final class CutOverDecider {
         boolean staysBehind =
                 trackPrimaryDelay(primary, elapsedTime.minus(inheritedTime).minus(waitedTime), nowNanos);
         if (!primary.isReady()) {
-            return decideForUnreadyPrimary(primary, ready, staysBehind);
+            return decideForUnreadyPrimary(primary, rotateByTime(ready, nowNanos), staysBehind);
         }
         List<String> awaited = listNodes(voters, voter -> needsGrace(voter, gracePeriod, waitedTime));
         return awaited.isEmpty() ? null : new Decision.Wait("grace period for " + String.join(", ", awaited));
@@ -183,6 +183,16 @@ public final class CutOverDecider {
 
     private static OptionalLong updateTimer(OptionalLong startNanos, boolean isRunning, long nowNanos) {
         return isRunning ? OptionalLong.of(startNanos.orElse(nowNanos)) : OptionalLong.empty();
+    }
+
+    /**
+     * Varies which of several equal targets comes first. A target that accepts a switchover can still fail its promotion,
+     * as on a slow log disk, and the decider of the next epoch does not know that.
+     */
+    private static List<VoterState> rotateByTime(List<VoterState> voters, long nowNanos) {
+        List<VoterState> rotated = new ArrayList<>(voters);
+        Collections.rotate(rotated, Math.floorMod(nowNanos, 1_000_000) * voters.size() / 1_000_000);
+        return rotated;
     }
 
     private Decision decideForUnreadyPrimary(VoterState primary, List<VoterState> ready, boolean staysBehind) {

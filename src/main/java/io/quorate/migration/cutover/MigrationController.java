@@ -31,6 +31,9 @@ public final class MigrationController {
     /** Bounds the delay that a lagging replica causes, however long the migration has run. */
     private static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(1);
 
+    /** A node replacement moves the primary before it removes the old one, and must get that far before a move back. */
+    private static final Duration MIN_TIME_BEFORE_SWITCHOVER = Duration.ofSeconds(2);
+
     /**
      * What the primary knows.
      *
@@ -49,6 +52,7 @@ public final class MigrationController {
 
     private final String primaryNode;
     private final CutOverDecider decider;
+    private final long earliestSwitchoverNanos;
     private @Nullable Decision runningStep;
     private long nextStepNanos;
     private long nextConflictCheckNanos;
@@ -60,6 +64,7 @@ public final class MigrationController {
     public MigrationController(String primaryNode, Migration migration, LongSupplier roundNumbers, long nowNanos) {
         this.primaryNode = primaryNode;
         decider = new CutOverDecider(primaryNode, roundNumbers, MAX_GRACE_PERIOD);
+        earliestSwitchoverNanos = nowNanos + MIN_TIME_BEFORE_SWITCHOVER.toNanos();
         nextStepNanos = nowNanos;
         nextConflictCheckNanos = nowNanos;
     }
@@ -138,6 +143,12 @@ public final class MigrationController {
                 && !plan.hasRule(MigrationPlan.Rule.EXACT_VALUES);
     }
 
+    /** Only a failed build causes a switchover without a wait in the decider. */
+    private boolean needsSwitchover(List<VoterState> voters) {
+        return voters.stream().anyMatch(voter -> voter.node().equals(primaryNode) && voter.isFailed())
+                && voters.stream().filter(VoterState::isReady).count() > voters.size() / 2;
+    }
+
     private Decision chooseBuildStep(Observation observation, long nowNanos) {
         Migration migration = observation.migration();
         boolean waitOnConflict = migration.spec().waitOnConflict();
@@ -153,6 +164,9 @@ public final class MigrationController {
         }
         if (!conflicts.isEmpty()) {
             return new Decision.Wait("rows do not fit the new layout");
+        }
+        if (nowNanos - earliestSwitchoverNanos < 0 && needsSwitchover(observation.voters())) {
+            return new Decision.Wait("a majority is ready, but the new primary " + primaryNode + " is not");
         }
         Decision decision = decider.decideNextStep(
                 observation.voters(),

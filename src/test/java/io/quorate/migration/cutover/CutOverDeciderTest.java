@@ -164,6 +164,18 @@ class CutOverDeciderTest {
     }
 
     @Test
+    void variesTheFirstTargetOfASwitchoverBetweenEpochs() {
+        reportReady(0, "n3", "n4", "n5");
+        report("n1", Phase.FAILED, null, 0, Duration.ZERO);
+
+        assertThat(Stream.of(0, 400_000, 800_000)
+                        .map(nowNanos -> new CutOverDecider("n1", () -> 1, Duration.ofMinutes(1))
+                                .decideNextStep(List.copyOf(voters.values()), controls, elapsedTime, nowNanos)))
+                .doesNotHaveDuplicates()
+                .hasOnlyElementsOfType(Decision.Switchover.class);
+    }
+
+    @Test
     void triesEachReadyNodeAsTheTargetOfASwitchover() {
         reportReady(0, "n3", "n4", "n5");
         report("n1", Phase.FAILED, null, 0, Duration.ZERO);

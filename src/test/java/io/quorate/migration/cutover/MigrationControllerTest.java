@@ -106,6 +106,21 @@ class MigrationControllerTest {
         assertThat(controller.decideNextStep(later, SECONDS.toNanos(55))).contains(new Decision.Switchover("n2"));
     }
 
+    @Test
+    void keepsANewPrimaryWithAFailedBuildForTwoSeconds() {
+        Migration migration = createMigration(null, false);
+        MigrationController controller = new MigrationController("n1", migration, () -> 1, 0);
+        List<VoterState> voters = List.of(
+                createVoter("n1", ShadowProgress.Phase.FAILED, 0),
+                createVoter("n2", ShadowProgress.Phase.READY, 0),
+                createVoter("n3", ShadowProgress.Phase.READY, 0));
+        MigrationController.Observation observation =
+                new MigrationController.Observation(migration, voters, false, Duration.ZERO, GroupVersion.LATEST);
+
+        assertThat(controller.decideNextStep(observation, SECONDS.toNanos(1))).containsInstanceOf(Decision.Wait.class);
+        assertThat(controller.decideNextStep(observation, SECONDS.toNanos(2))).contains(new Decision.Switchover("n2"));
+    }
+
     private static Decision decideFirstStep(Migration migration, List<VoterState> voters) {
         return new MigrationController("n1", migration, () -> 1, 0)
                 .decideNextStep(
