@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Replaces a member in the three steps of {@code quorate node replace}, repeating each until it is committed. */
 final class NodeReplacement {
-    private static final int MAX_RETRY_INTERVAL_MILLIS = 400;
+    private static final int RETRY_INTERVAL_MILLIS = 100;
 
     private final SimulatedGroup group;
     private final Machine oldMachine;
@@ -45,6 +45,6 @@ final class NodeReplacement {
                 }
             }));
         }
-        group.scheduler.scheduleMillis(group.scheduler.drawLogUniform(MAX_RETRY_INTERVAL_MILLIS), this::submitNextStep);
+        group.scheduler.scheduleMillis(RETRY_INTERVAL_MILLIS, this::submitNextStep);
     }
 }

@@ -12,9 +12,6 @@ final class RandomRun {
     private static final int STEP_COUNT = 80;
     private static final int MAX_REPLACEMENT_COUNT = 3;
 
-    /** Two send windows. A real primary has at most one pending write for each session. */
-    private static final int MAX_PENDING_WRITE_COUNT = 125;
-
     private final SimulatedGroup group;
     private final Scheduler scheduler;
     private final List<Machine> members;
@@ -193,11 +190,8 @@ final class RandomRun {
     }
 
     private void sendClientRequestsPeriodically() {
-        Machine primary = group.findPrimary();
-        if (primary == null || primary.process.clients.countPendingWrites() < MAX_PENDING_WRITE_COUNT) {
-            sendClientRequests();
-            executeOnPrimary(migrationOperator::releaseMigration);
-        }
+        sendClientRequests();
+        executeOnPrimary(migrationOperator::releaseMigration);
         scheduler.scheduleMillis(50, this::sendClientRequestsPeriodically);
     }
 }

@@ -26,8 +26,8 @@ final class SimulatedGroup {
             ReplicationSettings.DEFAULT.busyPrimaryTimeoutMillis(),
             ReplicationSettings.DEFAULT.stallTimeoutMillis(),
             24,
-            2500,
-            8 * 2500,
+            1000,
+            8 * 1000,
             150);
 
     private static final long LIVENESS_TIMEOUT_MILLIS = 30_000;
