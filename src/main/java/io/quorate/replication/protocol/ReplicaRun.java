@@ -15,7 +15,7 @@ final class ReplicaRun {
     /** The first round that began after the primary learned of this run. No earlier run can echo it. */
     private final long firstRound;
 
-    private final boolean behindRecord;
+    private boolean behindRecord;
     private NodeReport report;
     private long round;
     private long durableIndex;
@@ -31,6 +31,8 @@ final class ReplicaRun {
     }
 
     void onReply(AppendReply reply) {
+        // Only a process that was resumed from a memory snapshot keeps its nonce and loses what it has acknowledged.
+        behindRecord |= reply.round() > round && reply.report().lastPosition().index() < durableIndex;
         if (reply.round() >= round) {
             round = reply.round();
             report = reply.report();
