@@ -10,6 +10,7 @@ import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.Stage;
 import io.quorate.migration.StoredMigrations;
+import io.quorate.migration.cutover.CutOverGuard;
 import io.quorate.migration.cutover.Decision;
 import io.quorate.migration.cutover.MigrationController;
 import io.quorate.migration.cutover.VoterState;
@@ -51,6 +52,7 @@ final class MigrationDriver {
     private final Services services;
     private final long epoch;
     private final MigrationController controller;
+    private final CutOverGuard cutOverGuard;
     private final HoldLimit holdLimit = new HoldLimit();
     private @Nullable Deadline spaceDeadline;
     private @Nullable CompletableFuture<?> runningStep;
@@ -59,7 +61,9 @@ final class MigrationDriver {
     private volatile @Nullable String waitReason;
     private volatile @Nullable PacedNumbering numbering;
 
-    MigrationDriver(Services services, long epoch, Migration migration, LongSupplier roundNumbers) {
+    MigrationDriver(
+            Services services, long epoch, Migration migration, LongSupplier roundNumbers, CutOverGuard cutOverGuard) {
+        this.cutOverGuard = cutOverGuard;
         this.services = services;
         this.epoch = epoch;
         controller = new MigrationController(
@@ -136,8 +140,7 @@ final class MigrationDriver {
                 services.reports().requestReports(epoch, round);
                 trackStep(CompletableFuture.completedFuture(null));
             }
-            case Decision.CutOver(List<String> leftOutNodes) ->
-                trackStep(cutOver(migration, (Stage.Running) migration.stage(), leftOutNodes));
+            case Decision.CutOver(List<String> leftOutNodes) -> cutOverOrWait(migration, leftOutNodes);
             case Decision.Rollback(ErrorCode code, String reason) -> trackStep(rollBack(migration, code, reason));
             case Decision.RetryBuilds() ->
                 trackStep(commitEntry(new MigrationEntry.Control(migration.getId(), Controls.Action.COMPLETE, 0)));
@@ -153,6 +156,19 @@ final class MigrationDriver {
                                 () -> services.replica().requestSwitchover(epoch, new NodeId(target))));
             }
         }
+    }
+
+    private void cutOverOrWait(Migration migration, List<String> leftOutNodes) {
+        String reason =
+                cutOverGuard.findWaitReason(leftOutNodes, services.reports().getServedIndexes());
+        if (reason != null) {
+            waitReason = reason;
+            controller.onStepEnded(false, System.nanoTime());
+            return;
+        }
+        CompletableFuture<?> outcome = cutOver(migration, (Stage.Running) migration.stage(), leftOutNodes);
+        cutOverGuard.recordStart(leftOutNodes, outcome);
+        trackStep(outcome);
     }
 
     private CompletableFuture<?> startMigration(Migration migration) {

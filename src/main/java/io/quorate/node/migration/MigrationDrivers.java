@@ -2,6 +2,7 @@ package io.quorate.node.migration;
 
 import io.quorate.migration.Migration;
 import io.quorate.migration.Migrations;
+import io.quorate.migration.cutover.CutOverGuard;
 import io.quorate.sql.CommitService;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +15,13 @@ final class MigrationDrivers {
     private final MigrationDriver.Services services;
     private final AtomicLong lastRoundNumber = new AtomicLong();
     private final Map<Long, MigrationDriver> driversByAttempt = new ConcurrentHashMap<>();
+    private final CutOverGuard cutOverGuard;
     private long epoch = CommitService.NO_EPOCH;
 
     MigrationDrivers(MigrationDriver.Services services) {
         this.services = services;
+        cutOverGuard =
+                new CutOverGuard(() -> services.migrations().getMigrations().listAll());
     }
 
     /** Thread-safe. */
@@ -45,7 +49,8 @@ final class MigrationDrivers {
             driversByAttempt
                     .computeIfAbsent(
                             migration.attemptIndex(),
-                            _ -> new MigrationDriver(services, epoch, migration, lastRoundNumber::incrementAndGet))
+                            _ -> new MigrationDriver(
+                                    services, epoch, migration, lastRoundNumber::incrementAndGet, cutOverGuard))
                     .advanceMigration(migration);
         }
     }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -220,6 +221,14 @@ final class ReportExchange {
                                 report.applyLag()))
                         .orElseGet(() -> new VoterState(voter.id().name(), null, 0, Duration.ZERO)))
                 .toList();
+    }
+
+    /** Returns the index that each voter serves, by its name, or 0 for one without a recent report. */
+    Map<String, Long> getServedIndexes() {
+        return listVoters().stream()
+                .collect(Collectors.toMap(
+                        voter -> voter.id().name(),
+                        voter -> findReport(voter).map(Report::appliedIndex).orElse(0L)));
     }
 
     Optional<BuildReport> findLocalBuild(long buildId) {
