@@ -17,7 +17,7 @@ public final class MemoryAccount {
     private static final int VALUE_OVERHEAD_BYTES = 40;
 
     /** The chunks that an account takes from the pool without waiting. */
-    private static final class PoolReservation implements Reservation {
+    static final class PoolReservation implements Reservation {
         private final Semaphore pool;
         private int chunkCount;
 

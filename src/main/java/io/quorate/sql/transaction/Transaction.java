@@ -86,11 +86,7 @@ public final class Transaction {
         this.owner = owner;
         this.repeatableRead = repeatableRead;
         this.readOnly = readOnly;
-        memory = new MemoryAccount(
-                manager.memoryPool,
-                SqlLimits.MAX_TRANSACTION_MEMORY_BYTES,
-                ErrorCode.TRANSACTION_TOO_LARGE,
-                SIZE_ERROR);
+        memory = manager.memory.openAccount(SqlLimits.MAX_TRANSACTION_MEMORY_BYTES, SIZE_ERROR);
         locks = new TransactionLocks(this, manager.commitService, memory);
         epoch = manager.commitService.getWritableEpoch();
     }

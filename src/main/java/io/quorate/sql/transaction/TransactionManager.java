@@ -2,6 +2,7 @@ package io.quorate.sql.transaction;
 
 import io.quorate.sql.CommitService;
 import io.quorate.sql.TableHold;
+import io.quorate.sql.runtime.TransactionMemory;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionManager {
     final Store store;
     final CommitService commitService;
-    final Semaphore memoryPool;
+    final TransactionMemory memory;
     final Semaphore largeCommitPermit = new Semaphore(1, true);
     final WaitForGraph waits = new WaitForGraph();
     private final WriteGate gate = new WriteGate(waits, this::checkPrimary);
@@ -21,7 +22,7 @@ public final class TransactionManager {
     public TransactionManager(Store store, CommitService commitService, Semaphore memoryPool) {
         this.store = store;
         this.commitService = commitService;
-        this.memoryPool = memoryPool;
+        memory = new TransactionMemory(memoryPool);
         state = EpochState.create(CommitService.NO_EPOCH, store);
     }
 
