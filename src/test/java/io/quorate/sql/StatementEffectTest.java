@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** The cases that {@link RecordedStatementTest} cannot compare. */
@@ -60,6 +61,18 @@ class StatementEffectTest extends EngineTestBase {
 
         assertThat(second.execute("SELECT COUNT(*) FROM t")).isEqualTo("3");
         assertThat(second.execute("SELECT * FROM u")).isEqualTo("1");
+    }
+
+    @Test
+    void commitsTransactionBeforeRefusingInvalidColumnName() {
+        first.executeAll("BEGIN", "INSERT INTO t (id) VALUES (3)");
+        assertThat(first.execute("CREATE TABLE u (`a ` INT PRIMARY KEY)")).isEqualTo("error 1166");
+        first.executeAll("ROLLBACK");
+        String rowCount = first.execute("SELECT COUNT(*) FROM t");
+
+        ExpectedFailure.assertStillFails(
+                "bug-invalid-ddl-name-keeps-transaction",
+                () -> assertThat(rowCount).isEqualTo("3"));
     }
 
     private long executeInsert(String statement) {
