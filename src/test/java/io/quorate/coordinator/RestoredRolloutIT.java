@@ -106,6 +106,24 @@ class RestoredRolloutIT {
                 .assertExitCode(1);
     }
 
+    @Test
+    void retriesEarlierRolloutInGroupThatWasRestoredToBeforeBoth() throws SQLException {
+        CLUSTER.runJsonCommand("backup", "create", "g2", backup.toString());
+        startRollout("first", "ALTER TABLE items ADD COLUMN note INT", "--wait");
+        startRollout("second", "ALTER TABLE items MODIFY note TINYINT", "--max-rows-per-second=1");
+
+        restoreGroup("g2");
+        ClusterFixture.waitUntil(
+                "status lists both rollouts",
+                () -> readProblems().contains("run: quorate migration retry first")
+                        && readProblems().contains("rollout second: paused after a restore"));
+
+        CLUSTER.runJsonCommand("migration", "retry", "first", "--wait", "--timeout=2m");
+        CLUSTER.runJsonCommand("migration", "throttle", "second", "--max-rows-per-second=0");
+        CLUSTER.runJsonCommand("migration", "resume", "second", "--wait", "--timeout=2m");
+        assertThat(readGroup("second", 0).get("layout").asString()).isEqualTo("new");
+    }
+
     private static void startRollout(String id, String statement, String... options) {
         CLUSTER.runJsonCommand(Stream.concat(
                         Stream.of(

@@ -140,6 +140,11 @@ record GroupTask(
         return new GroupTask(group, true, attempt, controls, null, primary.getRestoreId());
     }
 
+    /** Only for a paused task that its group has not started. */
+    GroupTask withdrawAdmission() {
+        return new GroupTask(group, false, attempt, controls, null, restoreId);
+    }
+
     GroupTask withOutcome(Outcome newOutcome) {
         return new GroupTask(group, admitted, attempt, controls, newOutcome, restoreId);
     }

@@ -168,7 +168,8 @@ final class RolloutDriver {
             case GroupReconciler.Outdated(long groupRevision) -> task.withRevision(groupRevision + 1);
             case GroupReconciler.Deferred _ -> {
                 observed.remove(task.group());
-                yield task;
+                // A restored group that lacks the migration may first need an earlier rollout again.
+                yield task.controls().restored() ? task.withdrawAdmission() : task;
             }
             case GroupReconciler.Rejected(String reason) -> task.abandon(reason, clock.instant());
             case GroupReconciler.Unavailable(String reason) -> {
