@@ -6,6 +6,7 @@ import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
+import io.quorate.sql.runtime.ExecutionControl;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -51,10 +52,25 @@ final class MigrationSubmitter {
         MigrationEntry.Submit entry =
                 new MigrationEntry.Submit(spec, controls, now, plan == null || plan.usesRowNumbers() ? null : plan);
         byte[] payload = fence.apply(entry).encode();
-        return plan != null && entry.includesCutOver()
-                ? committer.runCutOver(
-                        plan, drained -> drained.thenCompose(_ -> committer.commitPayload(epoch, payload)))
-                : committer.commitPayload(epoch, payload);
+        if (plan == null || !entry.includesCutOver()) {
+            return committer.commitPayload(epoch, payload);
+        }
+        // A table lock can delay the hold without limit. The migration then waits in the queue, where it can be
+        // cancelled.
+        byte[] queuedPayload = fence.apply(new MigrationEntry.Submit(spec, controls, now, null))
+                .encode();
+        CompletableFuture<Boolean> isHeld = new CompletableFuture<>();
+        return committer
+                .runCutOver(
+                        plan,
+                        drained -> new HoldLimit()
+                                .limitWait(drained.thenApply(_ -> true))
+                                .thenCompose(held -> {
+                                    isHeld.complete(held);
+                                    return held ? committer.commitPayload(epoch, payload) : ExecutionControl.COMPLETED;
+                                }))
+                .thenCompose(_ ->
+                        isHeld.join() ? ExecutionControl.COMPLETED : committer.commitPayload(epoch, queuedPayload));
     }
 
     private boolean isTableMigrating(MigrationSpec spec) {

@@ -68,6 +68,21 @@ class AlterLockIT {
         }
     }
 
+    @Test
+    void cancelsMetadataChangeThatWaitsForTableLock() throws Exception {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        try (Connection holder = table.connectToPrimary()) {
+            executeSql(holder, "LOCK TABLES items WRITE");
+            table.startMigration("DROP COLUMN zip");
+
+            table.runControl("cancel").assertExitCode(0);
+
+            executeSql(holder, "UNLOCK TABLES");
+            table.waitForState(State.ROLLED_BACK);
+            assertThat(queryColumn(holder, "SHOW COLUMNS FROM items")).contains("zip");
+        }
+    }
+
     private static FutureTask<Boolean> startStatement(Connection connection, String sql) {
         FutureTask<Boolean> task = new FutureTask<>(() -> {
             executeSql(connection, sql);
