@@ -10,6 +10,7 @@ import io.quorate.node.DataDirectory;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
+import io.quorate.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -116,7 +117,9 @@ class GroupCheckIT {
         damage.runWithoutBackgroundCheck(() -> {
             damage.truncateIndexes(node, "items", 0, 0, 1);
             switchOverTo(node);
-            assertThat(table.readRows(node)).isEmpty();
+            List<String> rows = table.readRows(node);
+            ExpectedFailure.assertStillFails(
+                    "bug-silent-damage-is-served", () -> assertThat(rows).hasSize(5000));
         });
 
         waitUntil(node + " is repaired", () -> countEvents("repair") > repairCount);
