@@ -10,3 +10,4 @@ The full comparison now checks the unique keys of every row, also in a table wit
 each row and unique key, which was not measured.
 
 Test: `ImportFailureIT.verificationFindsDuplicateInUniqueKey`.
+The test fails without the fix.

@@ -8,6 +8,6 @@ MySQL logs a statement in the client's character set, and the library decoded it
 `LoggedStatement` now reads the client's collation from the event. For any character set but UTF-8, each run of non-ASCII
 characters in the name matches any bytes that could encode it. Decoding was rejected, because the JDK lacks several of
 MySQL's character sets. The cost is that such a session's DDL on a database with a similar non-ASCII name also stops the import.
-`swe7`, which encodes letters as ASCII punctuation, is not covered.
+`swe7` encodes letters as ASCII punctuation, which therefore counts as non-ASCII there.
 
-Test: `BinlogDecoderTest`.
+Test: `BinlogDecoderTest`, seen failing without the fix.

@@ -14,3 +14,4 @@ A filter that is set and removed between two connections of the import stays inv
 
 Test: `ImportFailureIT.checksSettingsOfSourceAfterStartAndVerifiesAgain`. `completionComparesRowThatChangedSinceVerification`
 reconnected by `start`, whose full comparison would now hide a fault in the comparison of changed rows. It locks the account instead.
+The new test fails without the fix.

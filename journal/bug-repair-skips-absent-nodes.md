@@ -13,3 +13,4 @@ the list by applying the log and polls it every 250 ms, so it can serve its copy
 
 Tests: `GroupCheckIT.replacesExtraRowsAndTheirCheckpointsOnceTheMajorityIsChosen` needed a second `group repair` for the
 node that had been absent, and now requires that the first one covers it. `RangeVerdictTest` has a new case.
+The first test fails if the repair ends without listing nodes.

@@ -15,3 +15,4 @@ The cost is that a `DROP` or a rewrite can restart the pass before a repair.
 
 Tests: `GroupCheckIT.keepsExtraRowsThroughARewriteAndAnAbsenceBeyondTheLogRetention`, and a new case in `RepairArbiterTest`.
 `OpenFindingsTest`, `QuarantineDecisionTest` and `RepairArbiterTest` pass the new table id. No test covers the third change.
+The new case fails without the second change.

@@ -16,3 +16,4 @@ The cost is availability: such a node stays out of service, with an alert, until
 repair, because it lacks later writes.
 
 Tests: `GroupCheckIT.keepsExtraRowsThroughARewriteAndAnAbsenceBeyondTheLogRetention`, and a new case in `RepairArbiterTest`.
+The first fails without the condition.
