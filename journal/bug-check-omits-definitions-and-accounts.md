@@ -14,3 +14,4 @@ The cost is one range in each pass, and so two log entries a minute in a group w
 session results and migration records are still not compared.
 
 Test: `GroupCheckIT.repairsNodeThatLacksAnAccount`, with a new method in `TableDamage`.
+It fails without the fix.
