@@ -14,7 +14,7 @@ existing quarantine and repair replace the tables. A start without usable tables
   quarantined node does. No message or file changes, so older peers handle it correctly.
 - `paranoid_checks=false` would let apply continue, but also hides failed flushes and missing files. Not built.
 
-**Limit.** If no node has intact tables, one whose compaction has failed serves reads but applies nothing until it restarts.
+**Limit.** If no node has intact tables, one whose compaction has failed serves reads but applies nothing, and exits after 30 s without a primary.
 
 **Tests.** `ApplyAfterDamageTest`, `CompactionDamageIT`, `DiskFaultTest.staysVerifiedWithoutTables...` and
 `DiskFaultScenarioTest.keepsAcknowledgedWritesThatOnlyANodeWithoutTablesHolds`. Without the fix, the last one lost acknowledged writes, and the second

@@ -12,3 +12,4 @@ majority. Once that is used, 512 KiB of deletions are admitted for each measurem
 **Cost.** A burst of small deletions that exceeds the reserve can get 1021 until the earlier ones are compacted.
 
 **Tests.** `WriteAdmissionTest.admitsOnlyAFewSmallDeletions...` and `DiskPolicyTest.limitsDeletionsToTheReserveOfAMajority`.
+Both failed without the fix.

@@ -14,3 +14,4 @@ The first two failures did not recur in four runs before the fix, so their cause
 
 **Tests.** Two new cases in `DiskPolicyTest`, and `MigrationDiskSpaceIT.waitsForTheSpaceOfARecentDrop...`.
  The existing cases of `FullDiskIT` are unchanged.
+The new tests failed without the fixes.

@@ -19,6 +19,7 @@ final class DirectIo {
     static final int BLOCK_BYTES = 4096;
 
     private static final Logger LOG = LoggerFactory.getLogger(DirectIo.class);
+    private static final int READ_ATTEMPT_COUNT = 12;
     private static final byte UNREADABLE_BYTE = -1;
     private static final OpenOption DIRECT_OPTION = FileAccess.findDirectOption();
 
@@ -56,7 +57,7 @@ final class DirectIo {
 
     /**
      * Reads into {@code target}, whose position must be 0, and returns whether every block was readable. An unreadable
-     * block is filled with bytes that no record can start with, so it has the effect of any other damage.
+     * block in an otherwise readable file is filled with bytes that no record can start with, so it has the effect of any other damage.
      */
     static boolean readBlocks(FileChannel channel, ByteBuffer target, long offset) throws IOException {
         if (tryRead(channel, target, offset)) {
@@ -66,7 +67,7 @@ final class DirectIo {
         boolean isReadable = true;
         for (int start = 0; start < byteCount; start += BLOCK_BYTES) {
             ByteBuffer block = target.slice(start, BLOCK_BYTES);
-            if (!tryRead(channel, block, offset + start)) {
+            if (!tryReadBlock(channel, block, offset + start)) {
                 isReadable = false;
                 while (block.hasRemaining()) {
                     block.put(UNREADABLE_BYTE);
@@ -75,6 +76,36 @@ final class DirectIo {
         }
         target.position(byteCount);
         return isReadable;
+    }
+
+    /**
+     * Returns false only if the block fails again and again while other blocks of its file are readable. Any other failure
+     * may pass, and throws, because the caller discards what follows a damaged block.
+     */
+    private static boolean tryReadBlock(FileChannel channel, ByteBuffer block, long offset) throws IOException {
+        for (int attempt = 0; attempt < READ_ATTEMPT_COUNT; attempt++) {
+            if (tryRead(channel, block.clear(), offset)) {
+                return true;
+            }
+            if (!canReadOtherBlock(channel, block, offset)) {
+                throw new IOException(
+                        "cannot read any block of a file in the log directory: offset=%d; repair or replace the disk"
+                                .formatted(offset));
+            }
+        }
+        block.clear();
+        return false;
+    }
+
+    private static boolean canReadOtherBlock(FileChannel channel, ByteBuffer block, long failedOffset)
+            throws IOException {
+        long fileBytes = channel.size();
+        for (long offset : new long[] {0, getBlockStart(fileBytes / 2), getBlockStart(fileBytes - 1)}) {
+            if (offset != failedOffset && tryRead(channel, block.clear(), offset)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean tryRead(FileChannel channel, ByteBuffer target, long offset) throws IOException {

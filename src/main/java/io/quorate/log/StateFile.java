@@ -51,18 +51,13 @@ final class StateFile implements Closeable {
     @Nullable
     SavedState loadState() throws IOException {
         SavedState newest = null;
-        boolean hasReadableSlot = false;
         for (long slot = 0; slot < SLOT_COUNT; slot++) {
             ByteBuffer record = ByteBuffer.allocate(SLOT_BYTES);
-            hasReadableSlot |= DirectIo.readBlocks(channel, record, slot * SLOT_BYTES);
+            DirectIo.readBlocks(channel, record, slot * SLOT_BYTES);
             SavedState saved = decodeRecord(record.clear());
             if (saved != null && (newest == null || saved.changeCounter() > newest.changeCounter())) {
                 newest = saved;
             }
-        }
-        if (newest == null && !hasReadableSlot) {
-            // The device may return, so this must not count as a lost state.
-            throw new IOException("cannot read any slot of the log's state file; repair or replace the disk");
         }
         return newest;
     }

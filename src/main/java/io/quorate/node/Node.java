@@ -350,7 +350,7 @@ public final class Node implements AutoCloseable {
 
     /** Keeps the next start from failing on the same damaged table file. */
     private void recordDamage(Throwable failure) {
-        if (failure instanceof StoreException storeFailure && storeFailure.isDamage()) {
+        if (failure instanceof StoreException storeFailure && storeFailure.isDamage() && !storeFailure.isReadError()) {
             storage.markTablesDamaged();
         }
     }

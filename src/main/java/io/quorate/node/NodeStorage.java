@@ -7,6 +7,7 @@ import io.quorate.log.FileOpener;
 import io.quorate.log.LogFiles;
 import io.quorate.log.LogSettings;
 import io.quorate.platform.Directories;
+import io.quorate.platform.FileAccess;
 import io.quorate.platform.NativeMemory;
 import io.quorate.replication.RecoveredState;
 import io.quorate.store.NativeLibrary;
@@ -14,6 +15,7 @@ import io.quorate.store.Store;
 import io.quorate.store.StoreException;
 import io.quorate.store.StoreOptions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +27,7 @@ import org.slf4j.LoggerFactory;
 /** Locks a data directory, and opens its log and tables so that neither claims more than the disk still holds. */
 public final class NodeStorage implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
+    private static final int OPEN_ATTEMPT_COUNT = 8;
 
     private final DataDirectory directory;
     private final FileChannel lockFile;
@@ -77,19 +80,40 @@ public final class NodeStorage implements AutoCloseable {
         var _ = NativeMemory.getMachineBytes();
     }
 
-    private static @Nullable Store openIntactStore(DataDirectory directory, StoreOptions options) {
+    private static @Nullable Store openIntactStore(DataDirectory directory, StoreOptions options) throws IOException {
         if (!Files.exists(directory.getTablesDirectory()) || Files.exists(directory.getDamageMarker())) {
             return null;
         }
-        try {
-            return Store.open(directory.getTablesDirectory(), options);
-        } catch (StoreException e) {
-            if (!e.isDamage()) {
-                throw e;
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return Store.open(directory.getTablesDirectory(), options);
+            } catch (StoreException e) {
+                // A read error is damage only if it persists in one file. One of the whole disk may pass.
+                if (!e.isDamage() || (e.isReadError() && countUnreadableFiles(directory.getTablesDirectory()) > 1)) {
+                    throw e;
+                }
+                if (!e.isReadError() || attempt == OPEN_ATTEMPT_COUNT) {
+                    LOG.error("the tables are damaged and will be rebuilt: {}", e.getMessage());
+                    return null;
+                }
             }
-            LOG.error("the tables are damaged and will be rebuilt: {}", e.getMessage());
-            return null;
         }
+    }
+
+    /** Reads the first block of each file, past the page cache if possible. */
+    private static int countUnreadableFiles(Path directory) throws IOException {
+        int count = 0;
+        for (Path file : Directories.listRecursively(directory)) {
+            if (Files.isRegularFile(file)) {
+                FileAccess access = FileAccess.selectDirectIfSupported(file);
+                try (FileChannel channel = access.openChannel(file)) {
+                    access.readFully(channel, 0, ByteBuffer.allocate(1));
+                } catch (IOException _) {
+                    count++;
+                }
+            }
+        }
+        return count;
     }
 
     public LogFiles getLogFiles() {

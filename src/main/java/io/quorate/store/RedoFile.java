@@ -101,7 +101,8 @@ final class RedoFile implements AutoCloseable {
         } catch (ClosedChannelException e) {
             throw e;
         } catch (IOException e) {
-            throw new StoreException("cannot read " + path, StoreException.createCorruption(e.toString()));
+            throw new StoreException(
+                    "cannot read " + path, StoreException.createCorruption("While reading: " + e.getMessage()));
         }
         return buffer.array();
     }

@@ -9,9 +9,8 @@ public final class StoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     /** RocksDB gives failed reads and failed writes one status code. Only its message has the operation and the errno. */
-    private static final Pattern DAMAGE_MESSAGE = Pattern.compile(
-            "No such file or directory"
-                    + "|(?i:while (pread|reading|prefetching|open.* read)).*: (Input/output error|Bad message|Structure needs cleaning)");
+    private static final Pattern READ_ERROR_MESSAGE = Pattern.compile(
+            "(?i:while (pread|reading|prefetching|open.* read)).*: (Input/output error|Bad message|Structure needs cleaning)");
 
     public StoreException(String message) {
         super(message);
@@ -31,8 +30,15 @@ public final class StoreException extends RuntimeException {
         return getCause() instanceof RocksDBException cause
                 && cause.getStatus() != null
                 && (cause.getStatus().getCode() == Status.Code.Corruption
-                        || DAMAGE_MESSAGE
-                                .matcher(String.valueOf(cause.getMessage()))
-                                .find());
+                        || String.valueOf(cause.getMessage()).contains("No such file or directory")
+                        || isReadError());
+    }
+
+    /** Returns whether the disk failed a read. Unlike other damage, that may pass. */
+    public boolean isReadError() {
+        return getCause() instanceof RocksDBException cause
+                && READ_ERROR_MESSAGE
+                        .matcher(String.valueOf(cause.getMessage()))
+                        .find();
     }
 }

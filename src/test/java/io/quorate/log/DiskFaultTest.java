@@ -183,12 +183,26 @@ class DiskFaultTest {
     }
 
     @Test
+    void changesNothingWhileNoBlockOfASegmentIsReadable() throws Exception {
+        Path segment = listSegments().getLast();
+        FaultyDisk failingDisk = new FaultyDisk();
+        for (long offset = 0; offset < Files.size(segment); offset += DirectIo.BLOCK_BYTES) {
+            failingDisk.addUnreadableSector(segment, offset);
+        }
+
+        assertThatThrownBy(() -> new LogHarness(root, failingDisk, OptionalLong.of(0)))
+                .hasMessageContaining("cannot read any block");
+
+        assertRestart(DiskCondition.MATCHES_WITNESS, TrustState.VERIFIED);
+    }
+
+    @Test
     void refusesToStartIfNoStateSlotIsReadable() throws Exception {
         Path stateFile = root.resolve("log/state");
         for (long offset = 0; offset < Files.size(stateFile); offset += DirectIo.BLOCK_BYTES) {
             disk.addUnreadableSector(stateFile, offset);
         }
-        assertThatThrownBy(() -> openLog(0)).hasMessageContaining("cannot read any slot");
+        assertThatThrownBy(() -> openLog(0)).hasMessageContaining("cannot read any block");
     }
 
     @Test

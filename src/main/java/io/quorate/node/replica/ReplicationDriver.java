@@ -1,5 +1,6 @@
 package io.quorate.node.replica;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.log.DurableLog;
@@ -29,6 +30,7 @@ import io.quorate.replication.protocol.ReplicationEngine;
 import io.quorate.sql.CommitService;
 import io.quorate.store.Store;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -54,6 +56,8 @@ public final class ReplicationDriver implements AutoCloseable {
             LongConsumer commitLatencyRecorder,
             Consumer<Throwable> failureHandler) {}
 
+    private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(30);
+
     private final Store store;
     private final ApplyLoop applyLoop;
     private final LogRetention retention;
@@ -70,6 +74,9 @@ public final class ReplicationDriver implements AutoCloseable {
     private final TableRepair tableRepair;
     private final ReadGate readGate = new ReadGate(System.nanoTime());
     private long snapshotIndex;
+    /** Confined to the thread of {@link #maintainStorage}. */
+    private Deadline repairDeadline = Deadline.after(REPAIR_TIMEOUT);
+
     private BooleanSupplier isMemoryUsageHigh = () -> false;
     private BooleanSupplier areWorkersSaturated = () -> false;
     private BooleanSupplier hasTableHolds = () -> false;
@@ -185,6 +192,14 @@ public final class ReplicationDriver implements AutoCloseable {
 
     /** Flushes the tables and trims the log as needed. Call it periodically, on a thread that may block. */
     public void maintainStorage() {
+        if (!store.isApplyStopped() || state.getRoleState().primary() != null) {
+            repairDeadline = Deadline.after(REPAIR_TIMEOUT);
+        } else if (repairDeadline.isExpired()) {
+            // A repair needs a primary. Only reopening the store resumes apply after a read error that has passed.
+            executor.execute(() -> {
+                throw OperationException.ofFailure("apply has stopped on damaged tables, and the group has no primary");
+            });
+        }
         retention.enforceLimits();
     }
 
