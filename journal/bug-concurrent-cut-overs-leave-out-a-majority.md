@@ -12,3 +12,5 @@ is both ready for it and serves every earlier cut-over that left it out. The lef
 **Cost.** The second migration waits until enough nodes have both tables. Cut-overs that leave out no node are unaffected.
 
 **Test.** `CutOverGuardTest`. It covers the rule, and no test has two real migrations with different majorities.
+
+The unit tests of this fix were seen to fail with it disabled.

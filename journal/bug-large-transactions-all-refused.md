@@ -12,3 +12,5 @@ on the headroom and on what their rollbacks free.
 
 **Test.** `TransactionMemoryTest` grows twelve accounts in step. On processes, the refusal of all twelve did not recur: in three rounds, 1, 5 and 4 transactions
 committed with the previous release, and 3, 5 and 5 with the fix.
+
+The unit tests of this fix were seen to fail with it disabled.

@@ -17,3 +17,5 @@ The choice among equal targets now varies.
 
 Three seeds in 200,000 runs, 78809 among them, reported a request without a reply on a deposed primary. Each time the simulated node had installed a snapshot while its apply was paused, which
 a real node cannot do: one thread does both. That was read from the traces, and the model was not changed.
+
+The unit tests of this fix were seen to fail with it disabled.

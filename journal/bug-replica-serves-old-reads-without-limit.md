@@ -21,3 +21,5 @@ after 40 s; with the fix it answered 1290 from 30 s. The left-out case has the u
 
 **Changed tests.** `ReadGateTest` expected reads after 60 s of silence and an installed snapshot; that silence is now 20 s. `LeftOutNodeIT` skipped
 its assertions if the node's applied index had moved. It now requires a snapshot as the cause and repeats the attempt, so they always run.
+
+The unit tests of this fix were seen to fail with it disabled.

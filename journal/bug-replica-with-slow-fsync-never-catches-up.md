@@ -14,4 +14,5 @@ heap, up to 64 MiB, which is the primary's own limit. The simulator uses the sam
 
 **Cost.** A replica with a slow or stalled log holds that much more in its heap. Some limit is unavoidable, because a slow replica must not throttle the group.
 
-**Test.** `SimulatorTest`, with the original window in `SimulatedGroup` and no limit on clients in `RandomRun`. No liveness check fails in seeds 0 to 99,999.
+**Tests.** `DiskFaultScenarioTest.keepsUpWithMoreThanOneWindowOfWritesInEachSlowSync`, which fails without the fix. `SimulatorTest` runs with
+the original window in `SimulatedGroup` and no limit on clients in `RandomRun`. No liveness check fails in seeds 0 to 99,999.

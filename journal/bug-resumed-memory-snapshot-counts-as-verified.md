@@ -21,3 +21,5 @@ For that case the remedy stays the documented one: reboot a restored machine bef
 **The fix.** The documents said that a primary which has seen C's later state detects the rollback. It compared logs only when C's nonce changed, and a resumed process keeps
 its nonce. C stayed verified, and the primary never resent what C had acknowledged. `ReplicaRun` now also marks a node stale whose reply to a later round
 ends before its own acknowledgement. `ReplicaRunTest` covers that; no real machine was resumed.
+
+The unit tests of this fix were seen to fail with it disabled.

@@ -14,6 +14,18 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class DiskFaultScenarioTest extends GroupScenario {
     @Test
+    void keepsUpWithMoreThanOneWindowOfWritesInEachSlowSync() {
+        n5.syncMicros = 300_000;
+
+        for (int step = 0; step < 400; step++) {
+            submitWrites(n1, 4);
+            group.scheduler.runFor(50);
+        }
+
+        assertThat(getLastIndex(n1) - getLastIndex(n5)).isLessThan(100);
+    }
+
+    @Test
     void keepsReceivedLogAndTrustAcrossRestart() {
         long lastIndex = getLastIndex(n2);
         group.scheduler.runFor(10);
