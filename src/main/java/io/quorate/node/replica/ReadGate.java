@@ -46,7 +46,7 @@ final class ReadGate {
         latestSample = new CommitSample(0, nowNanos);
         returnEndNanos = nowNanos;
         lastContactNanos = nowNanos;
-        readDeadlineNanos = nowNanos;
+        readDeadlineNanos = nowNanos + MAX_DATA_AGE.toNanos();
     }
 
     /** Sets a commit index that a confirmed primary reported after the start. The node never showed a later one. */
