@@ -188,6 +188,16 @@ final class Database extends ReferenceCounted {
         }
     }
 
+    /** Deletes the files that a failed flush or compaction has left. RocksDB otherwise looks for them every six hours. */
+    void deleteObsoleteFiles() {
+        try {
+            rocksDb.disableFileDeletions();
+            rocksDb.enableFileDeletions();
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot delete the obsolete files of " + this, e);
+        }
+    }
+
     /** Reads every file and throws if a block is damaged. */
     void verifyChecksums() {
         try {

@@ -67,7 +67,7 @@ final class DiskSpaceRetry {
         cancelled = true;
     }
 
-    private static boolean isDiskFull(Exception failure) {
+    static boolean isDiskFull(Throwable failure) {
         return failure instanceof RocksDBException e
                 ? e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace
                 : String.valueOf(failure.getMessage()).contains("No space left on device");

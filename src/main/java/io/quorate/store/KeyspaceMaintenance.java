@@ -78,8 +78,15 @@ final class KeyspaceMaintenance implements AutoCloseable {
                     .addAll(drop.keyspaces());
         }
         dueKeyspaces.forEach((database, keyspaces) -> runTask(database, () -> {
-            database.flush();
-            database.getKeyspaces().dropKeyspaces(keyspaces, this::executeDeletion);
+            try {
+                database.flush();
+                database.getKeyspaces().dropKeyspaces(keyspaces, this::executeDeletion);
+            } catch (StoreException e) {
+                if (e.getCause() == null || !DiskSpaceRetry.isDiskFull(e.getCause())) {
+                    throw e;
+                }
+                scheduleDrop(database, keyspaces);
+            }
         }));
         lastDropNanos = System.nanoTime();
         unfinishedDropCount.addAndGet(-dropCount);

@@ -225,6 +225,14 @@ public final class Store implements AutoCloseable {
         generation.database().getWriter().getSpaceRetry().cancelWaits();
     }
 
+    /** Deletes the files that a failed flush or compaction has left. Blocks. */
+    public void deleteObsoleteFiles() {
+        var _ = callDatabase(database -> {
+            database.deleteObsoleteFiles();
+            return true;
+        });
+    }
+
     /** Returns the disk space that running compactions will return. */
     public long measureCompactionBytes() {
         return callDatabase(Database::measureCompactionBytes);

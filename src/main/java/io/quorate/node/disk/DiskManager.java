@@ -143,6 +143,9 @@ public final class DiskManager implements AutoCloseable {
             compactor.stopCompactions();
             return;
         }
+        if (measurement.usage().tableSpace().isBelow(Threshold.BUILD_PROGRESS)) {
+            store.deleteObsoleteFiles();
+        }
         boolean isFull = measurement.decision().isFull();
         if (isFull && store.getFlushedIndex() < store.getAppliedIndex()) {
             store.flush();

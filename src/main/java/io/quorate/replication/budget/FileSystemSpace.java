@@ -41,9 +41,9 @@ public record FileSystemSpace(long freeBytes, long reserveBytes, long compaction
         return reserveBytes / 4;
     }
 
-    /** Returns a negative number below {@code threshold}. A compaction may use half of the reserve without stopping growth. */
+    /** Returns a negative number below {@code threshold}. A compaction may use a quarter of the reserve without stopping growth. */
     public long getBytesAbove(Threshold threshold) {
-        long creditBytes = threshold == Threshold.GROWTH ? Math.min(compactionBytes, reserveBytes / 2) : 0;
+        long creditBytes = threshold == Threshold.GROWTH ? Math.min(compactionBytes, getMarginBytes()) : 0;
         return freeBytes + creditBytes - (long) (threshold.reserveFactor * reserveBytes);
     }
 

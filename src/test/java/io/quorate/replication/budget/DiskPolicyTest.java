@@ -91,11 +91,11 @@ class DiskPolicyTest {
     }
 
     @Test
-    void countsUpToHalfOfTheReserveThatACompactionHoldsAsSpaceForGrowth() {
-        assertThat(new FileSystemSpace(800, RESERVE_BYTES, 300).getBytesAbove(Threshold.GROWTH))
+    void countsUpToAQuarterOfTheReserveThatACompactionHoldsAsSpaceForGrowth() {
+        assertThat(new FileSystemSpace(900, RESERVE_BYTES, 200).getBytesAbove(Threshold.GROWTH))
                 .isEqualTo(100);
         assertThat(new FileSystemSpace(400, RESERVE_BYTES, 900).getBytesAbove(Threshold.GROWTH))
-                .isEqualTo(-100);
+                .isEqualTo(-350);
         assertThat(new FileSystemSpace(400, RESERVE_BYTES, 900).getBytesAbove(Threshold.REPLICATION))
                 .isEqualTo(-100);
     }
