@@ -6,6 +6,7 @@ import io.quorate.replication.DiskCondition;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.TrustState;
+import io.quorate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -257,5 +258,27 @@ class DiskFaultScenarioTest extends GroupScenario {
 
         waitForCatchUp(n2, n3, n4);
         commitWrites(10);
+    }
+
+    @Test
+    void recoversTheGroupIfNoNodeWithTablesCanBePromoted() {
+        List<Machine> majority = List.of(n1, n2, n3);
+        group.isolateMachines(n4, n5);
+        group.retainedEntryCount = 0;
+        while (majority.stream()
+                .anyMatch(machine -> machine.durableLog.state.flushedIndex() <= getLastIndex(n4) + 10)) {
+            commitWrites(10);
+        }
+        majority.forEach(Machine::loseTables);
+        group.scheduler.runFor(10);
+        group.network.healLinks();
+        majority.forEach(Machine::start);
+        assertNoPromotion();
+
+        OperationResult result = group.runOperation(n4, (protocol, callback) -> protocol.recoverGroup(callback));
+
+        ExpectedFailure.assertStillFails(
+                "bug-recover-refused-beside-nodes-without-tables",
+                () -> assertThat(result.outcome()).isEqualTo(OperationResult.Outcome.COMPLETED));
     }
 }
