@@ -74,7 +74,7 @@ public final class TestLog implements CommitService {
     }
 
     /** Replaces a table's definition, as the apply of a cut-over does. */
-    synchronized void replaceTable(TableDefinition target) {
+    public synchronized void replaceTable(TableDefinition target) {
         store.getApplier().skipEntry(store.getAppliedIndex() + 1);
         store.getApplier().replaceTable(target.assignKeyspaceIds(store.getApplier()::allocateKeyspaceId), 0);
         store.getApplier().writeBatch();

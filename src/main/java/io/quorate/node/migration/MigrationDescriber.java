@@ -160,6 +160,7 @@ final class MigrationDescriber {
                         .findQueueHead(migration.spec().tableId())
                         .filter(head -> !head.getId().equals(migration.getId()))
                         .map(head -> "queued behind migration " + head.getId())
+                        .or(() -> drivers.findDriver(migration).map(MigrationDriver::getWaitReason))
                         .orElse(null));
     }
 

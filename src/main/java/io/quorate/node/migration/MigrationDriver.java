@@ -130,8 +130,7 @@ final class MigrationDriver {
                 trackStep(commitEntry(
                         new MigrationEntry.Requeue(migration.getId(), ((Stage.Running) migration.stage()).buildId())));
             }
-            case Decision.NumberRows(long maxRowsPerSecond) ->
-                trackStep(requireNonNull(numbering).numberBatch(maxRowsPerSecond));
+            case Decision.NumberRows(long maxRowsPerSecond) -> trackStep(numberRows(migration, maxRowsPerSecond));
             case Decision.CheckConflicts(int limit) -> {
                 runningConflictCheck = services.builds().findConflicts((Stage.Running) migration.stage(), limit);
                 trackStep(runningConflictCheck);
@@ -173,7 +172,8 @@ final class MigrationDriver {
 
     private CompletableFuture<?> startMigration(Migration migration) {
         try {
-            if (mustWaitForSpace(migration)) {
+            waitReason = findStartWaitReason(migration);
+            if (waitReason != null || mustWaitForSpace(migration)) {
                 return new CompletableFuture<Boolean>()
                         .completeOnTimeout(
                                 true, MigrationSubmitter.SPACE_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
@@ -188,6 +188,18 @@ final class MigrationDriver {
             LOG.error("cannot plan migration {}", migration.getId(), e);
             return rollBack(migration, ErrorCode.INTERNAL_ERROR, "cannot plan the migration: " + e);
         }
+    }
+
+    private @Nullable String findStartWaitReason(Migration migration) {
+        MigrationPlanner planner = services.planner();
+        if (planner.isAwaitingVersion3(migration.spec())) {
+            return "this change starts at group version=3; upgrade every node of the group";
+        }
+        // The start of a numbering holds writes and aborts transactions.
+        return migration.controls().paused()
+                        && planner.planChange(migration.spec(), Instant.now()).usesRowNumbers()
+                ? "paused"
+                : null;
     }
 
     /** The previous migration of the table may just have dropped a layout. */
@@ -215,6 +227,14 @@ final class MigrationDriver {
                                 .openRowNumbering(
                                         table, epoch, services.migrations().findNumberingKey(migration.getId())),
                         nextKey -> commitNumberingCheckpoint(migration, nextKey)));
+    }
+
+    private CompletableFuture<?> numberRows(Migration migration, long maxRowsPerSecond) {
+        PacedNumbering current = requireNonNull(numbering);
+        SqlException error = current.findPermanentError();
+        return error == null
+                ? current.numberBatch(maxRowsPerSecond)
+                : rollBack(migration, error.getCode(), "cannot number the existing rows: " + error.getMessage());
     }
 
     /** A checkpoint of an earlier release refers to a row number column that {@code table} replaces. */

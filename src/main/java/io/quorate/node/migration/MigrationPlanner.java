@@ -82,6 +82,12 @@ final class MigrationPlanner {
                         .isPresent();
     }
 
+    /** Returns whether {@link #planChange} refuses the change only until the group has version 3. */
+    boolean isAwaitingVersion3(MigrationSpec spec) {
+        return !store.getGroupVersion().isAtLeast(GroupVersion.V3)
+                && planLayout(spec, Instant.now()).mayDamageTable();
+    }
+
     MigrationPlan planChange(MigrationSpec spec, Instant time) {
         return planLayout(spec, time).adaptToGroupVersion(store.getGroupVersion());
     }

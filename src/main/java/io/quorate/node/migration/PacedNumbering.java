@@ -1,10 +1,13 @@
 package io.quorate.node.migration;
 
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
 import io.quorate.sql.transaction.RowNumbering;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Spaces the batches of a {@link RowNumbering}, which share the log and the apply threads with the clients' writes. */
 final class PacedNumbering {
@@ -17,9 +20,14 @@ final class PacedNumbering {
     /** Bounds the batches that a new primary reads again. */
     private static final int BATCHES_PER_CHECKPOINT = 16;
 
+    /** Other transactions can also cause error 1197, by using up the shared memory. The attempts take at least 30 s. */
+    private static final int MAX_SIZE_ERROR_COUNT = 300;
+
     private final RowNumbering numbering;
     private final Function<byte[], CompletableFuture<?>> checkpointWriter;
     private long batchCount;
+    private int sizeErrorCount;
+    private volatile @Nullable SqlException permanentError;
 
     /** {@code checkpointWriter} commits the key at which a new primary resumes. */
     PacedNumbering(RowNumbering numbering, Function<byte[], CompletableFuture<?>> checkpointWriter) {
@@ -29,6 +37,12 @@ final class PacedNumbering {
 
     boolean isComplete() {
         return numbering.isComplete();
+    }
+
+    /** Returns the error of a row that is too large to be written with its number, or null. */
+    @Nullable
+    SqlException findPermanentError() {
+        return permanentError;
     }
 
     /** Thread-safe. */
@@ -43,6 +57,7 @@ final class PacedNumbering {
         long startNanos = System.nanoTime();
         return numbering
                 .numberBatch(Math.clamp(rowsPerSecond / LIMITED_BATCHES_PER_SECOND, 1, MAX_BATCH_ROW_COUNT))
+                .whenComplete((_, failure) -> recordOutcome(failure))
                 .thenCompose(rowCount -> writeCheckpointIfDue().thenApply(_ -> rowCount))
                 .thenCompose(rowCount -> {
                     long batchNanos = System.nanoTime() - startNanos;
@@ -53,6 +68,17 @@ final class PacedNumbering {
                     return new CompletableFuture<Integer>()
                             .completeOnTimeout(rowCount, delayNanos, TimeUnit.NANOSECONDS);
                 });
+    }
+
+    private void recordOutcome(@Nullable Throwable failure) {
+        if (failure == null) {
+            sizeErrorCount = 0;
+        } else if (failure.getCause() instanceof SqlException error
+                && (error.getCode() == ErrorCode.ROW_TOO_LARGE
+                        || (error.getCode() == ErrorCode.TRANSACTION_TOO_LARGE
+                                && ++sizeErrorCount >= MAX_SIZE_ERROR_COUNT))) {
+            permanentError = error;
+        }
     }
 
     private CompletableFuture<?> writeCheckpointIfDue() {
