@@ -6,6 +6,7 @@ import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.RowLimits;
 import io.quorate.migration.shadow.Conflict;
 import io.quorate.migration.shadow.ShadowBuilder;
+import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.platform.Directories;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.Batch;
@@ -24,6 +25,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -47,6 +50,8 @@ public final class LocalBuilds implements AutoCloseable {
     /** A keyspace of release 0.1.0 that no later build reads. */
     private static final String VERSION_1_DELTA_LABEL = "write-optimized";
 
+    private static final int MAX_EXPORT_ATTEMPTS = 3;
+
     /** A committed cut-over at {@code logIndex} that waits for this node's build. */
     public record BlockedCutOver(long logIndex, BuildReport report) {}
 
@@ -60,6 +65,8 @@ public final class LocalBuilds implements AutoCloseable {
     private final Map<Long, LocalBuild> builds = new ConcurrentHashMap<>();
     // These delete their data in the background.
     private final List<ShadowBuilder> endedBuilders = new ArrayList<>();
+    // By build id. Includes the ended ones, whose state is in the store until the batch that ends them is written.
+    private final Map<Long, ShadowBuilder> exportedBuilders = new ConcurrentHashMap<>();
     private volatile @Nullable LeftOutTable leftOutTable;
     private boolean isAdopting;
 
@@ -180,15 +187,26 @@ public final class LocalBuilds implements AutoCloseable {
      * the apply thread.
      */
     public <T> T exportBuilds(Path target, Supplier<T> checkpointCreator) {
+        for (int attempt = 1; ; attempt++) {
+            SortedMap<Long, ShadowBuilder> builders = new TreeMap<>(exportedBuilders);
+            T checkpoint = exportBuilders(builders, target, checkpointCreator);
+            // The checkpoint can have data of a build that started meanwhile, which a receiver would have to discard.
+            if (builders.entrySet().containsAll(exportedBuilders.entrySet()) || attempt == MAX_EXPORT_ATTEMPTS) {
+                return checkpoint;
+            }
+            Directories.deleteRecursively(target);
+        }
+    }
+
+    /** Concurrent exports lock the builders in the same order. */
+    private static <T> T exportBuilders(
+            SortedMap<Long, ShadowBuilder> builders, Path target, Supplier<T> checkpointCreator) {
         Path root = target.resolve("builds");
         Supplier<T> export = checkpointCreator;
-        for (Map.Entry<Long, LocalBuild> build :
-                builds.entrySet().stream().sorted(Map.Entry.comparingByKey()).toList()) {
-            ShadowBuilder builder = build.getValue().findBuilder().orElse(null);
-            if (builder != null) {
-                Supplier<T> nested = export;
-                export = () -> builder.exportFiles(root.resolve(build.getKey().toString()), nested);
-            }
+        for (Map.Entry<Long, ShadowBuilder> builder : builders.entrySet()) {
+            Supplier<T> nested = export;
+            export = () ->
+                    builder.getValue().exportFiles(root.resolve(builder.getKey().toString()), nested);
         }
         T checkpoint = export.get();
         try {
@@ -352,18 +370,22 @@ public final class LocalBuilds implements AutoCloseable {
 
     void openBuild(Migration migration, Stage.Running stage, boolean isNew) {
         if (stage.plan().getMethod() != MigrationPlan.Method.METADATA) {
-            Path buildDirectory = resolveDirectory(stage.buildId());
             LocalBuild build = new LocalBuild(
-                    migration,
-                    stage,
-                    store.getApplier().getGroupVersion(),
-                    plan -> ShadowBuilder.open(store, applyExecutor, pacer, buildDirectory, plan, changeListener));
+                    migration, stage, store.getApplier().getGroupVersion(), plan -> openBuilder(stage.buildId(), plan));
             if (isNew) {
                 build.startTiming();
             }
             build.openBuilder();
             builds.put(stage.buildId(), build);
         }
+    }
+
+    private ShadowBuilder openBuilder(long buildId, ShadowPlan plan) {
+        ShadowBuilder builder =
+                ShadowBuilder.open(store, applyExecutor, pacer, resolveDirectory(buildId), plan, changeListener);
+        exportedBuilders.values().removeIf(ShadowBuilder::isCleanedUp);
+        exportedBuilders.put(buildId, builder);
+        return builder;
     }
 
     void setControls(Stage.Running stage, Controls controls) {
@@ -450,5 +472,6 @@ public final class LocalBuilds implements AutoCloseable {
         leftOutTable = null;
         endedBuilders.forEach(ShadowBuilder::close);
         endedBuilders.clear();
+        exportedBuilders.clear();
     }
 }

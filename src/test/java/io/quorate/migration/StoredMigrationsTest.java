@@ -4,6 +4,7 @@ import static io.quorate.store.StoreFixture.assertRejected;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.migration.MigrationEntry.CutOver;
 import io.quorate.migration.MigrationEntry.Retry;
 import io.quorate.migration.MigrationEntry.Rollback;
@@ -24,11 +25,15 @@ import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
+import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreFixture;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.CheckEntry;
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.ExpectedFailure;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -369,6 +374,58 @@ class StoredMigrationsTest implements ApplyExecutor {
         applyEntry(new MigrationEntry.Requeue("m1", buildId));
         applyWhenUnblocked(cutOver);
         assertThat(getStage("m1")).isInstanceOf(Stage.Completed.class);
+    }
+
+    @Test
+    void exportsABuildThatEndsAfterTheCheckpoint() throws IOException {
+        submitReadyRewrite();
+        Path target = directory.resolve("export");
+
+        builds.exportBuilds(target, () -> {
+            StoreCheckpoint checkpoint = fixture.getStore().createCheckpoint(target);
+            applyEntry(createRollback("m1", 1));
+            Deadline.after(Duration.ofSeconds(2))
+                    .waitUntil(() -> listBuildDirectories().length == 0, Duration.ofMillis(10));
+            return checkpoint;
+        });
+
+        assertThat(ExportedFiles.containsBuilds(target)).isTrue();
+        waitUntilSpaceIsReclaimed();
+    }
+
+    @Test
+    void exportsABuildThatStartsBeforeTheCheckpoint() throws IOException {
+        Path target = directory.resolve("export");
+
+        builds.exportBuilds(target, () -> {
+            if (builds.listReports().isEmpty()) {
+                submitReadyRewrite();
+            }
+            return fixture.getStore().createCheckpoint(target);
+        });
+
+        assertThat(ExportedFiles.containsBuilds(target)).isTrue();
+    }
+
+    @Test
+    void removesTheRowNumberColumnAtARollback() {
+        TableDefinition table = fixture.getTable();
+        MigrationPlan preparation =
+                new MigrationPlan(createPlan(false).layoutVersion(), table, RowNumberColumn.addTo(table, "m1"), 0);
+        applyEntry(new Submit(createSpec("m1"), Controls.DEFAULT, TIME, null));
+        assertThat(applyEntry(new MigrationEntry.Prepare("m1", preparation))).isEqualTo(ApplyResult.APPLIED);
+
+        assertThat(applyEntry(createRollback("m1", 1))).isEqualTo(ApplyResult.APPLIED);
+
+        ExpectedFailure.assertStillFails(
+                "bug-rollback-keeps-row-number-column",
+                () -> assertThat(RowNumberColumn.findIn(fixture.getTable())).isEmpty());
+    }
+
+    private void submitReadyRewrite() {
+        submitRewrite("m1", Controls.DEFAULT);
+        runTasksUntil(
+                "the build is ready", () -> builds.listReports().getFirst().isReady());
     }
 
     private MigrationSpec createSpec(String id) {

@@ -70,7 +70,7 @@ public final class ShadowBuilder implements AutoCloseable {
     private volatile boolean isStateDurable;
     private volatile boolean isRetryRequested;
 
-    /** Held to add to the manifest, to ingest files and to export them. */
+    /** Held to add to the manifest, to ingest files, and to export or delete them. */
     private final ReentrantLock fileLock = new ReentrantLock();
 
     // After the constructor, only the build thread uses these.
@@ -450,7 +450,13 @@ public final class ShadowBuilder implements AutoCloseable {
     private void deleteAttempt(Predicate<Keyspace> shouldDrop) {
         // Until the removal of the state is durable, a restart resumes the build from this data.
         environment.store().flush();
-        Directories.deleteRecursively(directory);
+        // The checkpoint of a running export can still have the state.
+        fileLock.lock();
+        try {
+            Directories.deleteRecursively(directory);
+        } finally {
+            fileLock.unlock();
+        }
         Attempt current = attempt;
         if (current != null) {
             current.keyspaces().listWritten().stream().filter(shouldDrop).forEach(Keyspace::drop);

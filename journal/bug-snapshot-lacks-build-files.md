@@ -1,0 +1,18 @@
+# A snapshot could carry the state of a build without its files
+
+A model that tested migrations under load saw three builds discarded with "has data, but the manifest has no task" or "the manifest of
+the build is incomplete", one directly after a snapshot. No data was wrong, but the node built the table again.
+
+The export takes a checkpoint of the store and then links the builds' files. Reading it gave three races:
+
+| The build | Fix |
+|---|---|
+| ended after the checkpoint, and deleted its files before they were linked | The deletion takes the builder's file lock. |
+| started after the export had listed the builds, but before the checkpoint | The export is repeated, at most twice. That costs another checkpoint. |
+| had left the list, but the batch that deletes its state was not yet written | The export also covers ended builders. |
+
+`StoredMigrationsTest.exportsABuildThatEndsAfterTheCheckpoint` and `exportsABuildThatStartsBeforeTheCheckpoint` show the first two. The
+third has no test, and the load was not run again.
+
+A receiver still resumes at the progress of the checkpoint, so it is behind by what the others copy during the transfer
+([returning-nodes.md](returning-nodes.md)).
