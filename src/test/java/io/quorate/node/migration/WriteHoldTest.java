@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.sql.TestEngine;
 import io.quorate.sql.TestSession;
+import io.quorate.testing.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,21 @@ class WriteHoldTest {
             assertThat(smallReply.join().getSummary()).isEqualTo("ok 1");
             assertThat(large.execute("DELETE FROM t")).isEqualTo("ok 3");
         }
+    }
+
+    @Test
+    void staysShortAfterRepeatedExpiries() {
+        HoldLimit limit = new HoldLimit();
+        CompletableFuture<Boolean> stalled = new CompletableFuture<>();
+        assertThat(limit.limitWait(stalled).join()).isFalse();
+        assertThat(limit.limitWait(stalled).join()).isFalse();
+
+        long startNanos = System.nanoTime();
+        assertThat(limit.limitWait(stalled).join()).isFalse();
+        Duration holdTime = Duration.ofNanos(System.nanoTime() - startNanos);
+
+        ExpectedFailure.assertStillFails(
+                "bug-write-hold-doubles", () -> assertThat(holdTime).isLessThan(Duration.ofMillis(1500)));
     }
 
     @Test
