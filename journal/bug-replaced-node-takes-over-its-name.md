@@ -16,6 +16,9 @@ without an announcement is not the member's, so an old host with an earlier rele
 Rejected: treating an unverified node with an older incarnation as stale. A second power loss during the readmission after a first one would leave no
 sufficient set. Rejected too: refusing such connections, since a node with an outdated membership would never catch up from the new node.
 
+A model that tested the fix resumed a frozen old process while the new node of its name was the primary. It kept serving reads, because only a primary reported
+the removal and a process never connects to its own name. A replica now reports it in that case.
+
 **Not covered.** An old disk that returns at the member's own address is a rollback, of which one at a time is tolerated.
 
 **Test.** `SameNameTest`, which fails if every connection counts as the member's. `PeerFixture` now gives each network its own address.

@@ -37,6 +37,7 @@ public final class PeerTransport implements Transport {
     private final PeerListener listener;
     private final Map<NodeId, Link> links = new LinkedHashMap<>();
 
+    private @Nullable PeerConnection primaryConnection;
     private final Messenger applicationMessenger = new Messenger(PeerConnection.APPLICATION_FRAME);
     private final Messenger storageMessenger = new Messenger(PeerConnection.STORAGE_FRAME);
 
@@ -182,9 +183,21 @@ public final class PeerTransport implements Transport {
                 Envelope envelope = MessageCodec.decode(body.nioBuffer());
                 Message message = envelope.message();
                 if (isMember(connection) || message instanceof Message.FromPrimary) {
+                    if (message instanceof Message.FromPrimary) {
+                        primaryConnection = connection;
+                    }
                     listener.onMessage(peer, envelope);
                 } else if (message instanceof Message.Probe || message instanceof Message.Fence) {
                     listener.onMessage(new NodeId(peer.name() + ALIAS_SUFFIX), envelope);
+                    // A primary answers so itself, but a process does not connect to its own name.
+                    if (message instanceof Message.Probe
+                            && primaryConnection != null
+                            && primaryConnection.equals(findWritableConnection(peer, true))) {
+                        writeEnvelope(
+                                connection,
+                                new Envelope(envelope.groupId(), envelope.epoch(), new Message.NotMember()));
+                        connection.flushFrames();
+                    }
                 }
             } else if (isMember(connection)) {
                 Messenger messenger = type == PeerConnection.STORAGE_FRAME ? storageMessenger : applicationMessenger;

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,19 @@ class SameNameTest {
         replacement.sendMessage(SERVER, new Message.Nominate(false));
 
         assertThat(server.messages.take()).isEqualTo(Map.entry(PEER, new Message.Nominate(false)));
+    }
+
+    @Test
+    void tellsOldProcessOfItsRemovalWhileMemberIsPrimary() throws InterruptedException {
+        Endpoint member = new Endpoint(PEER, PEER);
+        member.connectedPeers.take();
+        member.sendMessage(SERVER, new Message.PauseWarning());
+        server.messages.take();
+        Endpoint old = connectFromOtherHost();
+
+        old.sendMessage(SERVER, new Message.Probe(1));
+
+        assertThat(old.messages.poll(20, TimeUnit.SECONDS)).isEqualTo(Map.entry(SERVER, new Message.NotMember()));
     }
 
     private Endpoint connectFromOtherHost() throws InterruptedException {
