@@ -128,6 +128,8 @@ public final class MigrationRun {
     }
 
     private boolean isSubmissionLost() {
+        // The faults leave no majority until a killed node has restarted, and the admin client does not wait for one.
+        monitor.waitForPrimary();
         return group.findAdmin()
                 .filter(admin -> admin.countMigrations() == earlierMigrationCount)
                 .isPresent();
