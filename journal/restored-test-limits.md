@@ -6,3 +6,10 @@
 | `ManyRewrittenTablesIT` | Exactly 98 column families, instead of at most 98 | Every node had 98. Reading the manifest of a running node is still retried. |
 | `RollingUpgradeIT` | Runs in every CI run, from both earlier releases | It expects the latest group version instead of 2. |
 | `BackupIT` | Also restores a backup of 6b45cd6 | |
+
+Two harnesses failed on a machine with a load average of 60 and were changed:
+
+- `GroupCheckIT` read every node as soon as the repair had ended on the present nodes. The absent node then refused reads until its own comparison, as
+  designed. The test now also waits until the repair lists no pending node. Its assertions are the same.
+- In `SeparateMachinesIT`, the main job's three kills overlapped, because restarts were slow. `MigrationRun` asked for the migrations through a client that
+  refuses after 3 s without a majority. It now waits for a primary first, as it does before it sends the statement.

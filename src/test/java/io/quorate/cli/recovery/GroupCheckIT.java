@@ -269,8 +269,10 @@ class GroupCheckIT {
                 .assertExitCode(3);
 
         repairGroupFrom(nodes.get(3));
+        waitUntil(
+                "every node is compared",
+                () -> checkGroup().exitCode() == 0 && !listProblems().contains("the group repair waits for"));
         table.assertCompleteOnEveryMember();
-        waitUntil("every node is compared", () -> checkGroup().exitCode() == 0);
     }
 
     @Test
