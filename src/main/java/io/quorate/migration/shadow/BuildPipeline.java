@@ -65,9 +65,7 @@ final class BuildPipeline {
     /** Completes the ranges of the recorded tasks, once log replay has recorded every change that their files contain. */
     private void recoverTasks(List<TaskResult> unmergedResults) throws IOException {
         capture.checkNotFailed();
-        // A build is urgent once apply has reached the cut-over. The source is then final, and apply may stay there.
         while (environment.store().getAppliedIndex() < context.work().getMaxLogIndex()
-                && !environment.throttle().isUrgent()
                 && !environment
                         .store()
                         .hasStagedWrites(environment.plan().source().id())) {
