@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Diagnoses one group from the reports of its nodes. */
@@ -24,6 +25,8 @@ final class ProblemFinder {
     private static final long FULL_DISK_FREE_BYTES = 32 << 20;
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
+    private static final Comparator<NodeStatus> LOG_ORDER =
+            Comparator.comparingLong(NodeStatus::epoch).thenComparingLong(NodeStatus::logIndex);
 
     private final GroupView view;
     private final List<Problem> problems = new ArrayList<>();
@@ -97,9 +100,7 @@ final class ProblemFinder {
         if (verifiedCount >= majority
                 || intactCount > majority
                 || intactCount == view.listVoters().size()) {
-            addCriticalProblem(
-                    "no primary, writes are refused; a promotion should be in progress",
-                    "quorate failover " + view.name());
+            checkTables();
         } else if (intactCount == majority) {
             addCriticalProblem(
                     "writes are refused: %d of the %d nodes with data are unverified after a reboot; start another node, or trust their disks if none was restored from an older copy"
@@ -115,16 +116,48 @@ final class ProblemFinder {
         }
     }
 
+    /** Explains a group that has enough trusted nodes and no primary. A node without tables votes, but is never promoted. */
+    private void checkTables() {
+        List<NodeStatus> voters = Stream.of(Trust.VERIFIED, Trust.UNVERIFIED)
+                .flatMap(trust -> view.listVoterStatuses(trust).stream())
+                .toList();
+        List<String> idsWithoutTables = voters.stream()
+                .filter(ProblemFinder::hasLostTables)
+                .map(NodeStatus::id)
+                .toList();
+        if (voters.size() - idsWithoutTables.size() >= view.getMajoritySize() || idsWithoutTables.isEmpty()) {
+            addCriticalProblem(
+                    "no primary, writes are refused; a promotion should be in progress",
+                    "quorate failover " + view.name());
+            return;
+        }
+        String lastResort = voters.stream()
+                .filter(status -> !hasLostTables(status))
+                .max(LOG_ORDER)
+                .map(status -> "stop the nodes without tables and run " + formatRecoveryCommand(status))
+                .orElse("restore a backup");
+        addCriticalProblem(
+                "no primary, writes are refused: nodes=%s have no tables; start any unreachable node, and if no promotion follows, %s"
+                        .formatted(idsWithoutTables, lastResort),
+                null);
+    }
+
+    private static boolean hasLostTables(NodeStatus status) {
+        return status.appliedIndex() == 0 && status.commitIndex() > 0;
+    }
+
+    private String formatRecoveryCommand(NodeStatus source) {
+        return "'quorate group recover %s --from %s --accept-data-loss'".formatted(view.name(), source.id());
+    }
+
     /**
      * Mentions recovery in the description only, so that a script that runs every problem's command cannot lose data.
      */
     private String describeLastResort() {
         return view.listStatuses().stream()
                 .filter(status -> status.trust() != Trust.STALE)
-                .max(Comparator.comparingLong(NodeStatus::epoch).thenComparingLong(NodeStatus::logIndex))
-                .map(status ->
-                        ", or if they are lost permanently run 'quorate group recover %s --from %s --accept-data-loss'"
-                                .formatted(view.name(), status.id()))
+                .max(LOG_ORDER)
+                .map(status -> ", or if they are lost permanently run " + formatRecoveryCommand(status))
                 .orElse("");
     }
 

@@ -12,6 +12,7 @@ import io.quorate.replication.Succession;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message.FromPrimary;
 import io.quorate.replication.message.Message.ProbeReply;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,16 +48,24 @@ final class GroupRecovery {
             return false;
         }
         pendingRequest = null;
-        String refusalReason = majorityLost
-                ? recoverGroup()
-                : "node " + node.id
-                        + " can still reach a primary or a majority; 'quorate status' says what that majority needs";
+        String refusalReason = majorityLost ? recoverGroup() : describeReachableMajority(role);
         if (refusalReason == null) {
             waiters.waitForPrimary(node.getEpoch(), node.id, callback);
         } else {
             callback.accept(OperationResult.ofRefusal(refusalReason));
         }
         return refusalReason == null;
+    }
+
+    /** A report does not tell lost tables from a full disk, and only the latter ends without a loss. */
+    private String describeReachableMajority(RoleHandler role) {
+        String reason = "node " + node.id
+                + " can still reach a primary or a majority; 'quorate status' says what that majority needs";
+        List<NodeId> blockingIds = role instanceof ReplicaRole replica ? replica.listBlockingNodes() : List.of();
+        return blockingIds.isEmpty()
+                ? reason
+                : "%s. None of nodes=%s can become the primary: stop those that have lost their tables, and repeat the recovery"
+                        .formatted(reason, blockingIds);
     }
 
     /** Keeps every received entry and returns null, or returns why it changes nothing. */

@@ -129,6 +129,19 @@ final class Prober {
         return areRepliesOverdue() && !collectReachableSet().isMajority();
     }
 
+    /** Returns the reachable voters that cannot be primary, if no other voter can be nominated in their presence. */
+    List<NodeId> listBlockingNodes() {
+        ReportSet lost = collectSetWithoutPrimary();
+        if (!lost.isSufficient()
+                || Nomination.chooseNominee(lost, node.settings).isPresent()) {
+            return List.of();
+        }
+        return lost.reports().entrySet().stream()
+                .filter(entry -> !Nomination.isEligible(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Nothing commits while a majority has lost the primary, so the data of that majority does not age. */
     OptionalLong findCommitIndexWithoutPrimary() {
         ReportSet lost = collectSetWithoutPrimary();

@@ -10,6 +10,7 @@ import io.quorate.replication.message.Message.NotMember;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.Message.TailRequest;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -177,6 +178,10 @@ final class ReplicaRole implements RoleHandler {
 
     boolean hasLostMajority() {
         return prober != null && prober.hasLostMajority();
+    }
+
+    List<NodeId> listBlockingNodes() {
+        return prober == null ? List.of() : prober.listBlockingNodes();
     }
 
     OptionalLong findCommitIndexWithoutPrimary() {

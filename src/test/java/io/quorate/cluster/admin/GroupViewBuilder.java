@@ -21,6 +21,7 @@ public final class GroupViewBuilder {
     private final Map<Integer, Trust> trusts = new HashMap<>();
     private final Set<Integer> unreachable = new HashSet<>();
     private final Set<Integer> drained = new HashSet<>();
+    private final Set<Integer> withoutTables = new HashSet<>();
     private final Map<Integer, HostLoad> hostLoads = new HashMap<>();
     private double writesPerSecond;
     private long diskFreeBytes = 1L << 30;
@@ -48,6 +49,11 @@ public final class GroupViewBuilder {
 
     public GroupViewBuilder setDrained(Integer... nodeNumbers) {
         drained.addAll(List.of(nodeNumbers));
+        return this;
+    }
+
+    public GroupViewBuilder setTablesLost(Integer... nodeNumbers) {
+        withoutTables.addAll(List.of(nodeNumbers));
         return this;
     }
 
@@ -101,7 +107,7 @@ public final class GroupViewBuilder {
                 state == State.NO_PRIMARY ? null : "n1",
                 10,
                 10,
-                10,
+                withoutTables.contains(number) ? 0 : 10,
                 1,
                 null,
                 state == State.LAGGING ? 2.5 : 0,

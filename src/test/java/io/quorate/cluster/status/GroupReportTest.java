@@ -96,6 +96,20 @@ class GroupReportTest {
     }
 
     @Test
+    void namesTheNodesWithoutTablesUnlessAMajorityHasTables() {
+        group.setState(State.NO_PRIMARY, 1, 2, 3, 4, 5).setTablesLost(1, 2);
+        assertThat(buildReport().problems().getFirst().command()).isEqualTo("quorate failover g1");
+
+        group.setTablesLost(3);
+        assertThat(buildReport().problems().getFirst().description())
+                .contains("nodes=[n1, n2, n3] have no tables", "stop the nodes", "group recover g1 --from n4");
+        assertThat(buildReport().problems().getFirst().command()).isNull();
+
+        group.setTablesLost(4, 5);
+        assertThat(buildReport().problems().getFirst().description()).endsWith("restore a backup");
+    }
+
+    @Test
     void advisesNoFailoverWithFullDisks() {
         group.setState(State.NO_PRIMARY, 1, 2, 3, 4, 5).setDiskFreeBytes(0);
 

@@ -6,7 +6,6 @@ import io.quorate.replication.DiskCondition;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.TrustState;
-import io.quorate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -261,7 +260,7 @@ class DiskFaultScenarioTest extends GroupScenario {
     }
 
     @Test
-    void recoversTheGroupIfNoNodeWithTablesCanBePromoted() {
+    void namesTheNodesToStopForARecoveryIfNoNodeWithTablesCanBePromoted() {
         List<Machine> majority = List.of(n1, n2, n3);
         group.isolateMachines(n4, n5);
         group.retainedEntryCount = 0;
@@ -277,8 +276,7 @@ class DiskFaultScenarioTest extends GroupScenario {
 
         OperationResult result = group.runOperation(n4, (protocol, callback) -> protocol.recoverGroup(callback));
 
-        ExpectedFailure.assertStillFails(
-                "bug-recover-refused-beside-nodes-without-tables",
-                () -> assertThat(result.outcome()).isEqualTo(OperationResult.Outcome.COMPLETED));
+        assertThat(result.outcome()).isEqualTo(OperationResult.Outcome.REFUSED);
+        assertThat(result.detail()).contains("nodes=[n1, n2, n3]", "stop those that have lost their tables");
     }
 }
