@@ -8,8 +8,11 @@ The replicated state now lists the missed members. A listed node refuses reads a
 differs, it is repaired from the chosen node, even if it has extra rows. Keeping the chosen node as the only reference until
 then was rejected, because later damage to that node would replace every other copy. The majority of the unlisted voters decides.
 
-The cost is that a node which missed any range of the pass is out of service for one more pass. A returning node learns of
-the list by applying the log and polls it every 250 ms, so it can serve its copy for that long.
+The cost is that a node which missed any range of the pass is out of service for one more pass.
+
+The first version only polled the list, every 250 ms, and a returning node served its copy for that long. `PendingComparisonGuard` now
+suspends it before the entry with the list is stored, and at a start with a stored list. Apply therefore decodes each saved state of
+the check. Until a running node applies that entry, it is a lagging replica, and serves its old rows within the limit on their age.
 
 Tests: `GroupCheckIT.replacesExtraRowsAndTheirCheckpointsOnceTheMajorityIsChosen` needed a second `group repair` for the
 node that had been absent, and now requires that the first one covers it. `RangeVerdictTest` has a new case.

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class Applier {
     private @Nullable SpilledBatch spilledBatch;
     private LongConsumer tableGuard = _ -> {};
     private volatile LongConsumer checkListener = _ -> {};
+    private volatile ObjLongConsumer<byte[]> checkStateListener = (_, _) -> {};
     // Includes the entries in the unwritten batch.
     private long appliedIndex;
     private volatile GroupVersion groupVersion;
@@ -79,6 +81,11 @@ public final class Applier {
     /** Sets the receiver of a {@link CheckEntry#viewId}. A read view that it opens is at the index of that entry. */
     public void setCheckListener(LongConsumer listener) {
         checkListener = listener;
+    }
+
+    /** Sets the receiver of each {@link CheckEntry#state} and its log index. It runs before a reader can see that index. */
+    public void setCheckStateListener(ObjLongConsumer<byte[]> listener) {
+        checkStateListener = listener;
     }
 
     /** Sets or, with null, removes the hook of a table. Installing a snapshot removes all hooks. */
@@ -165,6 +172,7 @@ public final class Applier {
 
     private ApplyResult applyCheckEntry(long index, CheckEntry entry) {
         if (entry.state().length > 0) {
+            checkStateListener.accept(entry.state(), index);
             batch.putMetadata(CheckEntry.STATE_KEY, entry.state());
         }
         if (entry.viewId() != CheckEntry.NO_VIEW && getStagedWrites() == null) {

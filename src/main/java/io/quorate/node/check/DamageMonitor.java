@@ -33,7 +33,10 @@ final class DamageMonitor {
     private final RepairArbiter arbiter = new RepairArbiter(new LocalNode());
     private final PeerService<Request, Response> service;
     private volatile QuarantineFiles.@Nullable Marker marker;
-    private volatile boolean isComparisonPending;
+    private final PendingComparisonGuard comparisonGuard;
+
+    /** Not null while a repair from a chosen node has not covered this node. */
+    private volatile CheckState.@Nullable Reference pendingReference;
 
     /** Must precede the start of replication, so that a quarantined node never serves. */
     DamageMonitor(CheckContext context, TableRepair repair, QuarantineFiles files) {
@@ -53,6 +56,13 @@ final class DamageMonitor {
             suspendService(saved);
         }
         repair.setCatchUpCondition(this::isCatchUpPermitted);
+        // The membership is not known yet, so the first poll decides whether a listing at the start stands.
+        boolean isListedAtStart = readLocalState()
+                .filter(state -> state.getPendingNodes().contains(context.getNodeName()))
+                .isPresent();
+        PendingComparisonGuard guard = new PendingComparisonGuard(context.store(), isListedAtStart, this::isListed);
+        comparisonGuard = guard;
+        repair.setSuspensionCheck(() -> guard.isActive() ? PENDING_REASON : null);
     }
 
     RepairArbiter getArbiter() {
@@ -88,7 +98,8 @@ final class DamageMonitor {
     }
 
     void pollDamage() {
-        CheckState.Reference pendingReference = updatePendingComparison();
+        comparisonGuard.runPoll(this::updatePendingComparison);
+        CheckState.Reference reference = pendingReference;
         releaseReference();
         QuarantineFiles.Marker current = marker;
         boolean damaged = context.store().isDamaged();
@@ -96,9 +107,9 @@ final class DamageMonitor {
         current = marker;
         if (current != null) {
             advanceRepair(current);
-        } else if (pendingReference != null) {
+        } else if (reference != null) {
             // The request makes the primary run a pass that includes this node.
-            arbiter.requestLease(pendingReference.logIndex());
+            arbiter.requestLease(reference.logIndex());
         }
     }
 
@@ -119,25 +130,26 @@ final class DamageMonitor {
                 || arbiter.requestLease(RepairArbiter.NO_DIFFERENCE).isPresent();
     }
 
-    /** Suspends service while a repair from a chosen node has not covered this node, and returns its reference or null. */
-    private synchronized CheckState.@Nullable Reference updatePendingComparison() {
-        // Without another member to compare with, as after a recovery, the suspension would never end.
-        CheckState.Reference reference = readLocalState()
-                .filter(state -> state.getPendingNodes().contains(context.getNodeName())
-                        && !state.getPendingNodes().containsAll(context.listMembers(_ -> true)))
+    /** Suspends service while a repair from a chosen node has not covered this node. */
+    private synchronized void updatePendingComparison() {
+        boolean wasPending = pendingReference != null;
+        pendingReference = readLocalState()
+                .filter(this::isListed)
                 .map(CheckState::reference)
                 .orElse(null);
-        if (isComparisonPending != (reference != null)) {
-            isComparisonPending = reference != null;
-            if (marker == null) {
-                updateService();
-            }
+        if (wasPending != (pendingReference != null) && marker == null) {
+            updateService();
         }
-        return reference;
+    }
+
+    private boolean isListed(CheckState state) {
+        // Without another member to compare with, as after a recovery, the suspension would never end.
+        return state.getPendingNodes().contains(context.getNodeName())
+                && !state.getPendingNodes().containsAll(context.listMembers(_ -> true));
     }
 
     private void updateService() {
-        if (isComparisonPending) {
+        if (pendingReference != null) {
             repair.suspendService(PENDING_REASON);
         } else {
             repair.resumeService();

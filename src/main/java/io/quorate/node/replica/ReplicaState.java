@@ -7,6 +7,7 @@ import io.quorate.replication.RoleState;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the replication thread publishes to all other threads. */
@@ -19,6 +20,7 @@ final class ReplicaState {
     private volatile long readDeadlineNanos = System.nanoTime() + Long.MAX_VALUE / 2;
     private volatile @Nullable String exclusionReason;
     private volatile @Nullable String suspensionReason;
+    private volatile Supplier<@Nullable String> suspensionCheck = () -> null;
 
     ReplicaState(NodeId nodeId, long epoch) {
         this.nodeId = nodeId;
@@ -49,7 +51,15 @@ final class ReplicaState {
     @Nullable
     String getExclusionReason() {
         String reason = exclusionReason;
-        return reason == null ? suspensionReason : reason;
+        if (reason == null) {
+            reason = suspensionReason;
+        }
+        return reason == null ? suspensionCheck.get() : reason;
+    }
+
+    /** Reads are refused as soon as {@code check} returns a reason, before the replication thread publishes it. */
+    void setSuspensionCheck(Supplier<@Nullable String> check) {
+        suspensionCheck = check;
     }
 
     void addListener(Runnable listener) {

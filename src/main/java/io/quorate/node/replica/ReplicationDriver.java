@@ -106,6 +106,7 @@ public final class ReplicationDriver implements AutoCloseable {
         commits.setLogBacklogCheck(log::isBacklogFull);
         handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
         tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);
+        state.setSuspensionCheck(tableRepair::getSuspensionReason);
         retention = new LogRetention(
                 log,
                 dependencies.logFiles(),

@@ -9,6 +9,7 @@ import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ public final class TableRepair {
     private volatile Deadline nextAttempt = Deadline.after(Duration.ZERO);
     private volatile boolean running;
     private volatile @Nullable String suspensionReason;
+    private volatile Supplier<@Nullable String> suspensionCheck = () -> null;
 
     TableRepair(Store store, SnapshotInstaller snapshots, ReplicaHandle replica) {
         this.store = store;
@@ -49,9 +51,17 @@ public final class TableRepair {
         suspensionReason = null;
     }
 
+    /** Also suspends service, without a switchover, while {@code check} returns a reason. It must not block. */
+    public void setSuspensionCheck(Supplier<@Nullable String> check) {
+        suspensionCheck = check;
+    }
+
     @Nullable
     String getSuspensionReason() {
-        return suspensionReason;
+        // The check ends only after suspendService has taken over, so it is read first.
+        String checkReason = suspensionCheck.get();
+        String reason = suspensionReason;
+        return reason == null ? checkReason : reason;
     }
 
     /** See {@link SnapshotInstaller#setCatchUpCondition}. */

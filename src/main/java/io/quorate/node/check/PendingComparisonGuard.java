@@ -1,0 +1,53 @@
+package io.quorate.node.check;
+
+import io.quorate.store.Store;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Is active from the apply of a state that lists this node for a comparison, until {@link DamageMonitor} has polled that
+ * state. Thread-safe, with one thread that polls.
+ */
+final class PendingComparisonGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(PendingComparisonGuard.class);
+    private static final long NO_INDEX = -1;
+
+    private final Store store;
+    private final Predicate<CheckState> isListed;
+    private final AtomicLong unpolledIndex;
+
+    /** Must precede the start of apply. */
+    PendingComparisonGuard(Store store, boolean isListedAtStart, Predicate<CheckState> isListed) {
+        this.store = store;
+        this.isListed = isListed;
+        unpolledIndex = new AtomicLong(isListedAtStart ? 0 : NO_INDEX);
+        store.getApplier().setCheckStateListener(this::recordState);
+    }
+
+    private void recordState(byte[] encodedState, long index) {
+        try {
+            if (isListed.test(CheckCodec.decodeValue(encodedState, CheckState.class))) {
+                unpolledIndex.set(index);
+            }
+        } catch (RuntimeException e) {
+            // An exception in apply would stop every node.
+            LOG.warn("cannot decode the state of the consistency check: log_index={}", index, e);
+        }
+    }
+
+    boolean isActive() {
+        return unpolledIndex.get() != NO_INDEX;
+    }
+
+    /** {@code poll} must read the stored state and suspend service if that lists this node. */
+    void runPoll(Runnable poll) {
+        long index = unpolledIndex.get();
+        boolean isStored = store.getAppliedIndex() >= index;
+        poll.run();
+        if (isStored) {
+            unpolledIndex.compareAndSet(index, NO_INDEX);
+        }
+    }
+}
