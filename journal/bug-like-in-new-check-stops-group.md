@@ -13,4 +13,5 @@ Processor time ignores pauses and other load, and a local failure of a build nee
 as the measure, because `LIKE` records its worst case, which would discard builds with ordinary patterns. The cost is two clock reads
 for each captured image of such a build. Many entries that each stay below the limit still slow apply.
 
-`EvaluationBudgetTest` shows it, and failed without the fix.
+`EvaluationBudgetTest` shows it, and failed without the fix. Its `...OfManySmallEntries` shows the open part, and is expected to fail:
+the build survives one-row entries that take 3 s of the apply thread in total.

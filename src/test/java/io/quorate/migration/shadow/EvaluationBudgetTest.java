@@ -11,7 +11,10 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
+import io.quorate.testing.ExpectedFailure;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -29,21 +32,14 @@ class EvaluationBudgetTest {
                     "(not((repeat(_utf8mb4'e',`size`) like _utf8mb4'%" + "e".repeat(700) + "b')))", List.of(1)),
             true);
 
+    /** Three times the limit of one entry. */
+    private static final Duration TOTAL_APPLY_TIME = Duration.ofSeconds(3);
+
     @Test
     void discardsBuildInsteadOfEvaluatingEveryRowOfCostlyEntry(@TempDir Path directory) {
-        List<Column> columns =
-                List.of(Column.of(0, "id", ColumnType.INT, false), Column.of(1, "size", ColumnType.INT, true));
-        TableDefinition table = new TableDefinition(
-                0, TestNode.DATABASE, "t", columns, List.of(PRIMARY_KEY), 2, Collation.UTF8MB4_BIN, "");
-        try (BuildScenario scenario = new BuildScenario(
-                directory,
-                new Random(1),
-                table,
-                source -> source.withChecks(List.of(CHECK)).withIndexes(List.of(PRIMARY_KEY.withKeyspaceId(100))),
-                true)) {
+        try (BuildScenario scenario = createScenario(directory)) {
             TestNode node = scenario.node;
-            node.openBuilder(scenario.plan, BuildLimits.createDefault(2), new Throttle(new Pacer(2)), () -> {});
-            scenario.waitUntil(node::confirmReady);
+            waitForBuild(scenario);
 
             insertRows(scenario, 0, 10);
             assertThat(node.confirmReady()).isTrue();
@@ -51,6 +47,47 @@ class EvaluationBudgetTest {
             insertRows(scenario, 10, 5000);
             assertThat(node.confirmReady()).isFalse();
         }
+    }
+
+    @Test
+    void discardsBuildInsteadOfEvaluatingEveryRowOfManySmallEntries(@TempDir Path directory) {
+        try (BuildScenario scenario = createScenario(directory)) {
+            TestNode node = scenario.node;
+            waitForBuild(scenario);
+
+            long endNanos = readApplyCpuNanos(node) + TOTAL_APPLY_TIME.toNanos();
+            for (int id = 0; node.confirmReady() && readApplyCpuNanos(node) < endNanos; id++) {
+                insertRows(scenario, id, 1);
+            }
+
+            boolean isBuildKept = node.confirmReady();
+            ExpectedFailure.assertStillFails(
+                    "bug-like-in-new-check-stops-group",
+                    () -> assertThat(isBuildKept).isFalse());
+        }
+    }
+
+    private static long readApplyCpuNanos(TestNode node) {
+        return node.submit(_ -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime())
+                .join();
+    }
+
+    private static BuildScenario createScenario(Path directory) {
+        List<Column> columns =
+                List.of(Column.of(0, "id", ColumnType.INT, false), Column.of(1, "size", ColumnType.INT, true));
+        TableDefinition table = new TableDefinition(
+                0, TestNode.DATABASE, "t", columns, List.of(PRIMARY_KEY), 2, Collation.UTF8MB4_BIN, "");
+        return new BuildScenario(
+                directory,
+                new Random(1),
+                table,
+                source -> source.withChecks(List.of(CHECK)).withIndexes(List.of(PRIMARY_KEY.withKeyspaceId(100))),
+                true);
+    }
+
+    private static void waitForBuild(BuildScenario scenario) {
+        scenario.node.openBuilder(scenario.plan, BuildLimits.createDefault(2), new Throttle(new Pacer(2)), () -> {});
+        scenario.waitUntil(scenario.node::confirmReady);
     }
 
     private static void insertRows(BuildScenario scenario, int firstId, int rowCount) {
