@@ -291,6 +291,34 @@ class DiskFaultIT {
     }
 
     @Test
+    void keepsTheTablesIfEveryReadOfThemFailsDuringAStart() throws Exception {
+        Path tablesDirectory = getDataDirectory().resolve("tables");
+        // Dropping a table flushes the store.
+        CLUSTER.executeSql(GROUP, "CREATE TABLE shop.scratch (id INT PRIMARY KEY)", "DROP TABLE shop.scratch");
+        insertRows(1);
+        waitUntil(faultyNode + " has every row", () -> countRows(faultyNode) == acknowledgedRowCount);
+        waitUntil(
+                faultyNode + " has a table file",
+                () -> AbsenceIT.listFiles(tablesDirectory.toFile())
+                        .anyMatch(file -> file.getName().endsWith(".sst") && file.length() > 0));
+        Path marker = Files.createFile(tablesDirectory.resolve("test-marker"));
+        int logOffset = readNodeLog().length();
+        Files.createFile(temporaryDirectory.resolve(Fault.FAILED_READ.name()));
+
+        LocalProcess process = CLUSTER.getProcess(faultyNode);
+        DiskFaultInjector injector = new DiskFaultInjector(process, tablesDirectory, temporaryDirectory);
+        waitUntil(
+                faultyNode + " has failed to read its tables",
+                () -> readNodeLog().substring(logOffset).contains("Input/output error"));
+        waitUntil(faultyNode + " has exited or discarded them", () -> !process.isRunning() || !Files.exists(marker));
+        injector.endFault(Fault.FAILED_READ);
+
+        assertThat(marker).exists();
+        assertThat(new DataDirectory(getDataDirectory()).getDamageMarker()).doesNotExist();
+        Files.delete(marker);
+    }
+
+    @Test
     void nodeBehindTrimmedLogInstallsSnapshotDuringMigration() throws Exception {
         CLUSTER.runJsonCommand(
                 "migration",

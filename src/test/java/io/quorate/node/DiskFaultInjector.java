@@ -18,6 +18,7 @@ final class DiskFaultInjector {
         FAILED_FSYNC,
         STALLED_FSYNC,
         STALLED_READ,
+        FAILED_READ,
         SLOW_REDO_FILE,
         FULL_DISK
     }

@@ -108,6 +108,9 @@ ssize_t pread64(int descriptor, void *bytes, size_t count, off64_t offset) {
     while (is_fault_active("STALLED_READ", descriptor)) {
         usleep(10000);
     }
+    if (is_fault_active("FAILED_READ", descriptor)) {
+        return return_error(EIO);
+    }
     snprintf(path, sizeof path, "%s/UNREADABLE_FILE", getenv("QUORATE_FAULT_DIRECTORY"));
     bool fails = stat(path, &unreadable) == 0 && fstat(descriptor, &status) == 0 &&
                  status.st_dev == unreadable.st_dev && status.st_ino == unreadable.st_ino &&
