@@ -13,3 +13,4 @@ is one manual step.
 
 **Tests.** `DiskFaultScenarioTest.namesTheNodesToStopForARecovery...` replaces the expected failure, which required a recovery beside the
 running nodes. `GroupReportTest.namesTheNodesWithoutTables...` uses a new setting of `GroupViewBuilder`.
+Both failed without the fix. The simulator forbids a loss, so the recovery after the stop was run only by hand, on real processes.

@@ -17,3 +17,4 @@ the check. Until a running node applies that entry, it is a lagging replica, and
 Tests: `GroupCheckIT.replacesExtraRowsAndTheirCheckpointsOnceTheMajorityIsChosen` needed a second `group repair` for the
 node that had been absent, and now requires that the first one covers it. `RangeVerdictTest` has a new case.
 The first test fails if the repair ends without listing nodes.
+`PendingComparisonGuardTest` failed without the call in `Applier`. No test measures the former window on real processes.
