@@ -18,6 +18,7 @@ import io.quorate.importer.source.BinlogStream;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
+import io.quorate.testing.ExpectedFailure;
 import io.quorate.testing.MysqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -435,6 +436,67 @@ class ImportFailureIT {
 
         app.completeImport(SOURCE).assertExitCode(0);
         app.assertSameTables(SOURCE);
+    }
+
+    /** The key of 'a  b' is that of 'a', which sorts before a tab although its untrimmed prefix sorts after one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"utf8mb4_0900_ai_ci", "utf8mb4_0900_bin", "utf8mb4_bin"})
+    void importsCharPrefixKeyWithTrailingSpaces(String collation) throws Exception {
+        executeOn(
+                SOURCE,
+                "CREATE TABLE app.names (name CHAR(10) COLLATE " + collation + ", PRIMARY KEY (name(3)))",
+                "INSERT INTO app.names VALUES ('a  b'), ('a\\t'), ('b  c'), ('c')");
+        startAndFollow();
+        executeOn(
+                SOURCE,
+                "BEGIN",
+                "UPDATE app.names SET name = 'b' WHERE name = 'b  c'",
+                "UPDATE app.names SET name = 'c  d' WHERE name = 'c'",
+                "COMMIT");
+
+        app.completeImport(SOURCE).assertExitCode(0);
+        app.assertSameTables(SOURCE);
+    }
+
+    @Test
+    void keepsEveryDigitOfFloatDefault() throws Exception {
+        executeOn(SOURCE, "CREATE TABLE app.ratios (id INT PRIMARY KEY, ratio FLOAT DEFAULT 1.2345678)");
+        startAndFollow();
+        app.completeImport(SOURCE).assertExitCode(0);
+        String insert = "INSERT INTO app.ratios (id) VALUES (1)";
+        String query = "SELECT ratio * 1e0 FROM app.ratios";
+        try (Connection source = SOURCE.openConnection();
+                Connection target = CLUSTER.connectToPrimary("g1")) {
+            executeSql(source, insert);
+            executeSql(target, insert);
+            String expected = queryString(source, query);
+            String actual = queryString(target, query);
+
+            ExpectedFailure.assertStillFails(
+                    "bug-import-rounds-float-default", () -> assertThat(actual).isEqualTo(expected));
+        }
+    }
+
+    /** The rows exceed all buffers of the import, so some have committed when it reads the zero date. */
+    @Test
+    void showsNoPartOfLargeTransaction() throws Exception {
+        startAndFollow();
+        try (Connection source = SOURCE.openConnection()) {
+            executeSql(source, "SET sql_mode = ''", "BEGIN");
+            for (int id = 100; id < 500; id++) {
+                executeSql(source, "INSERT INTO app.items (id, data) VALUES (" + id + ", REPEAT('x', 200000))");
+            }
+            executeSql(source, "INSERT INTO app.items (id, day) VALUES (500, '0000-00-00')", "COMMIT");
+        }
+        assertThat(app.waitForError()).contains("column day");
+        assertThat(app.completeImport(SOURCE).exitCode()).isNotZero();
+        try (Connection target = CLUSTER.connectToPrimary("g1")) {
+            long rowCount = queryLong(target, "SELECT COUNT(*) FROM app.items WHERE id >= 100");
+
+            ExpectedFailure.assertStillFails(
+                    "bug-import-shows-part-of-transaction",
+                    () -> assertThat(rowCount).isZero());
+        }
     }
 
     private void startAndFollow() throws IOException {

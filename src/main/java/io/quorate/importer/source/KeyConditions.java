@@ -45,7 +45,7 @@ public final class KeyConditions {
                 }
                 case Object temporal -> "'" + ValueFormat.format(temporal, type.scale(), ZoneOffset.UTC) + "'";
             };
-            return formatPrefix(literal, indexPart);
+            return formatPrefix(literal, type, indexPart);
         }
 
         String formatEquality(@Nullable Object[] key) {
@@ -76,12 +76,17 @@ public final class KeyConditions {
             if (column.type().kind() == TypeKind.SET) {
                 expression = "CAST(" + expression + " AS UNSIGNED)";
             }
-            parts.add(new Part(formatPrefix(expression, part), position, column.type(), part));
+            parts.add(new Part(formatPrefix(expression, column.type(), part), position, column.type(), part));
         }
     }
 
-    private static String formatPrefix(String expression, IndexPart part) {
-        return part.isPrefix() ? "LEFT(" + expression + ", " + part.prefixLength() + ")" : expression;
+    /** As in the stored key, the prefix of a CHAR has no trailing spaces, which a NO PAD collation would compare. */
+    private static String formatPrefix(String expression, ColumnType type, IndexPart part) {
+        if (!part.isPrefix()) {
+            return expression;
+        }
+        String prefix = "LEFT(" + expression + ", " + part.prefixLength() + ")";
+        return type.kind() == TypeKind.CHAR ? "RTRIM(" + prefix + ")" : prefix;
     }
 
     /** Selects the keys after {@code start} up to and including {@code end}, in order. Null is unbounded. */
