@@ -102,3 +102,17 @@ INSERT INTO q () VALUES ()
 --> ok 1
 SELECT id FROM q ORDER BY id
 --> (14; 19) [INT]
+CREATE TABLE mixed_ids (id TINYINT AUTO_INCREMENT PRIMARY KEY, n INT UNIQUE)
+--> ok 0
+INSERT INTO mixed_ids VALUES (1, 1)
+--> ok 1
+INSERT INTO mixed_ids VALUES (NULL, 2), (4, 2), (NULL, 2) ON DUPLICATE KEY UPDATE id = 4
+--> error 1869
+TRUNCATE mixed_ids
+--> ok 0
+INSERT INTO mixed_ids VALUES (123, 1)
+--> ok 1
+INSERT INTO mixed_ids VALUES (NULL, 4), (127, 4), (127, 2), (NULL, 3) ON DUPLICATE KEY UPDATE id = VALUES(id)
+--> ok 4
+SELECT * FROM mixed_ids ORDER BY id
+--> (123|1; 125|3; 127|4) [INT, INT]

@@ -7,7 +7,9 @@ import io.quorate.sql.transaction.AutoIncrementSequence;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Generates the AUTO_INCREMENT values of one INSERT, as unsigned numbers. */
 final class IdGenerator {
@@ -18,6 +20,8 @@ final class IdGenerator {
     private final boolean hasQuery;
     private final int rowCount;
     private final List<AutoIncrementCounter.Reservation> reservations = new ArrayList<>(0);
+    /** The values from {@link #nextId} to {@link #endId} that ON DUPLICATE KEY UPDATE has assigned. */
+    private final Set<Long> assignedIds = new HashSet<>();
 
     /** The reserved values that are still unused; the end is exclusive. */
     private long nextId;
@@ -35,7 +39,11 @@ final class IdGenerator {
     /** Like MySQL, reserves consecutive values for all rows of VALUES, and 1, 2, 4 and so on for those of a query. */
     long generateId(int rowIndex) {
         AutoIncrementCounter counter = writes.getAutoIncrementCounter();
+        while (!assignedIds.isEmpty() && assignedIds.remove(nextId)) {
+            nextId = sequence.getValueAfter(nextId);
+        }
         if (Long.compareUnsigned(nextId, endId) >= 0) {
+            assignedIds.clear();
             if (hasQuery) {
                 reservationSize = Math.clamp(2L * reservationSize, 1, MAX_QUERY_RESERVATION_SIZE);
             } else {
@@ -77,7 +85,7 @@ final class IdGenerator {
                     "Auto-increment value in UPDATE conflicts with internally generated values");
         }
         if (isInRange(id, nextId, endId)) {
-            nextId = sequence.getValueAfter(id);
+            assignedIds.add(id);
         }
     }
 
