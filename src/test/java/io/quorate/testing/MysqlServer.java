@@ -121,6 +121,8 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     }
 
     private void startServer() throws IOException {
+        // A killed server leaves its pid in this file, and mysqld aborts if another process or thread now has that pid.
+        Files.deleteIfExists(directory.resolve("socket.lock"));
         process = startProcess("--init-file=" + directory.resolve("init.sql"));
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
         ClusterFixture.waitUntil("mysqld accepts connections", () -> {
