@@ -6,4 +6,4 @@ holds writes and aborts open transactions, so a paused migration could give clie
 `MigrationDriver` now keeps such a migration queued until it is resumed. A first attempt kept every paused migration queued, but the start of
 any other is harmless, and `MigrationValuesIT` relies on it.
 
-`MigrationStartTest.delaysTheNumbering` shows it.
+`MigrationStartTest.delaysTheNumbering` shows it, and failed without the fix.

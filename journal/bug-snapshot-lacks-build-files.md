@@ -11,7 +11,7 @@ The export takes a checkpoint of the store and then links the builds' files. Rea
 | started after the export had listed the builds, but before the checkpoint | The export is repeated, at most twice. That costs another checkpoint. |
 | had left the list, but the batch that deletes its state was not yet written | The export also covers ended builders. |
 
-`StoredMigrationsTest.exportsABuildThatEndsAfterTheCheckpoint` and `exportsABuildThatStartsBeforeTheCheckpoint` show the first two. The
+`StoredMigrationsTest.exportsABuildThatEndsAfterTheCheckpoint` and `exportsABuildThatStartsBeforeTheCheckpoint` show the first two, and failed without the fix. The
 third has no test, and the load was not run again.
 
 A receiver still resumes at the progress of the checkpoint, so it is behind by what the others copy during the transfer

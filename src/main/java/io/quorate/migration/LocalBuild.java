@@ -125,6 +125,8 @@ final class LocalBuild {
     void recordCommittedCutOver(long index) {
         if (cutOverIndex == 0) {
             cutOverIndex = index;
+            // A builder that opens later starts a new attempt, which has no tasks to recover.
+            findBuilder().ifPresent(ShadowBuilder::markSourceFinal);
             cutOverNanos = System.nanoTime();
             estimator = new RemainingTimeEstimator();
             setControls(controls);

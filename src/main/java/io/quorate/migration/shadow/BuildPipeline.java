@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 
 /** Takes a build through its passes on the calling thread, from where its manifest ends (journal/range-pipeline.md). */
@@ -22,8 +23,10 @@ final class BuildPipeline {
     private final BuildContext context;
     private final BuildEnvironment environment;
     private final Capture capture;
+    private final BooleanSupplier isSourceFinal;
 
-    BuildPipeline(BuildContext context) {
+    BuildPipeline(BuildContext context, BooleanSupplier isSourceFinal) {
+        this.isSourceFinal = isSourceFinal;
         this.context = context;
         environment = context.environment();
         capture = context.capture();
@@ -66,6 +69,7 @@ final class BuildPipeline {
     private void recoverTasks(List<TaskResult> unmergedResults) throws IOException {
         capture.checkNotFailed();
         while (environment.store().getAppliedIndex() < context.work().getMaxLogIndex()
+                && !isSourceFinal.getAsBoolean()
                 && !environment
                         .store()
                         .hasStagedWrites(environment.plan().source().id())) {

@@ -69,6 +69,7 @@ public final class ShadowBuilder implements AutoCloseable {
     private volatile @Nullable String failure;
     private volatile boolean isStateDurable;
     private volatile boolean isRetryRequested;
+    private volatile boolean isSourceFinal;
 
     /** Held to add to the manifest, to ingest files, and to export or delete them. */
     private final ReentrantLock fileLock = new ReentrantLock();
@@ -121,6 +122,11 @@ public final class ShadowBuilder implements AutoCloseable {
     /** See {@link Throttle#setControls}. Thread-safe. */
     public void setControls(boolean paused, long maxRowsPerSecond, boolean urgent) {
         environment.throttle().setControls(paused, maxRowsPerSecond, urgent);
+    }
+
+    /** Records that apply has reached the committed cut-over, where it may stay, so the source changes no more. */
+    public void markSourceFinal() {
+        isSourceFinal = true;
     }
 
     /** Repeats the build if it has failed. Thread-safe. */
@@ -325,8 +331,16 @@ public final class ShadowBuilder implements AutoCloseable {
                 taskCountAtLastRun = recovery.work().getTaskCount();
                 errorCount = 0;
             }
-            new BuildPipeline(new BuildContext(
-                            environment, current.keyspaces(), capture, manifest, recovery.work(), workers, progress))
+            new BuildPipeline(
+                            new BuildContext(
+                                    environment,
+                                    current.keyspaces(),
+                                    capture,
+                                    manifest,
+                                    recovery.work(),
+                                    workers,
+                                    progress),
+                            () -> isSourceFinal)
                     .run(recovery.unmergedResults(), stateFlush);
         }
     }

@@ -579,6 +579,28 @@ class ShadowBuilderTest {
     }
 
     @Test
+    void resumesAtACutOverThatPrecedesTheLogIndexOfATask() throws IOException {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+        node.replaceStoreWithExport();
+        try (TaskManifest manifest = new TaskManifest(
+                Directories.listChildren(node.getBuildDirectory()).getFirst(), new ReentrantLock())) {
+            Task task = TaskResult.createMarker(manifest.takeTasks().size(), Task.Kind.RESET_VERIFICATION, 0)
+                    .task();
+            long logIndex = node.getStore().getAppliedIndex() + 100;
+            manifest.recordTasks(List.of(
+                    new TaskResult(task, logIndex, 0, Frontier.NO_KEYS, List.of(), List.of(), List.of(), List.of())));
+        }
+        node.openBuilder(scenario.plan, BuildLimits.createDefault(2), new Throttle(new Pacer(2)), () -> {});
+
+        node.getBuilder().markSourceFinal();
+
+        scenario.waitUntil(node::confirmReady);
+        assertThat(node.getBuilder().getProgress().failure()).isNull();
+        assertThat(countShadowRows()).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
     void reclaimsSpaceWhenDiscarded() {
         openBuilder(() -> {});
         scenario.waitUntil(node::confirmReady);
