@@ -408,6 +408,18 @@ class StoredMigrationsTest implements ApplyExecutor {
     }
 
     @Test
+    void dropsTheKeyspacesOfABuildThatEndsBeforeItsFirstAttempt() {
+        submitRewrite("m1", Controls.DEFAULT);
+        ClusterFixture.waitUntil(
+                "the keyspaces exist",
+                () -> !fixture.listUnreferencedKeyspaces().isEmpty());
+
+        applyEntry(createRollback("m1", 1));
+
+        waitUntilSpaceIsReclaimed();
+    }
+
+    @Test
     void removesTheRowNumberColumnAtARollback() {
         TableDefinition table = fixture.getTable();
         MigrationPlan preparation =

@@ -76,6 +76,8 @@ public final class ShadowBuilder implements AutoCloseable {
 
     // After the constructor, only the build thread uses these.
     private boolean isAttemptInvalid;
+    // The keyspaces of an attempt that the apply thread has yet to start.
+    private @Nullable ShadowKeyspaces preparedKeyspaces;
     private int errorCount;
     private int taskCountAtLastRun;
 
@@ -415,14 +417,17 @@ public final class ShadowBuilder implements AutoCloseable {
             existing.listWritten().stream().filter(Keyspace::hasData).forEach(Keyspace::drop);
         }
         // Creates the dropped keyspaces again, so that the apply thread need not.
-        ShadowKeyspaces.open(environment.store(), environment.layout()).close();
+        releasePreparedKeyspaces();
+        preparedKeyspaces = ShadowKeyspaces.open(environment.store(), environment.layout());
         isStateDurable = false;
-        return environment.callOnApplyThread(batch -> {
+        Attempt result = environment.callOnApplyThread(batch -> {
             BuildState state = BuildState.createInitial(environment.layout());
             Attempt started = openAttempt(state);
             batch.putLocalMetadata(BuildState.getMetadataKey(environment.plan()), state.encode());
             return started;
         });
+        releasePreparedKeyspaces();
+        return result;
     }
 
     private Attempt openAttempt(BuildState state) {
@@ -472,13 +477,22 @@ public final class ShadowBuilder implements AutoCloseable {
             fileLock.unlock();
         }
         Attempt current = attempt;
-        if (current != null) {
-            current.keyspaces().listWritten().stream().filter(shouldDrop).forEach(Keyspace::drop);
+        ShadowKeyspaces keyspaces = current == null ? preparedKeyspaces : current.keyspaces();
+        if (keyspaces != null) {
+            keyspaces.listWritten().stream().filter(shouldDrop).forEach(Keyspace::drop);
         }
         releaseAttempt();
     }
 
+    private void releasePreparedKeyspaces() {
+        if (preparedKeyspaces != null) {
+            preparedKeyspaces.close();
+            preparedKeyspaces = null;
+        }
+    }
+
     private void releaseAttempt() {
+        releasePreparedKeyspaces();
         Attempt current = attempt;
         attempt = null;
         if (current != null) {
