@@ -1,0 +1,52 @@
+# Review of the changed tests and promises of 0.2.0
+
+A model that wrote none of the fixes read every removed or changed line of the tests, the workload and the manual from 6b45cd6 to 85531bad.
+
+## Tests
+
+| Class | Result |
+|---|---|
+| `GroupCheckIT` | **Weaker in one place, restored.** 8d5893ad moved a wait before the check that the primary has every row when the repair ends; that check comes first again. Otherwise stricter: it requires a damaged primary, and one repair instead of two. No test reads the returning node before its comparison. |
+| `DiskFaultScenarioTest` | **Weaker than its first form.** No test of 6b45cd6 changed, but b878e97c turned the expected failure "recovery completes beside nodes without tables" into "it is refused and names them". No test covers the recovery after they are stopped, because the simulator forbids a loss. On real processes it was refused, and succeeded after the stop. |
+| `DiskFaultIT` (23678cd0) | Intended, as strict. A node without tables keeps its vote, and a new test requires the acknowledged rows from it. A damaged log must still make it stale. |
+| `ReadGateTest` (2fcaea34) | Intended, as strict. After 60 s the new limit of 30 s would refuse the read without the required snapshot; after 20 s it does not. |
+| `ImportFailureIT` (b9ff603e) | Intended, as strict. A repeated `start` now compares every row, which would hide the comparison under test. |
+| `MigrationRun` (5671e0c8) | As strict. The wait for a primary is bounded and precedes only the decision to resubmit. No measurement or limit changed. |
+| `MigrationControllerTest` | Intended, as strict: the grace period is at most 60 s in every case. |
+| `RelaySessionTest` | Intended, stricter: error 1180 must also close the connection. |
+| `StatementScannerTest`, `DecoderFuzzTest` | `isRollback` was removed, and `RelaySessionTest` has its cases. The fuzzer's new assertion on `findKillTarget` shows in effect only that it does not throw, as the old one did. |
+| `TestEngine` | Intended. The product's `SessionSchemaLock` now takes the holds that this fake took. |
+| `RandomRun`, `NodeReplacement`, `SimulatedGroup` | Stricter: no limit on pending writes, a fixed retry interval and the original window. The new allowance of 8 unsynced windows equals the product's with a heap of 1 GiB. |
+| `BackupIT`, `RollingUpgradeIT`, `BuildScaleTest`, `ManyRewrittenTablesIT`, `LeftOutNodeIT` | Stricter: more releases, restored limits, and assertions that no longer depend on a condition. |
+| `MigrationSequencePropertyTest`, `ModelTable`, `RandomAlterations`, `RandomWriter` | Stricter: they now generate hidden keys and moved keys. |
+| `GroupViewBuilder`, `FakeGroups`, `InMemoryRolloutStore`, `RolloutServiceTest`, `OpenFindingsTest`, `QuarantineDecisionTest`, `RangeVerdictTest`, `RepairArbiterTest`, `PeerFixture`, `SimulatedMigrationDriver`, `RouterConnectionResetIT`, `TestLog` | Mechanical. |
+| `FullDiskIT`, `MysqlServer` (4f49a97d) | Only additions: a test, and the deletion of a stale lock file before a start. |
+
+## Promises that became weaker
+
+The behavior is that of 6b45cd6, and the text now promises less:
+
+- **Disk for a rewrite:** "up to twice the table" is "about twice, and more for a new key order", and a disk of three times the data may not suffice.
+- **Unknown outcomes:** "a router resolves this" has three exceptions, which clients.md already had.
+- **Combined changes:** "any changes" excludes two pairs, which sql.md already refused.
+- **Zones:** a zone with half of a group is refused only by `group create`; later it is a warning.
+- **Exit code 4** also means unfinished work, and a primary steps down on a **full disk** only if its log cannot be written.
+- **Drain:** an automatic promotion may choose a drained node.
+- **Connector/J** can throw on a cached `SELECT *` of any table, as it does against MySQL.
+- **Differences from MySQL** gained four entries: DDL with an invalid name, the `AUTO_INCREMENT` gap of a duplicate row, when a select list is evaluated, and the repeated hour of daylight saving.
+
+A fix added a refusal or a limit:
+
+- **`group recover`** is refused only beside a majority that is not stale, where the text said any majority. It now needs nodes without tables to be stopped first.
+- **`group repair`:** a returning node refuses reads only "from shortly after its return", although only nodes that agree with the chosen one should serve. A node with disputed rows no longer catches up by snapshot without an operator.
+- **Damage:** if all nodes are corrupt, one whose compaction failed applies no writes. A node with an unreadable disk does not start.
+- **Replicas,** left-out ones included, refuse reads after 30 s of lag or silence, and a node that serves no reads refuses logins.
+- **Migrations:** expensive expressions can restart and then fail a build; checks of a new unique key can slow writes; a second migration can wait for left-out nodes; an identical statement can get 3572 instead of attaching; a queued one rolls back after a rename; row numbers can exceed a size limit.
+- **Upgrade:** three kinds of change get 1235 below group version 3, and some running builds start again.
+- **Transactions** get 1213 after a rename, 1412 in a newer table, and sometimes a second 1213 after a failover. Only one of over 1 MiB may use the last eighth of their memory.
+- **Full disks:** index entries and tombstones count, so smaller writes and deletions get 1021.
+- **Rollouts:** a halted one holds later ones of its table, its retry can be refused, and a control of all groups needs a coordinator.
+- **Connections:** pipelined commands can get 1041. A cluster file has at most 977 routers instead of 1,023, which only the changelog states.
+
+At 85531bad, three expected failures are missing from the README's known issues: [many expensive entries](bug-like-in-new-check-stops-group.md),
+[`FLOAT` defaults](bug-import-rounds-float-default.md) and [parts of a transaction](bug-import-shows-part-of-transaction.md) in an import.
