@@ -1,9 +1,18 @@
-# The write hold of a cut-over doubles up to 60 s
+# The write hold of a cut-over doubled up to 60 s
 
-Open. A model that reviewed the history noted that `HoldLimit` doubles the limit of 500 ms at each expiry. If the primary's apply or its commits
-stall repeatedly, one attempt can therefore hold the table's writes for up to 60 s. Reads continue, and no data is wrong.
+**Found by** a model that reviewed the history.
 
-A low fixed limit was considered and not built: a group whose commits always take longer would never cut over, and would hold writes again every 100 ms.
-A fix must wait for the earlier writes and the readiness check before the hold begins, or move the primary.
+**Symptom.** `HoldLimit` doubled its limit of 500 ms at each expiry. After repeated stalls of the primary, or a long `LOCK TABLES`, one attempt could hold the
+table's writes for 60 s. The hold at the start of a numbering had no limit.
 
-Until then, `pause` the migration. `WriteHoldTest.staysShortAfterRepeatedExpiries` is the expected failure.
+**Fix.** Expiries no longer raise the limit. After one, the primary waits three times in a row for the table's commits in progress and for the readiness check,
+without holding any write, so no hold begins during a stall. The limit is 500 ms plus twice the shorter of the last two waits. The start of a numbering uses
+the same limit.
+
+**Rejected.** With a constant limit, a group whose commits all take longer would never cut over, because the entry must follow every earlier write. Such a group delays
+each write by that time without a migration too. One measurement for each attempt can stay too low forever, because it begins at the same point of a client's commit each time.
+
+**Cost.** A repeated attempt starts three commit latencies later. If those exceed a minute together, it is abandoned.
+
+**Test.** `WriteHoldTest.staysShortAfterRepeatedExpiries` was the expected failure. Further tests there cover a stall, constant latency and a step-down; its first test
+follows the new signature of `runWithWritesHeld`.

@@ -44,6 +44,11 @@ public final class SqlEngine implements AutoCloseable {
         return services.getTransactions().holdCommits(tableId);
     }
 
+    /** Completes once the commits that a table has in progress are applied or have failed. Delays no write. */
+    public CompletableFuture<@Nullable Void> awaitCommits(long tableId) {
+        return services.getTransactions().getGate().awaitCommits(tableId);
+    }
+
     /** Returns whether a schema change or a session holds any table. */
     public boolean hasTableHolds() {
         return services.getTransactions().getGate().hasHolds();

@@ -4,7 +4,6 @@ import io.quorate.migration.MigrationPlan;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.SqlEngine;
 import io.quorate.sql.TableHold;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -38,15 +37,14 @@ final class EntryCommitter {
         return CommitService.adaptCallback(callback -> commitService.confirmRead(epoch, callback));
     }
 
-    /** Holds new writes to the tables, runs {@code action} once their pending writes are applied, and releases them. The action may reset their counters. */
-    CompletableFuture<@Nullable Void> runWithWritesHeld(
-            List<Long> tableIds, Supplier<CompletableFuture<@Nullable Void>> action) {
-        return runWhenDrained(
-                () -> tableIds.stream()
-                        .map(tableId -> engine.get().holdWrites(tableId))
-                        .toList(),
-                true,
-                drained -> drained.thenCompose(_ -> action.get()));
+    /** Completes once the commits that a table has in progress are applied or have failed. Delays no write. */
+    CompletableFuture<@Nullable Void> awaitCommits(long tableId) {
+        return engine.get().awaitCommits(tableId);
+    }
+
+    /** Like {@link #runCutOver} for an {@code action} that no open transaction survives, and that may reset the table's counter. */
+    CompletableFuture<@Nullable Void> runWithWritesHeld(long tableId, HeldAction action) {
+        return runWhenDrained(() -> engine.get().holdWrites(tableId), true, action);
     }
 
     /**
@@ -58,32 +56,29 @@ final class EntryCommitter {
         boolean resetsCounter = plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
         boolean keepsRows = plan.getMethod() == MigrationPlan.Method.METADATA && !resetsCounter;
         return runWhenDrained(
-                () -> List.of(
-                        keepsRows
-                                ? engine.get().holdCommits(tableId)
-                                : engine.get().holdWrites(tableId)),
+                () -> keepsRows
+                        ? engine.get().holdCommits(tableId)
+                        : engine.get().holdWrites(tableId),
                 resetsCounter,
                 action);
     }
 
     /** A large transaction is applied before the hold begins, so that the held writes do not wait for it. */
     private CompletableFuture<@Nullable Void> runWhenDrained(
-            Supplier<List<TableHold>> holdOpener, boolean resetsCounters, HeldAction action) {
+            Supplier<TableHold> holdOpener, boolean resetsCounter, HeldAction action) {
         TableHold largeCommits = engine.get().holdLargeCommits();
         return largeCommits
                 .getDrained()
                 .thenCompose(_ -> {
                     // LOCK TABLES can delay the holds without limit.
                     AFTER_LARGE_COMMIT_TIMEOUT.execute(largeCommits::close);
-                    List<TableHold> holds = holdOpener.get();
-                    return action.runWhileHeld(CompletableFuture.allOf(
-                                    holds.stream().map(TableHold::getDrained).toArray(CompletableFuture<?>[]::new)))
-                            .whenComplete((_, failure) -> {
-                                if (resetsCounters && failure == null) {
-                                    holds.forEach(TableHold::discardAutoIncrementCounter);
-                                }
-                                holds.forEach(TableHold::close);
-                            });
+                    TableHold hold = holdOpener.get();
+                    return action.runWhileHeld(hold.getDrained()).whenComplete((_, failure) -> {
+                        if (resetsCounter && failure == null) {
+                            hold.discardAutoIncrementCounter();
+                        }
+                        hold.close();
+                    });
                 })
                 .whenComplete((_, _) -> largeCommits.close());
     }

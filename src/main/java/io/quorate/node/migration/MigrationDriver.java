@@ -216,11 +216,18 @@ final class MigrationDriver {
     private CompletableFuture<?> startNumbering(Migration migration, MigrationPlan plan) {
         TableDefinition table = plan.source();
         MigrationPlan preparation = services.planner().planNumbering(plan);
+        EntryCommitter committer = services.committer();
         return discardStaleCheckpoint(migration, table)
-                .thenCompose(_ -> services.committer()
-                        .runWithWritesHeld(
-                                List.of(table.id()),
-                                () -> commitEntry(new MigrationEntry.Prepare(migration.getId(), preparation))))
+                .thenCompose(_ -> holdLimit.prepareHold(() -> committer.awaitCommits(table.id())))
+                .thenAccept(mayHold -> checkAttempt(mayHold, migration))
+                .thenCompose(_ -> committer.runWithWritesHeld(
+                        table.id(),
+                        drained -> holdLimit
+                                .limitWait(drained.thenApply(_ -> true))
+                                .thenCompose(isDrained -> {
+                                    checkAttempt(isDrained, migration);
+                                    return commitEntry(new MigrationEntry.Prepare(migration.getId(), preparation));
+                                })))
                 .thenRun(() -> numbering = new PacedNumbering(
                         services.engine()
                                 .get()
@@ -251,11 +258,31 @@ final class MigrationDriver {
                 : CompletableFuture.completedFuture(null);
     }
 
+    private CompletableFuture<?> cutOver(Migration migration, Stage.Running running, List<String> leftOutNodes) {
+        return holdLimit
+                .prepareHold(() -> services.committer()
+                        .awaitCommits(running.plan().source().id())
+                        .thenCompose(_ -> services.builds().confirmReady(running)))
+                .thenCompose(mayHold -> {
+                    checkAttempt(mayHold, migration);
+                    return commitCutOver(migration, running, leftOutNodes);
+                });
+    }
+
+    private static void checkAttempt(boolean mayContinue, Migration migration) {
+        if (!mayContinue) {
+            throw new SqlException(
+                    ErrorCode.QUERY_INTERRUPTED,
+                    "write hold of " + migration.getId()
+                            + " abandoned: the primary is no longer ready, the table is locked, or its writes are delayed");
+        }
+    }
+
     /**
      * No write to the table is appended between the readiness check and the entry, so the shadow table that was exact
      * and free of conflicts at the check still is at the entry, on every node.
      */
-    private CompletableFuture<?> cutOver(Migration migration, Stage.Running running, List<String> leftOutNodes) {
+    private CompletableFuture<?> commitCutOver(Migration migration, Stage.Running running, List<String> leftOutNodes) {
         byte[] payload = new MigrationEntry.CutOver(
                         migration.getId(), running.buildId(), Instant.now(), leftOutNodes, countCopiedRows(running))
                 .encode();
@@ -265,12 +292,7 @@ final class MigrationDriver {
             return holdLimit
                     .limitWait(drained.thenCompose(_ -> services.builds().confirmReady(running)))
                     .thenCompose(ready -> {
-                        if (!ready) {
-                            throw new SqlException(
-                                    ErrorCode.QUERY_INTERRUPTED,
-                                    "cut-over of " + migration.getId()
-                                            + " abandoned: the primary is no longer ready, or its apply is delayed");
-                        }
+                        checkAttempt(ready, migration);
                         return committer.commitPayload(epoch, payload);
                     })
                     .thenRun(() -> LOG.info(

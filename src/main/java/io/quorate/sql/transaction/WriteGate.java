@@ -71,7 +71,8 @@ public final class WriteGate {
         @Nullable
         Hold tryBegin(@Nullable LockOwner session) {
             synchronized (WriteGate.this) {
-                Hold blocker = findBlocker(tableId.getAsLong(), kind.acquisition, session);
+                Hold blocker =
+                        kind.acquisition == null ? null : findBlocker(tableId.getAsLong(), kind.acquisition, session);
                 if (blocker != null || closed) {
                     return blocker;
                 }
@@ -168,6 +169,12 @@ public final class WriteGate {
         Hold hold = new Hold(kind, () -> tableId, null);
         hold.beginSchemaChange(session);
         return hold;
+    }
+
+    /** Completes once the commits that a table has in progress are applied or have failed. */
+    public CompletableFuture<@Nullable Void> awaitCommits(long tableId) {
+        TableHold barrier = holdTable(tableId, HoldKind.COMMIT_BARRIER, null);
+        return barrier.getDrained().thenRun(barrier::close);
     }
 
     /**

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.sql.TestEngine;
 import io.quorate.sql.TestSession;
-import io.quorate.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,7 +26,7 @@ class WriteHoldTest {
             waitUntil("the large entry is submitted", () -> engine.getLog().getPendingCount() == 1);
 
             CompletableFuture<Void> change = new EntryCommitter(engine.getLog(), engine::getEngine)
-                    .runWithWritesHeld(List.of(tableId), () -> CompletableFuture.completedFuture(null));
+                    .runWithWritesHeld(tableId, drained -> drained.thenRun(() -> {}));
             var smallReply = engine.openSession().startStatement("INSERT INTO t VALUES (3, '')");
             waitUntil("the small entry is submitted", () -> engine.getLog().getPendingCount() == 2);
 
@@ -50,8 +50,76 @@ class WriteHoldTest {
         assertThat(limit.limitWait(stalled).join()).isFalse();
         Duration holdTime = Duration.ofNanos(System.nanoTime() - startNanos);
 
-        ExpectedFailure.assertStillFails(
-                "bug-write-hold-doubles", () -> assertThat(holdTime).isLessThan(Duration.ofMillis(1500)));
+        assertThat(holdTime).isLessThan(Duration.ofMillis(1500));
+    }
+
+    @Test
+    void beginsAfterAStallHasEndedAndIsNotExtendedByIt() {
+        HoldLimit limit = createExpiredLimit();
+        CompletableFuture<Boolean> stall = new CompletableFuture<>();
+        AtomicInteger probeCount = new AtomicInteger();
+
+        CompletableFuture<Boolean> mayHold = limit.prepareHold(
+                () -> probeCount.incrementAndGet() == 3 ? stall : CompletableFuture.completedFuture(true));
+        assertThat(mayHold).isNotDone();
+        stall.completeOnTimeout(true, 1, TimeUnit.SECONDS);
+
+        assertThat(mayHold.join()).isTrue();
+        assertThat(limit.limitWait(completeAfterMillis(2000)).join()).isFalse();
+    }
+
+    @Test
+    void coversALatencyThatEveryCommitHas() {
+        HoldLimit limit = createExpiredLimit();
+
+        assertThat(limit.prepareHold(() -> completeAfterMillis(700)).join()).isTrue();
+
+        assertThat(limit.limitWait(completeAfterMillis(700)).join()).isTrue();
+    }
+
+    @Test
+    void doesNotBeginAfterAStepDownDuringTheMeasurement() {
+        HoldLimit limit = createExpiredLimit();
+        CompletableFuture<Boolean> mayHold = limit.prepareHold(CompletableFuture::new);
+
+        limit.cancelWaits();
+
+        assertThat(mayHold).isCompletedWithValue(false);
+    }
+
+    @Test
+    void awaitsEarlierCommitsWithoutDelayingLaterOnes(@TempDir Path directory) {
+        try (TestEngine engine = new TestEngine(directory)) {
+            engine.openSession().executeAll("CREATE TABLE t (id INT PRIMARY KEY)");
+            long tableId = engine.getStore().getCatalog().getTable("test", "t").id();
+            TestSession open = engine.openSession();
+            open.executeAll("BEGIN", "INSERT INTO t VALUES (1)");
+            engine.getLog().pauseCommits();
+            var earlierReply = engine.openSession().startStatement("INSERT INTO t VALUES (2)");
+            waitUntil("the earlier entry is submitted", () -> engine.getLog().getPendingCount() == 1);
+
+            CompletableFuture<Void> barrier = engine.getEngine().awaitCommits(tableId);
+            var laterReply = engine.openSession().startStatement("INSERT INTO t VALUES (3)");
+            waitUntil("the later entry is submitted", () -> engine.getLog().getPendingCount() == 2);
+
+            assertThat(barrier).isNotDone();
+            engine.getLog().resumeCommits();
+            barrier.join();
+            assertThat(earlierReply.join().getSummary()).isEqualTo("ok 1");
+            assertThat(laterReply.join().getSummary()).isEqualTo("ok 1");
+            assertThat(engine.getEngine().hasTableHolds()).isFalse();
+            open.executeAll("COMMIT");
+        }
+    }
+
+    private static HoldLimit createExpiredLimit() {
+        HoldLimit limit = new HoldLimit();
+        assertThat(limit.limitWait(new CompletableFuture<>()).join()).isFalse();
+        return limit;
+    }
+
+    private static CompletableFuture<Boolean> completeAfterMillis(long millis) {
+        return new CompletableFuture<Boolean>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS);
     }
 
     @Test
