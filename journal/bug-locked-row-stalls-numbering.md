@@ -1,10 +1,17 @@
-# A locked row stalls the numbering for a new AUTO_INCREMENT column
+# A locked row stalled the numbering for a new AUTO_INCREMENT column
 
-Open. A model that reviewed the history noted that the numbering skips a locked row and visits it again without a limit. One idle
-transaction therefore keeps the migration queued until it ends, or until `wait_timeout`. Reads and writes continue, and no data is wrong.
+**Found by** a model that reviewed the history.
 
-A cut-over aborts such a transaction, so the plan was to hold the table's writes once the numbering has stalled. That is not sufficient: an aborted
-transaction keeps its row locks until its session runs again, and a lock caches its row, so nobody else may write that row. A fix must roll the
-transaction back on its session's thread, or close its connection.
+**Symptom.** One idle transaction with a row or range lock kept the migration queued until `wait_timeout`.
 
-Until then, `KILL` the connection. `CutOverTest.numbersARowThatAnAbortedTransactionKeepsLocked` is the expected failure.
+**Cause.** The numbering skips a locked row and visited it again without a limit. Holding the table's writes was not sufficient: an aborted transaction kept its locks until
+its session ran again.
+
+**Fix.** After 30 s in which locks have blocked every batch, `RowNumbering` holds the other writers for at most 400 ms, which aborts the open ones. Each of their sessions
+rolls back on its own event loop, at once or after its running statement, and gets error 1213 at its next use of a table. The batch is submitted before the hold ends, so
+a row that clients lock in turns gets its number too. A session whose statement is still running 5 s later is closed.
+
+**Cost.** Those transactions fail earlier than at the cut-over, and so does a write statement that runs for over 30 s. `LOCK TABLES` still delays the numbering, as it does a cut-over.
+
+**Test.** `CutOverTest.numbersARowThatAnAbortedTransactionKeepsLocked` was the expected failure; it now repeats the batch with a stall timeout of zero. The next two tests
+cover range locks, savepoints and running statements, and `RowNumberingIT.abortsAnIdleTransactionThatKeepsARowLocked` real processes.

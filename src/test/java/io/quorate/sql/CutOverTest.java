@@ -1,15 +1,17 @@
 package io.quorate.sql;
 
+import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.sql.transaction.RowNumbering;
-import io.quorate.testing.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CutOverTest extends EngineTestBase {
@@ -25,20 +27,73 @@ class CutOverTest extends EngineTestBase {
 
     @Test
     void numbersARowThatAnAbortedTransactionKeepsLocked() {
-        cutOver(table -> RowNumberColumn.addTo(table, "m1"));
+        RowNumbering numbering = startNumbering();
         first.executeAll("BEGIN", "SELECT * FROM t WHERE id = 1 FOR UPDATE");
-        RowNumbering numbering =
-                engine.getEngine().openRowNumbering(engine.getTable("t"), log.getWritableEpoch(), null);
         assertThat(numbering.numberBatch(10).join()).isOne();
-
         try (TableHold hold = engine.holdWrites("t")) {
             hold.getDrained().join();
         }
-        numbering.numberBatch(10).join();
 
-        ExpectedFailure.assertStillFails(
-                "bug-locked-row-stalls-numbering",
-                () -> assertThat(numbering.isComplete()).isTrue());
+        finishStalledNumbering(numbering);
+
+        assertThat(first.execute("COMMIT")).isEqualTo("error 1213");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "UPDATE t SET n = 9 WHERE id = 1|COMMIT",
+                "SELECT * FROM t FOR UPDATE|SELECT * FROM other",
+                "SELECT * FROM t WHERE id = 1 FOR SHARE|INSERT INTO other VALUES (2)"
+            })
+    void rollsBackATransactionThatStallsTheNumbering(String lockingStatement, String nextStatement) {
+        RowNumbering numbering = startNumbering();
+        first.executeAll("CREATE TABLE other (id INT PRIMARY KEY)", "BEGIN", "INSERT INTO other VALUES (1)");
+        first.executeAll("SAVEPOINT s", lockingStatement);
+        for (int i = 0; i < 3; i++) {
+            numbering.numberBatch(10).join();
+        }
+        assertThat(numbering.isComplete()).as("before the stall timeout").isFalse();
+
+        finishStalledNumbering(numbering);
+
+        second.executeAll("BEGIN", "UPDATE t SET n = n + 1 WHERE id = 1");
+        first.executeAll("ROLLBACK TO s");
+        assertThat(first.execute(nextStatement)).isEqualTo("error 1213");
+        assertThat(first.execute("SELECT * FROM t WHERE id = 1 FOR UPDATE NOWAIT"))
+                .isEqualTo("error 3572");
+        second.executeAll("COMMIT");
+        assertThat(first.execute("SELECT n FROM t WHERE id = 1")).isEqualTo("1");
+        assertThat(first.execute("SELECT * FROM other")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "600, false"})
+    void numbersARowWhoseLockHolderRunsAStatement(int sleepSeconds, boolean keepsConnection) {
+        RowNumbering numbering = startNumbering();
+        first.executeAll("BEGIN", "UPDATE t SET n = 9 WHERE id = 1");
+        var reply = first.startStatement("SELECT SLEEP(" + sleepSeconds + ")");
+
+        finishStalledNumbering(numbering);
+
+        assertThat(reply.join().getSummary().equals("0")).isEqualTo(keepsConnection);
+        if (keepsConnection) {
+            assertThat(first.execute("COMMIT")).isEqualTo("error 1213");
+        }
+        assertThat(second.execute("SELECT n FROM t WHERE id = 1")).isEqualTo("0");
+    }
+
+    private RowNumbering startNumbering() {
+        cutOver(table -> RowNumberColumn.addTo(table, "m1"));
+        return engine.getEngine().openRowNumbering(engine.getTable("t"), log.getWritableEpoch(), null);
+    }
+
+    private static void finishStalledNumbering(RowNumbering numbering) {
+        waitUntil("every row has a number", () -> {
+            numbering.numberBatch(10, Duration.ZERO).join();
+            return numbering.isComplete();
+        });
     }
 
     @Test

@@ -8,13 +8,16 @@ import io.quorate.sql.SessionOptions;
 import io.quorate.sql.SqlLimits;
 import io.quorate.sql.ddl.DdlExecutor;
 import io.quorate.sql.metadata.MetadataService;
+import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.runtime.MemoryAdmission;
 import io.quorate.sql.runtime.WorkerSlots;
+import io.quorate.sql.transaction.AbortedWriter;
 import io.quorate.sql.transaction.RowNumbering;
 import io.quorate.sql.transaction.TransactionManager;
 import io.quorate.store.Store;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -80,7 +83,12 @@ public final class EngineServices {
     }
 
     public RowNumbering openRowNumbering(TableDefinition table, long epoch, byte @Nullable [] resumeKey) {
-        return new RowNumbering(transactions, workers, table, epoch, resumeKey);
+        return new RowNumbering(transactions, workers, this::releaseLocks, table, epoch, resumeKey);
+    }
+
+    private CompletableFuture<?> releaseLocks(AbortedWriter writer) {
+        SqlSession session = sessions.get(writer.connectionId());
+        return session == null ? ExecutionControl.COMPLETED : session.releaseLocks(writer);
     }
 
     public Session openSession(SessionOptions options) {

@@ -164,6 +164,12 @@ final class SessionTransactions {
         }
     }
 
+    void releaseLocksIfAborted() {
+        if (transaction != null) {
+            transaction.releaseLocksIfAborted();
+        }
+    }
+
     void setNextCharacteristics(Statement.SetNextTransaction statement) {
         if (multiStatement) {
             throw new SqlException(

@@ -16,6 +16,7 @@ import io.quorate.sql.StatementContext;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.parse.LexicalMode;
 import io.quorate.sql.runtime.MemoryAccount;
+import io.quorate.sql.transaction.AbortedWriter;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.payload.SessionResult;
 import java.time.Duration;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 /** The implementation of {@link Session}. While a statement runs, only the thread that runs it changes the state. */
 final class SqlSession implements Session {
     private static final long ANY_EPOCH = -1;
+
+    /** Only the end of its connection stops every statement, as one whose client reads no result. */
+    private static final long ABORTED_STATEMENT_TIMEOUT_SECONDS = 5;
+
     final EngineServices services;
     final SessionOptions options;
     final SessionState state;
@@ -54,6 +59,7 @@ final class SqlSession implements Session {
     private long lastPrimaryEpoch;
 
     private long lastInsertId;
+    private boolean isLockReleasePending;
     private boolean closed;
 
     SqlSession(EngineServices services, SessionOptions options) {
@@ -102,7 +108,30 @@ final class SqlSession implements Session {
         runner = null;
         if (closed) {
             releaseResources();
+        } else if (isLockReleasePending) {
+            isLockReleasePending = false;
+            transactions.releaseLocksIfAborted();
         }
+    }
+
+    /** Releases the locks of {@code writer} once no statement is running. Completes when that is done or arranged. Thread-safe. */
+    CompletableFuture<?> releaseLocks(AbortedWriter writer) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    if (runner == null) {
+                        transactions.releaseLocksIfAborted();
+                        return;
+                    }
+                    isLockReleasePending = true;
+                    CompletableFuture.delayedExecutor(
+                                    ABORTED_STATEMENT_TIMEOUT_SECONDS, TimeUnit.SECONDS, Runnable::run)
+                            .execute(() -> {
+                                if (writer.holdsLocks().getAsBoolean()) {
+                                    options.closeConnection().run();
+                                }
+                            });
+                },
+                options.eventLoop());
     }
 
     @Override

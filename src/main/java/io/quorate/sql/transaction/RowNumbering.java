@@ -2,6 +2,7 @@ package io.quorate.sql.transaction;
 
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
+import io.quorate.sql.TableHold;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Statement;
@@ -10,9 +11,12 @@ import io.quorate.store.ReadView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,15 +24,23 @@ import org.jspecify.annotations.Nullable;
  * primary of one epoch. Every write numbers its row, so no row behind the scan can lack a number.
  *
  * <p>Each batch is a transaction that never waits for a lock, and so causes no deadlock. The rows that it skips are
- * visited in a further pass. One batch may run at a time, and the getters may be called between batches.
+ * visited in a further pass. If locks block all progress for {@link #STALL_TIMEOUT}, their holders are aborted. One batch may run at a time, and the getters may be called between batches.
  */
 public final class RowNumbering {
     private static final Statement.Locking SKIP_LOCKED = new Statement.Locking(true, Statement.LockWait.SKIP_LOCKED);
     private static final int MAX_WRITTEN_BYTES = 128 << 10;
     private static final int MAX_SCANNED_BYTES = 2 << 20;
 
+    /** Long enough for a bulk write, which numbers its rows itself. */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Limits each of the two waits for which a stalled batch holds the table's writes. */
+    private static final long HELD_WAIT_TIMEOUT_MILLIS = 200;
+
     private final TransactionManager manager;
     private final Executor executor;
+    private final Function<AbortedWriter, CompletableFuture<?>> lockReleaser;
+    private final LockOwner owner = new LockOwner(0);
     private final TableLayout table;
     private final long epoch;
     private final AtomicLong scannedRowCount = new AtomicLong();
@@ -40,16 +52,22 @@ public final class RowNumbering {
     private byte @Nullable [] skippedEndKey;
     private boolean isComplete;
 
+    // The first and the last of the consecutive batches that locks have kept from numbering any of their rows.
+    private OptionalLong firstBlockedNanos = OptionalLong.empty();
+    private long lastBlockedNanos;
+
     /** The table must have the column. Batches run on {@code executor}. {@code resumeKey} is a result of {@link #getResumeKey}, or null. */
     public RowNumbering(
             TransactionManager manager,
             Executor executor,
+            Function<AbortedWriter, CompletableFuture<?>> lockReleaser,
             TableDefinition table,
             long epoch,
             byte @Nullable [] resumeKey) {
         startKey = resumeKey;
         this.manager = manager;
         this.executor = executor;
+        this.lockReleaser = lockReleaser;
         this.table = new TableLayout(manager.store.getCatalog(), table);
         this.epoch = epoch;
     }
@@ -78,8 +96,48 @@ public final class RowNumbering {
      * the next batch visits the same rows.
      */
     public CompletableFuture<Integer> numberBatch(int maxRowCount) {
+        return numberBatch(maxRowCount, STALL_TIMEOUT);
+    }
+
+    /** {@code stallTimeout} replaces {@link #STALL_TIMEOUT}. */
+    public CompletableFuture<Integer> numberBatch(int maxRowCount, Duration stallTimeout) {
         return CompletableFuture.supplyAsync(() -> scanBatch(maxRowCount), executor)
-                .thenComposeAsync(this::commitBatch, executor);
+                .thenComposeAsync(batch -> runBatch(batch, stallTimeout), executor);
+    }
+
+    private CompletableFuture<Integer> runBatch(Batch batch, Duration stallTimeout) {
+        if (batch.unnumberedKeys().isEmpty()) {
+            return commitBatch(batch);
+        }
+        if (firstBlockedNanos.isPresent()
+                && lastBlockedNanos - firstBlockedNanos.getAsLong() >= stallTimeout.toNanos()) {
+            firstBlockedNanos = OptionalLong.empty();
+            return commitAfterAbortingWriters(batch);
+        }
+        return commitBatch(batch).thenApply(rowCount -> {
+            lastBlockedNanos = System.nanoTime();
+            firstBlockedNanos =
+                    rowCount > 0 ? OptionalLong.empty() : OptionalLong.of(firstBlockedNanos.orElse(lastBlockedNanos));
+            return rowCount;
+        });
+    }
+
+    /** The hold keeps a row that is locked again and again free until the batch is submitted. */
+    private CompletableFuture<Integer> commitAfterAbortingWriters(Batch batch) {
+        long tableId = table.getDefinition().id();
+        TableHold hold = manager.getGate().holdOtherWriters(tableId, owner);
+        return limitWait(hold.getDrained())
+                .thenCompose(
+                        _ -> limitWait(CompletableFuture.allOf(manager.getGate().listAbortedWriters(tableId).stream()
+                                .map(lockReleaser)
+                                .toArray(CompletableFuture<?>[]::new))))
+                .thenApplyAsync(_ -> commitBatch(batch), executor)
+                .whenComplete((_, _) -> hold.close())
+                .thenCompose(Function.identity());
+    }
+
+    private static CompletableFuture<Boolean> limitWait(CompletableFuture<?> future) {
+        return future.thenApply(_ -> true).completeOnTimeout(false, HELD_WAIT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** {@code nextKey} is the first key after the batch, or null at the end of the pass. */
@@ -111,8 +169,7 @@ public final class RowNumbering {
     }
 
     private CompletableFuture<Integer> commitBatch(Batch batch) {
-        LockRequester requester =
-                new LockRequester(new LockOwner(0), new ExecutionControl(), Duration.ZERO, Duration.ZERO);
+        LockRequester requester = new LockRequester(owner, new ExecutionControl(), Duration.ZERO, Duration.ZERO);
         Transaction transaction = new Transaction(manager, requester.owner(), false, false);
         List<byte[]> skippedKeys = new ArrayList<>();
         try {

@@ -75,6 +75,11 @@ final class TableWriter {
         return older;
     }
 
+    /** Call it under the gate's monitor. */
+    boolean isRemoved() {
+        return removed;
+    }
+
     boolean hasState(State expected) {
         return state.get() == expected;
     }

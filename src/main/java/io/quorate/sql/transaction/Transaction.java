@@ -74,6 +74,9 @@ public final class Transaction {
     private long epoch;
     private boolean hasLargeCommitPermit;
 
+    /** The table whose hold has aborted this transaction, once {@link #releaseLocksIfAborted} has rolled it back. */
+    private @Nullable TableLayout abortingTable;
+
     private @Nullable ReadView snapshot;
 
     /** Whether an earlier statement has opened {@link #snapshot}. */
@@ -117,8 +120,9 @@ public final class Transaction {
         return snapshot != null;
     }
 
-    /** Throws if the node has stopped being the primary on which this transaction began. */
+    /** Throws if the node has stopped being the primary on which this transaction began, or the transaction has lost its locks. */
     public void checkEpoch() {
+        checkNotRolledBack();
         if (hasLostEpoch()) {
             throw manager.commitService.getWritableEpoch() == CommitService.NO_EPOCH
                     ? manager.commitService.createWriteRefusal()
@@ -132,7 +136,25 @@ public final class Transaction {
         return epoch != CommitService.NO_EPOCH && epoch != manager.commitService.getWritableEpoch();
     }
 
+    private void checkNotRolledBack() {
+        if (abortingTable != null) {
+            throw createLayoutError(abortingTable);
+        }
+    }
+
+    /** Rolls back between statements if a hold has aborted this transaction. Its next use of any table then gets error 1213. */
+    public void releaseLocksIfAborted() {
+        for (TableWrites writes : tables) {
+            if (abortingTable == null && writes.writer.hasState(TableWriter.State.ABORTED)) {
+                abortingTable = writes.getTable();
+                undoLog.clear();
+                rollback();
+            }
+        }
+    }
+
     public ReadView openSnapshot() {
+        checkNotRolledBack();
         if (snapshot == null) {
             snapshot = manager.store.openReadView();
         }
@@ -165,6 +187,7 @@ public final class Transaction {
 
     /** Returns this transaction's locks and writes in {@code table}, or null if it has none. */
     public @Nullable TableWrites findWrites(TableLayout table) {
+        checkNotRolledBack();
         for (TableWrites writes : tables) {
             if (writes.getTable().getDefinition().id() == table.getDefinition().id()) {
                 writes.adoptCurrentLayout();

@@ -165,6 +165,10 @@ public final class TransactionLocks {
         for (KeyLock lock : locks) {
             requireNonNull(lockTable).releaseLock(lock, transaction, commit);
         }
+        if (commit == null) {
+            // A second rollback must not release the locks of their next holders.
+            locks.clear();
+        }
         if (rangeRelease != null) {
             rangeRelease.complete(true);
         }

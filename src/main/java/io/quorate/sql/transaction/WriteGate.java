@@ -43,6 +43,9 @@ public final class WriteGate {
         /** Completes once this hold is released or admits migrations. */
         private volatile CompletableFuture<@Nullable Void> migrationAdmission = new CompletableFuture<>();
 
+        /** The owner of the node's own transactions that may write during this hold. Set before the hold begins. */
+        private @Nullable LockOwner admittedOwner;
+
         private volatile boolean hasGracePeriodEnded;
         private boolean closed;
 
@@ -103,7 +106,7 @@ public final class WriteGate {
 
         /** {@code requester} is null for the hold of a migration. */
         boolean exemptsRequester(@Nullable LockOwner requester) {
-            return (requester != null && requester.equals(owner))
+            return (requester != null && (requester.equals(owner) || requester.equals(admittedOwner)))
                     || ((requester == null || !requester.isSession()) && migrationAdmission.isDone());
         }
 
@@ -138,14 +141,17 @@ public final class WriteGate {
                 aborted = earlierWriters.stream()
                         .filter(writer -> !closed && writer.changeState(State.OPEN, State.ABORTED))
                         .toList();
+                aborted.stream().filter(writer -> !writer.isRemoved()).forEach(abortedWriters::add);
+                aborted.forEach(writers::removeWriter);
             }
-            aborted.forEach(WriteGate.this::leaveTable);
+            aborted.forEach(WriteGate.this::removeFromHolds);
         }
     }
 
     private final WaitForGraph waits;
     private final Runnable primaryCheck;
     private final TableWriter.Registry writers = new TableWriter.Registry();
+    private final Set<TableWriter> abortedWriters = new HashSet<>();
     private final FairMutex schemaMutex = new FairMutex();
     private volatile List<Hold> holds = List.of();
 
@@ -169,6 +175,25 @@ public final class WriteGate {
         Hold hold = new Hold(kind, () -> tableId, null);
         hold.beginSchemaChange(session);
         return hold;
+    }
+
+    /** Holds a table as for a {@link HoldKind#SCHEMA_CHANGE} of a migration, except for the transactions of {@code owner}. */
+    TableHold holdOtherWriters(long tableId, LockOwner owner) {
+        Hold hold = new Hold(HoldKind.SCHEMA_CHANGE, () -> tableId, null);
+        hold.admittedOwner = owner;
+        hold.beginSchemaChange(null);
+        return hold;
+    }
+
+    synchronized List<AbortedWriter> listAbortedWriters(long tableId) {
+        return abortedWriters.stream()
+                .filter(writer -> writer.tableId == tableId)
+                .map(writer -> new AbortedWriter(writer.owner.getConnectionId(), () -> holdsLocks(writer)))
+                .toList();
+    }
+
+    private synchronized boolean holdsLocks(TableWriter abortedWriter) {
+        return abortedWriters.contains(abortedWriter);
     }
 
     /** Completes once the commits that a table has in progress are applied or have failed. */
@@ -288,7 +313,14 @@ public final class WriteGate {
     void leaveTable(TableWriter writer) {
         synchronized (this) {
             writers.removeWriter(writer);
+            if (writer.hasState(State.ABORTED)) {
+                abortedWriters.remove(writer);
+            }
         }
+        removeFromHolds(writer);
+    }
+
+    private void removeFromHolds(TableWriter writer) {
         for (Hold hold : holds) {
             hold.removeWriter(writer);
         }

@@ -103,6 +103,21 @@ class RowNumberingIT {
     }
 
     @Test
+    void abortsAnIdleTransactionThatKeepsARowLocked() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        try (Connection connection = table.connectToPrimary()) {
+            SqlAssertions.executeSql(connection, "BEGIN", "DELETE FROM items WHERE id = 1900");
+
+            table.startMigration(CHANGE, "--wait");
+
+            assertThatThrownBy(() -> SqlAssertions.executeSql(connection, "COMMIT"))
+                    .hasMessageContaining("try restarting transaction");
+        }
+        assertThat(queryPrimary(table, "SELECT id FROM items WHERE number = " + MigratingTable.ROW_COUNT))
+                .containsExactly(List.of("1900"));
+    }
+
+    @Test
     void showsOnlyTheOldLayoutWhileNumberingAndAfterCancellation() throws SQLException {
         MigratingTable table = new MigratingTable(CLUSTER);
         startSlowNumbering(table);
