@@ -269,6 +269,7 @@ class GroupCheckIT {
                 .assertExitCode(3);
 
         repairGroupFrom(nodes.get(3));
+        assertThat(table.readRows(CLUSTER.waitForPrimary(GROUP))).hasSize(5000);
         waitUntil(
                 "every node is compared",
                 () -> checkGroup().exitCode() == 0 && !listProblems().contains("the group repair waits for"));
