@@ -24,7 +24,7 @@ A model that wrote none of the fixes read every removed or changed line of the t
 
 ## Promises that became weaker
 
-The behavior is that of 6b45cd6, and the text now promises less:
+The text now states an exception that the product already had:
 
 - **Disk for a rewrite:** "up to twice the table" is "about twice, and more for a new key order", and a disk of three times the data may not suffice.
 - **Unknown outcomes:** "a router resolves this" has three exceptions, which clients.md already had.
@@ -50,3 +50,14 @@ A fix added a refusal or a limit:
 
 At 85531bad, three expected failures are missing from the README's known issues: [many expensive entries](bug-like-in-new-check-stops-group.md),
 [`FLOAT` defaults](bug-import-rounds-float-default.md) and [parts of a transaction](bug-import-shows-part-of-transaction.md) in an import.
+
+## The testers' scripts that do not exit with 0
+
+Each ran on 85531bad with and without its control, and so did an adapted copy. Every copy passed, so none of the four bugs shows.
+
+| Bug | Why the script does not pass | Adapted copy |
+|---|---|---|
+| recover-accepted-with-majority | The recovery is refused with exit code 3, and the script then waits for a primary. Its control passes. | After `trust-disk`, all 100 rows remain. |
+| schema-subquery-skips-read-checks | A node that serves no reads refuses the login with 1290, in the control too. | A restarted replica gives the new layout or refuses the login. On connections that were already open, a deposed primary answers both forms with 1290. The copy fails on 6b45cd6. |
+| attach-ignores-time-zone | The statement gets error 3572, which the script does not catch. Its control passes. | Both statements get 3572. After a cancellation they give the right time and database. |
+| two-routers-share-connection-ids | It opens connections until both routers issue the same offset in their ranges, which now start at random. It was stopped after 500 connections, in the control too. | The ranges differ, and of 100 connections `KILL` ends only its target on each router. [A rare duplicate](bug-routers-share-connection-ids.md) remains possible. |
