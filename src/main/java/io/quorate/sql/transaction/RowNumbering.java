@@ -131,9 +131,14 @@ public final class RowNumbering {
                         _ -> limitWait(CompletableFuture.allOf(manager.getGate().listAbortedWriters(tableId).stream()
                                 .map(lockReleaser)
                                 .toArray(CompletableFuture<?>[]::new))))
-                .thenApplyAsync(_ -> commitBatch(batch), executor)
-                .whenComplete((_, _) -> hold.close())
-                .thenCompose(Function.identity());
+                .thenComposeAsync(
+                        _ -> {
+                            try (hold) {
+                                return commitBatch(batch);
+                            }
+                        },
+                        executor)
+                .whenComplete((_, _) -> hold.close());
     }
 
     private static CompletableFuture<Boolean> limitWait(CompletableFuture<?> future) {
