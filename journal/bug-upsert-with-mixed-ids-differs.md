@@ -1,21 +1,29 @@
-# An upsert that mixes explicit and generated ids can differ from MySQL (partly open)
+# An upsert that mixed explicit and generated ids updated an unrelated row
 
-A model that tested the fix for multi-row upserts found it, and another reduced it with random statements against MySQL 8.4.
+A model that tested the fix for multi-row upserts found it, and others reduced it with random statements against MySQL 8.4.
 
-Each case is one `INSERT ... ON DUPLICATE KEY UPDATE id = ...` whose rows have both explicit and generated ids.
+On a `TINYINT` key, `VALUES (NULL, 2), (127, 3), (NULL, 4) ON DUPLICATE KEY UPDATE ...` succeeded, and the last row updated row 127. MySQL
+gives error 1467. `INSERT IGNORE` dropped that row, and `INSERT ... SELECT` did the same without any explicit id once it had generated the maximum.
 
-When an explicit row assigned a reserved id, `IdGenerator` skipped every id up to it. That could use up the reservation. At the column's
-maximum, the next generated id is the maximum again, and the row updates the one that has it: `(NULL, 4), (127, 4), (127, 2), (NULL, 3)` on a
-`TINYINT` inserted no last row, where MySQL gives it 125. The generator now skips only the assigned ids. Of 2,500 random statements,
-36 differed before and 18 of those differ now. The table `mixed_ids` in `generated-ids.sql` shows it in `RecordedStatementTest`; both of its
-upserts had other replies without the fix.
+The statement's next id was beyond the maximum, so `IdGenerator` made another reservation. The table's counter stops at the maximum, as in
+InnoDB, and returned it again. The generator now fails before that reservation, for every kind of insert. It costs nothing.
 
-The rest differ in ids, affected rows, or the choice between success and errors 1062, 1467 and 1869:
+An earlier fix made the generator skip only the ids that the update clause assigns, instead of all ids up to them.
 
-- MySQL generates an assigned id again, so that a later row updates an unrelated one. `(NULL, 2), (1, 3), (NULL, 4)` with `id = 3` loses
-  the third row there. Quorate does not copy that, so its later rows can get other ids, or error 1869.
-- After an explicit id at the column's maximum, MySQL gives 1467 for a generated one if an earlier row also had one. Quorate
-  generates the maximum again, so the row updates the one that has it instead of being inserted. Refusing a second reservation beyond
-  the maximum gave MySQL's replies in a few probes, but has not been through the test suite and is not applied.
+`generated-ids.sql` shows both in `RecordedStatementTest` (tables `last_ids` and `mixed_ids`), and failed without the fixes.
 
-`MysqlDifferenceTest.upsertsExplicitAndGeneratedIds` is the expected failure.
+## What still differs, and why
+
+Of 500 random cases of three statements near the maximum, with increments, 124 differed before the fix and 66 after it. In 59 both the
+increment and the maximum matter and Quorate fails: MySQL has another error, or it repeats an id. The other 7 follow from gaps, which MySQL does not specify.
+
+| Statement | MySQL | Quorate |
+|---|---|---|
+| `(NULL, 2), (1, 3), (NULL, 4)` with `id = 3` | Generates 3 again and loses the last row; keeps it if each row has its own statement | Keeps it |
+| `(NULL, 4), (4, 1), (NULL, 4), (NULL, 3)` with `id = 3` | Applies the third row to the unrelated row 3; error 1062 if each row has its own statement | Error 1869 |
+| `INSERT IGNORE` after 126 with an increment of 2 | Generates 126 again and drops the row | Error 1264 |
+
+Copying these would lose rows. The second was an expected failure that asserted MySQL's "4 rows affected"; `MysqlDifferenceTest` now asserts Quorate's
+answer for all three.
+
+If the first id that a statement generates is the maximum, and a row already has it, both servers update that row in an upsert. The script records that too.

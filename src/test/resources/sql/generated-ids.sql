@@ -116,3 +116,55 @@ INSERT INTO mixed_ids VALUES (NULL, 4), (127, 4), (127, 2), (NULL, 3) ON DUPLICA
 --> ok 4
 SELECT * FROM mixed_ids ORDER BY id
 --> (123|1; 125|3; 127|4) [INT, INT]
+CREATE TABLE last_ids (id TINYINT AUTO_INCREMENT PRIMARY KEY, n INT UNIQUE)
+--> ok 0
+TRUNCATE last_ids
+--> ok 0
+INSERT INTO last_ids VALUES (NULL, 2), (127, 3), (NULL, 4) ON DUPLICATE KEY UPDATE n = VALUES(n)
+--> error 1467
+TRUNCATE last_ids
+--> ok 0
+INSERT INTO last_ids VALUES (NULL, 2), (127, 3), (NULL, 4)
+--> error 1467
+TRUNCATE last_ids
+--> ok 0
+INSERT IGNORE INTO last_ids VALUES (NULL, 2), (127, 3), (NULL, 4)
+--> error 1467
+TRUNCATE last_ids
+--> ok 0
+REPLACE INTO last_ids VALUES (NULL, 2), (127, 3), (NULL, 4)
+--> error 1467
+TRUNCATE last_ids
+--> ok 0
+INSERT INTO last_ids SELECT NULL, 2 UNION ALL SELECT 127, 3 UNION ALL SELECT NULL, 4 ON DUPLICATE KEY UPDATE n = VALUES(n)
+--> error 1467
+TRUNCATE last_ids
+--> ok 0
+INSERT INTO last_ids VALUES (126, 1)
+--> ok 1
+INSERT INTO last_ids SELECT NULL, 2 UNION ALL SELECT NULL, 3 ON DUPLICATE KEY UPDATE n = VALUES(n)
+--> error 1467
+SELECT * FROM last_ids
+--> (126|1) [INT, INT]
+SET auto_increment_increment = 5, auto_increment_offset = 2
+--> ok 0
+TRUNCATE last_ids
+--> ok 0
+INSERT INTO last_ids VALUES (NULL, 2), (127, 3), (NULL, 4) ON DUPLICATE KEY UPDATE n = VALUES(n)
+--> error 1467
+TRUNCATE last_ids
+--> ok 0
+INSERT INTO last_ids VALUES (122, 1)
+--> ok 1
+INSERT IGNORE INTO last_ids SELECT NULL, 2 UNION ALL SELECT NULL, 3
+--> error 1467
+SELECT * FROM last_ids
+--> (122|1) [INT, INT]
+SET auto_increment_increment = 1, auto_increment_offset = 1
+--> ok 0
+TRUNCATE last_ids
+--> ok 0
+INSERT INTO last_ids VALUES (127, 2), (NULL, 3) ON DUPLICATE KEY UPDATE n = VALUES(n)
+--> ok 3
+SELECT * FROM last_ids
+--> (127|3) [INT, INT]

@@ -80,20 +80,38 @@ class MysqlDifferenceTest extends EngineTestBase {
         assertStillDiffers("bug-safe-updates-refuses-more", "UPDATE u SET n = 5 WHERE " + predicate, expectedReply);
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            1   | (NULL, 4), (4, 1), (NULL, 4), (NULL, 3) | 3          | ok 4
-            123 | (NULL, 2), (127, 4), (NULL, 2)          | id         | error 1467
-            """)
-    void upsertsExplicitAndGeneratedIds(int existingId, String rows, String assignedId, String expectedReply) {
+    /** MySQL generates 3 again and loses the last row, unless each row has its own statement. */
+    @Test
+    void skipsIdThatUpsertHasAssigned() {
         first.executeAll(
                 "CREATE TABLE u (id TINYINT AUTO_INCREMENT PRIMARY KEY, n INT UNIQUE)",
-                "INSERT INTO u VALUES (" + existingId + ", 1)");
+                "INSERT INTO u VALUES (1, 1)",
+                "INSERT INTO u VALUES (NULL, 2), (1, 3), (NULL, 4) ON DUPLICATE KEY UPDATE id = 3");
 
-        assertStillDiffers(
-                "bug-upsert-with-mixed-ids-differs",
-                "INSERT INTO u VALUES " + rows + " ON DUPLICATE KEY UPDATE id = " + assignedId,
-                expectedReply);
+        assertThat(first.execute("SELECT * FROM u ORDER BY id")).isEqualTo("2|2; 3|1; 4|4");
+    }
+
+    /** MySQL applies the third row to the unrelated row 3, and fails if each row has its own statement. */
+    @Test
+    void refusesUpsertThatAssignsOneIdTwice() {
+        first.executeAll(
+                "CREATE TABLE u (id TINYINT AUTO_INCREMENT PRIMARY KEY, n INT UNIQUE)", "INSERT INTO u VALUES (1, 1)");
+
+        assertThat(first.execute(
+                        "INSERT INTO u VALUES (NULL, 4), (4, 1), (NULL, 4), (NULL, 3) ON DUPLICATE KEY UPDATE id = 3"))
+                .isEqualTo("error 1869");
+        assertThat(first.execute("SELECT * FROM u")).isEqualTo("1|1");
+    }
+
+    /** MySQL generates 126 again, and ignores the row as a duplicate. */
+    @Test
+    void refusesIdBeyondMaximumUnderIgnore() {
+        first.executeAll(
+                "CREATE TABLE u (id TINYINT AUTO_INCREMENT PRIMARY KEY)",
+                "SET auto_increment_increment = 2, auto_increment_offset = 2",
+                "INSERT INTO u VALUES (126)");
+
+        assertThat(first.execute("INSERT IGNORE INTO u VALUES (NULL)")).isEqualTo("error 1264");
     }
 
     /** The statement is sent as UTF-8 in both cases. */

@@ -42,6 +42,10 @@ final class IdGenerator {
         while (!assignedIds.isEmpty() && assignedIds.remove(nextId)) {
             nextId = sequence.getValueAfter(nextId);
         }
+        if (!counter.isUsable(nextId)) {
+            // The counter stops at the column's maximum, so another reservation would repeat an id of this statement.
+            throw createExhaustionError();
+        }
         if (Long.compareUnsigned(nextId, endId) >= 0) {
             assignedIds.clear();
             if (hasQuery) {
@@ -52,9 +56,11 @@ final class IdGenerator {
             reservations.add(counter.reserveValues(reservationSize, sequence));
             nextId = reservations.getLast().firstValue();
             endId = sequence.skipValues(nextId, reservationSize);
-        }
-        if (!counter.isUsable(nextId)) {
-            throw createExhaustionError(counter, rowIndex);
+            if (!counter.isUsable(nextId)) {
+                throw counter.isUsable(reservations.getLast().previousValue())
+                        ? createRangeError(rowIndex)
+                        : createExhaustionError();
+            }
         }
         return nextId;
     }
@@ -100,18 +106,16 @@ final class IdGenerator {
                 .forEach(reservation -> writes.getAutoIncrementCounter().cancelReservation(reservation));
     }
 
-    private SqlException createExhaustionError(AutoIncrementCounter counter, int rowIndex) {
+    private SqlException createRangeError(int rowIndex) {
         TableLayout table = writes.getTable();
-        AutoIncrementCounter.Reservation last = reservations.getLast();
-        return nextId == last.firstValue() && counter.isUsable(last.previousValue())
-                ? new SqlException(
-                        ErrorCode.OUT_OF_RANGE,
-                        "Out of range value for column '%s' at row %d"
-                                .formatted(
-                                        table.getColumn(table.getAutoIncrementPosition())
-                                                .name(),
-                                        rowIndex + 1))
-                : new SqlException(
-                        ErrorCode.AUTO_INCREMENT_EXHAUSTED, "Failed to read auto-increment value from storage engine");
+        String columnName = table.getColumn(table.getAutoIncrementPosition()).name();
+        return new SqlException(
+                ErrorCode.OUT_OF_RANGE,
+                "Out of range value for column '%s' at row %d".formatted(columnName, rowIndex + 1));
+    }
+
+    private static SqlException createExhaustionError() {
+        return new SqlException(
+                ErrorCode.AUTO_INCREMENT_EXHAUSTED, "Failed to read auto-increment value from storage engine");
     }
 }
