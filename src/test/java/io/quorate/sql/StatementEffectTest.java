@@ -2,7 +2,6 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** The cases that {@link RecordedStatementTest} cannot compare. */
@@ -68,11 +67,8 @@ class StatementEffectTest extends EngineTestBase {
         first.executeAll("BEGIN", "INSERT INTO t (id) VALUES (3)");
         assertThat(first.execute("CREATE TABLE u (`a ` INT PRIMARY KEY)")).isEqualTo("error 1166");
         first.executeAll("ROLLBACK");
-        String rowCount = first.execute("SELECT COUNT(*) FROM t");
 
-        ExpectedFailure.assertStillFails(
-                "bug-invalid-ddl-name-keeps-transaction",
-                () -> assertThat(rowCount).isEqualTo("3"));
+        assertThat(first.execute("SELECT COUNT(*) FROM t")).isEqualTo("3");
     }
 
     private long executeInsert(String statement) {

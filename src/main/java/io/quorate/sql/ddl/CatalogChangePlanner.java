@@ -45,10 +45,7 @@ final class CatalogChangePlanner {
     List<CatalogChange> planChanges(DdlStatement statement) {
         return switch (statement) {
             case DdlStatement.CreateDatabase create -> planCreateDatabase(create);
-            case DdlStatement.AlterDatabase(String name, CollationClause collation) ->
-                List.of(new CatalogChange.AlterDatabase(new DatabaseDefinition(
-                        name,
-                        collation.resolveCollation(catalog.getDatabase(name).collation()))));
+            case DdlStatement.AlterDatabase(String name, CollationClause collation) -> planAlterDatabase(name, collation);
             case DdlStatement.DropDatabase drop -> planDropDatabase(drop);
             case CreateTable create -> planCreateTable(create);
             case DdlStatement.CreateTableLike(TableName table, boolean ifNotExists, TableName source) ->
@@ -80,6 +77,15 @@ final class CatalogChangePlanner {
                         create.ifNotExists(),
                         ErrorCode.DATABASE_EXISTS,
                         "Can't create database '" + name + "'; database exists");
+    }
+
+    private List<CatalogChange> planAlterDatabase(String name, CollationClause collation) {
+        DatabaseDefinition database = catalog.findDatabase(name);
+        if (database == null) {
+            throw new SqlException(ErrorCode.ALTER_UNKNOWN_DATABASE, "Database '" + name + "' doesn't exist");
+        }
+        return List.of(new CatalogChange.AlterDatabase(
+                new DatabaseDefinition(name, collation.resolveCollation(database.collation()))));
     }
 
     private List<CatalogChange> planDropDatabase(DdlStatement.DropDatabase drop) {

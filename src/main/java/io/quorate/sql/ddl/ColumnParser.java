@@ -22,6 +22,7 @@ final class ColumnParser {
             ZEROFILL INVISIBLE SERIAL SRID COLUMN_FORMAT STORAGE ENGINE_ATTRIBUTE SECONDARY_ENGINE_ATTRIBUTE""");
 
     private final TokenCursor cursor;
+    private final DeferredChecks checks;
     private final String name;
     private boolean hasType;
 
@@ -39,16 +40,23 @@ final class ColumnParser {
     private boolean uniqueKey;
     private String comment = "";
 
-    private ColumnParser(TokenCursor cursor) {
+    private ColumnParser(TokenCursor cursor, DeferredChecks checks) {
         this.cursor = cursor;
-        name = DdlTokens.checkName(cursor.readIdentifier(), "column", ErrorCode.INVALID_COLUMN_NAME);
+        this.checks = checks;
+        name = cursor.readIdentifier();
+        DdlTokens.checkNameLength(name);
+        checks.runCheck(() -> checkName(name));
+    }
+
+    static void checkName(String name) {
+        DdlTokens.checkName(name, "column", ErrorCode.INVALID_COLUMN_NAME);
     }
 
     /**
      * Reads a column's name, type and attributes, and passes the constraints that they declare to {@code constraints}.
      */
-    static ColumnSpecification readColumn(ErrorRecovery recovery, Consumer<TableClause> constraints) {
-        return new ColumnParser(recovery.cursor()).readDefinition(recovery, constraints);
+    static ColumnSpecification readColumn(ErrorRecovery recovery, DeferredChecks checks, Consumer<TableClause> constraints) {
+        return new ColumnParser(recovery.cursor(), checks).readDefinition(recovery, constraints);
     }
 
     private ColumnSpecification readDefinition(ErrorRecovery recovery, Consumer<TableClause> constraints) {
@@ -121,7 +129,7 @@ final class ColumnParser {
             autoIncrement = true;
             nullable = false;
         } else if (cursor.acceptKeywords("COMMENT")) {
-            comment = DdlTokens.readComment(cursor, MAX_COMMENT_LENGTH, ErrorCode.COLUMN_COMMENT_TOO_LONG);
+            comment = DdlTokens.readComment(cursor, MAX_COMMENT_LENGTH, ErrorCode.COLUMN_COMMENT_TOO_LONG, checks);
         } else {
             return false;
         }

@@ -34,12 +34,16 @@ public final class DdlExecutor {
 
     /** Throws the errors that must precede the implicit commit: those of MySQL's parser, and error 1235. */
     public void checkSupported(String statementText, StatementContext context) {
+        DeferredChecks checks = new DeferredChecks();
         DdlStatement statement = DdlParser.parseStatement(
-                TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode()), context.getDatabase());
+                TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode()), context.getDatabase(), checks);
         if (statement instanceof CreateTable create) {
             create.clauses().checkDeclarations(context.getTimeZone());
         } else if (statement instanceof AlterTable alter) {
             alter.clauses().checkDeclarations(context.getTimeZone());
+        }
+        if (checks.hasError()) {
+            return;
         }
         CatalogChangePlanner planner = new CatalogChangePlanner(store.getCatalog(), store.getGroupVersion(), context);
         try {

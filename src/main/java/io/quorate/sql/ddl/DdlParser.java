@@ -36,17 +36,27 @@ public final class DdlParser {
 
     private final TokenCursor cursor;
     private final @Nullable String defaultDatabase;
+    private final DeferredChecks checks;
     private final TableClauseParser clauseParser;
 
-    private DdlParser(TokenCursor cursor, @Nullable String defaultDatabase, Consumer<SqlException> errorHandler) {
+    private DdlParser(TokenCursor cursor, @Nullable String defaultDatabase, Consumer<SqlException> errorHandler, DeferredChecks checks) {
         this.cursor = cursor;
         this.defaultDatabase = defaultDatabase;
-        clauseParser = new TableClauseParser(cursor, errorHandler);
+        this.checks = checks;
+        clauseParser = new TableClauseParser(cursor, errorHandler, checks);
     }
 
     /** Parses one statement, which may have comments and a final semicolon. */
     public static DdlStatement parseStatement(String sql, @Nullable String defaultDatabase) {
-        return parseStatement(sql, defaultDatabase, error -> {
+        DeferredChecks checks = new DeferredChecks();
+        DdlStatement statement = parseStatement(sql, defaultDatabase, checks);
+        checks.throwFirstError();
+        return statement;
+    }
+
+    /** The statement must not be executed if {@code checks} then has an error. */
+    static DdlStatement parseStatement(String sql, @Nullable String defaultDatabase, DeferredChecks checks) {
+        return parseStatement(sql, defaultDatabase, checks, error -> {
             throw error;
         });
     }
@@ -55,7 +65,10 @@ public final class DdlParser {
     public static List<SqlException> listErrors(String sql) {
         List<SqlException> errors = new ArrayList<>();
         collectError(errors, () -> {
-            if (parseStatement(sql, "", errors::add) instanceof CreateTable create) {
+            DeferredChecks checks = new DeferredChecks();
+            DdlStatement statement = parseStatement(sql, "", checks, errors::add);
+            collectError(errors, checks::throwFirstError);
+            if (statement instanceof CreateTable create) {
                 create.listValidations().forEach(validation -> collectError(errors, validation));
             }
         });
@@ -74,9 +87,9 @@ public final class DdlParser {
     }
 
     private static DdlStatement parseStatement(
-            String sql, @Nullable String defaultDatabase, Consumer<SqlException> errorHandler) {
+            String sql, @Nullable String defaultDatabase, DeferredChecks checks, Consumer<SqlException> errorHandler) {
         TokenCursor cursor = TokenCursor.of(sql);
-        DdlStatement statement = new DdlParser(cursor, defaultDatabase, errorHandler).readStatement();
+        DdlStatement statement = new DdlParser(cursor, defaultDatabase, errorHandler, checks).readStatement();
         cursor.expectEnd();
         return statement;
     }
@@ -122,10 +135,10 @@ public final class DdlParser {
     private DdlStatement readCreate() {
         if (cursor.acceptAny("DATABASE", "SCHEMA")) {
             boolean ifNotExists = cursor.acceptKeywords("IF", "NOT", "EXISTS");
-            String name = DdlTokens.checkName(cursor.readIdentifier(), "database", ErrorCode.INVALID_DATABASE_NAME);
+            String name = checkDatabase(cursor.readIdentifier());
             return new DdlStatement.CreateDatabase(
                     new DatabaseDefinition(
-                            checkUserDatabase(name), readDatabaseOptions().resolveCollation(Collation.DEFAULT)),
+                            name, readDatabaseOptions().resolveCollation(Collation.DEFAULT)),
                     ifNotExists);
         }
         boolean unique = cursor.acceptKeywords("UNIQUE", "INDEX");
@@ -133,7 +146,7 @@ public final class DdlParser {
             return readCreateTable();
         }
         String name = cursor.readIdentifier();
-        new IndexParser(cursor).acceptIndexType();
+        new IndexParser(cursor, checks).acceptIndexType();
         cursor.expectKeywords("ON");
         TableName table = readTableName();
         clauseParser.readCreateIndex(name, unique);
@@ -143,7 +156,7 @@ public final class DdlParser {
     private DdlStatement readCreateTable() {
         expectObjectType("TABLE");
         boolean ifNotExists = cursor.acceptKeywords("IF", "NOT", "EXISTS");
-        TableName table = readNewTableName();
+        TableName table = readTableName();
         boolean parenthesized = cursor.acceptKeywords("(", "LIKE");
         if (parenthesized || cursor.acceptKeywords("LIKE")) {
             TableName source = readTableName();
@@ -160,7 +173,7 @@ public final class DdlParser {
     private DdlStatement readAlterTable() {
         expectObjectType("TABLE");
         TableName table = readTableName();
-        clauseParser.readActions(this::readNewTableName);
+        clauseParser.readActions(this::readValidTableName);
         TableClauses clauses = clauseParser.getClauses();
         List<TableClause.RenameTable> renames = clauses.listAll(TableClause.RenameTable.class);
         if (renames.isEmpty()
@@ -179,7 +192,7 @@ public final class DdlParser {
         if (cursor.isAtEnd()) {
             throw cursor.createSyntaxError(cursor.peekToken(0));
         }
-        return new DdlStatement.AlterDatabase(checkUserDatabase(name), readDatabaseOptions());
+        return new DdlStatement.AlterDatabase(checkDatabase(name), readDatabaseOptions());
     }
 
     private CollationClause readDatabaseOptions() {
@@ -195,7 +208,7 @@ public final class DdlParser {
     private DdlStatement readDrop() {
         if (cursor.acceptAny("DATABASE", "SCHEMA")) {
             boolean ifExists = cursor.acceptKeywords("IF", "EXISTS");
-            return new DdlStatement.DropDatabase(checkUserDatabase(cursor.readIdentifier()), ifExists);
+            return new DdlStatement.DropDatabase(checkDatabase(cursor.readIdentifier()), ifExists);
         }
         if (cursor.acceptKeywords("INDEX")) {
             String name = cursor.readIdentifier();
@@ -216,28 +229,45 @@ public final class DdlParser {
     private DdlStatement.Rename readRename() {
         TableName source = readTableName();
         cursor.expectKeywords("TO");
-        return new DdlStatement.Rename(source, readNewTableName());
+        return new DdlStatement.Rename(source, readTableName());
     }
 
+    /** MySQL denies this use of information_schema before the implicit commit, and any other after it. */
     private TableName readTableName() {
+        TableName table = readValidTableName();
+        if (table.database().equalsIgnoreCase(DatabaseDefinition.INFORMATION_SCHEMA)) {
+            checkUserDatabase(table.database());
+        }
+        return table;
+    }
+
+    private TableName readValidTableName() {
         TableName table = TableName.readFrom(cursor, defaultDatabase);
-        checkUserDatabase(table.database());
-        DdlTokens.checkNameLength(table.name());
-        return table;
-    }
-
-    private TableName readNewTableName() {
-        TableName table = readTableName();
         DdlTokens.checkName(table.name(), "table", ErrorCode.INVALID_TABLE_NAME);
+        if (!table.database().equals(defaultDatabase)) {
+            checkDatabaseName(table.database());
+        }
+        checks.runCheck(() -> checkUserDatabase(table.database()));
         return table;
     }
 
-    private static String checkUserDatabase(String name) {
-        DdlTokens.checkNameLength(name);
+    /** Returns {@code name}, the operand of CREATE, ALTER or DROP DATABASE. */
+    private String checkDatabase(String name) {
+        checks.runCheck(() -> {
+            checkDatabaseName(name);
+            checkUserDatabase(name);
+        });
+        return name;
+    }
+
+    private static void checkDatabaseName(String name) {
+        DdlTokens.checkName(name, "database", ErrorCode.INVALID_DATABASE_NAME);
+    }
+
+    private static void checkUserDatabase(String name) {
         if (DatabaseDefinition.isSystemName(name)) {
             throw new SqlException(
                     ErrorCode.DATABASE_ACCESS_DENIED, "Access denied to database '" + name + "', which is read-only");
         }
-        return name;
     }
 }

@@ -56,11 +56,13 @@ final class DdlTokens {
         }
     }
 
-    static String readComment(TokenCursor cursor, int maxLength, ErrorCode tooLongCode) {
+    static String readComment(TokenCursor cursor, int maxLength, ErrorCode tooLongCode, DeferredChecks checks) {
         String comment = cursor.readString();
-        if (comment.codePoints().count() > maxLength) {
-            throw new SqlException(tooLongCode, "Comment is too long (max = " + maxLength + ")");
-        }
+        checks.runCheck(() -> {
+            if (comment.codePoints().count() > maxLength) {
+                throw new SqlException(tooLongCode, "Comment is too long (max = " + maxLength + ")");
+            }
+        });
         return comment;
     }
 

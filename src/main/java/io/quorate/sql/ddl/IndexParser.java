@@ -16,17 +16,27 @@ final class IndexParser {
     private static final int MAX_COMMENT_LENGTH = 1024;
 
     private final TokenCursor cursor;
+    private final DeferredChecks checks;
 
-    IndexParser(TokenCursor cursor) {
+    IndexParser(TokenCursor cursor, DeferredChecks checks) {
         this.cursor = cursor;
+        this.checks = checks;
     }
 
-    /** Returns {@code name} if a secondary index can have it. */
-    static String checkName(String name) {
+    static void checkSecondary(String name) {
         if (name.equalsIgnoreCase(IndexDefinition.PRIMARY_NAME)) {
             throw new SqlException(ErrorCode.INVALID_INDEX_NAME, "Incorrect index name '" + name + "'");
         }
-        return DdlTokens.checkName(name, "index", ErrorCode.INVALID_INDEX_NAME);
+    }
+
+    /** Returns {@code name} if a secondary index can have it, and otherwise null with a deferred error. */
+    @Nullable
+    String checkName(String name) {
+        boolean isValid = checks.runCheck(() -> {
+            checkSecondary(name);
+            DdlTokens.checkName(name, "index", ErrorCode.INVALID_INDEX_NAME);
+        });
+        return isValid ? name : null;
     }
 
     /** Reads an index or constraint definition, if one is next. */
@@ -71,7 +81,7 @@ final class IndexParser {
         boolean visible = true;
         while (true) {
             if (cursor.acceptKeywords("COMMENT")) {
-                comment = DdlTokens.readComment(cursor, MAX_COMMENT_LENGTH, ErrorCode.INDEX_COMMENT_TOO_LONG);
+                comment = DdlTokens.readComment(cursor, MAX_COMMENT_LENGTH, ErrorCode.INDEX_COMMENT_TOO_LONG, checks);
             } else if (cursor.acceptKeywords("VISIBLE")) {
                 visible = true;
             } else if (cursor.acceptKeywords("INVISIBLE")) {

@@ -48,11 +48,13 @@ final class TableClauseParser {
     private final List<TableClause> clauses = new ArrayList<>();
 
     private final ErrorRecovery recovery;
+    private final DeferredChecks checks;
 
     /** If {@code errorHandler} returns, parsing continues after the clause that has the error. */
-    TableClauseParser(TokenCursor cursor, Consumer<SqlException> errorHandler) {
+    TableClauseParser(TokenCursor cursor, Consumer<SqlException> errorHandler, DeferredChecks checks) {
         this.cursor = cursor;
-        this.indexParser = new IndexParser(cursor);
+        this.checks = checks;
+        this.indexParser = new IndexParser(cursor, checks);
         this.recovery = new ErrorRecovery(cursor, errorHandler);
     }
 
@@ -150,7 +152,7 @@ final class TableClauseParser {
 
     /** Reads what follows the table name in CREATE INDEX. */
     void readCreateIndex(String name, boolean unique) {
-        clauses.add(indexParser.readBody(IndexParser.checkName(name), unique));
+        clauses.add(indexParser.readBody(indexParser.checkName(name), unique));
         readAlgorithmAndLock();
     }
 
@@ -161,7 +163,7 @@ final class TableClauseParser {
     }
 
     private ColumnSpecification readColumn() {
-        return ColumnParser.readColumn(recovery, clauses::add);
+        return ColumnParser.readColumn(recovery, checks, clauses::add);
     }
 
     private void readAdd() {
@@ -241,10 +243,13 @@ final class TableClauseParser {
         String name = cursor.readIdentifier();
         cursor.expectKeywords("TO");
         String newName = cursor.readIdentifier();
-        return isColumn
-                ? new TableClause.RenameColumn(
-                        name, DdlTokens.checkName(newName, "column", ErrorCode.INVALID_COLUMN_NAME))
-                : new TableClause.RenameIndex(IndexParser.checkName(name), IndexParser.checkName(newName));
+        if (isColumn) {
+            checks.runCheck(() -> ColumnParser.checkName(newName));
+            return new TableClause.RenameColumn(name, newName);
+        }
+        checks.runCheck(() -> IndexParser.checkSecondary(name));
+        indexParser.checkName(newName);
+        return new TableClause.RenameIndex(name, newName);
     }
 
     private boolean acceptIndexOrConstraint() {
@@ -299,7 +304,7 @@ final class TableClauseParser {
             clauses.add(new TableClause.SetAutoIncrement(cursor.readUnsignedInteger()));
         } else if (DdlTokens.acceptOption(cursor, "COMMENT")) {
             clauses.add(new TableClause.SetComment(
-                    DdlTokens.readComment(cursor, MAX_TABLE_COMMENT_LENGTH, ErrorCode.TABLE_COMMENT_TOO_LONG)));
+                    DdlTokens.readComment(cursor, MAX_TABLE_COMMENT_LENGTH, ErrorCode.TABLE_COMMENT_TOO_LONG, checks)));
         } else if (cursor.isNextAnyOf("DEFAULT") && cursor.peekToken(1).hasText("ENCRYPTION")) {
             throw cursor.createSyntaxError(cursor.peekToken(1));
         } else if (!DdlTokens.acceptStorageHint(cursor)) {

@@ -27,7 +27,7 @@ final class TableValidator {
 
     static void validateColumns(List<Column> columns) {
         if (columns.isEmpty()) {
-            throw new SqlException(ErrorCode.TABLE_WITHOUT_COLUMNS, "A table must have at least 1 column");
+            throw new SqlException(ErrorCode.TABLE_WITHOUT_COLUMNS, "A table must have at least one visible column.");
         }
         checkColumnCount(columns.size());
         checkDistinctNames(columns);

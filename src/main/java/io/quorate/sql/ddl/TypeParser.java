@@ -1,6 +1,7 @@
 package io.quorate.sql.ddl;
 
 import io.quorate.schema.CharacterSet;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Text;
@@ -119,8 +120,15 @@ final class TypeParser {
             case FLOAT, CHAR, BINARY, TEXT, BLOB, TIME, DATETIME, TIMESTAMP -> arguments.size() <= 1;
             default -> arguments.size() <= (kind.isInteger() ? 1 : 0);
         };
-        if (!hasValidCount || arguments.stream().anyMatch(argument -> argument >>> Integer.SIZE != 0)) {
+        if (!hasValidCount) {
             throw cursor.createSyntaxError(first);
+        }
+        if (arguments.stream().anyMatch(argument -> argument >>> Integer.SIZE != 0)) {
+            throw kind.isString() || kind.isInteger()
+                    ? new SqlException(
+                            ErrorCode.DISPLAY_WIDTH_TOO_BIG,
+                            "Display width out of range for data type " + kind + " (max = 4294967295)")
+                    : cursor.createSyntaxError(first);
         }
         boolean unsigned = false;
         while (kind.isNumeric() && kind != TypeKind.BIT && cursor.isNextAnyOf("SIGNED", "UNSIGNED")) {
