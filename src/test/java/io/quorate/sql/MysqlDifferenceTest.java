@@ -58,7 +58,14 @@ class MysqlDifferenceTest extends EngineTestBase {
                 "INSERT INTO u (id, n) VALUES (1, 0)",
                 "UPDATE u SET c = " + expression);
 
-        assertStillDiffers("bug-computed-zero-keeps-fraction", "SELECT c FROM u", "0");
+        assertThat(first.execute("SELECT c FROM u")).isEqualTo("0");
+    }
+
+    @Test
+    void storesAtMost31FractionalDigitsOfProduct() {
+        first.executeAll("CREATE TABLE u (c CHAR(60))", "INSERT INTO u VALUES ((1.0 / 3.0) * (1.0 / 3.0))");
+
+        assertStillDiffers("bug-long-product-in-text-column", "SELECT c FROM u", "0.1111111111111111108888888888888");
     }
 
     @Test
@@ -66,7 +73,7 @@ class MysqlDifferenceTest extends EngineTestBase {
         first.executeAll(
                 "CREATE TABLE u (n INT PRIMARY KEY, c CHAR(60) AS (n / 3) STORED)", "INSERT INTO u (n) VALUES (0)");
 
-        assertStillDiffers("bug-computed-zero-keeps-fraction", "SELECT c FROM u", "0");
+        assertThat(first.execute("SELECT c FROM u")).isEqualTo("0");
     }
 
     @ParameterizedTest

@@ -158,8 +158,15 @@ public final class Arithmetic {
         Operation general = type.kind() == TypeKind.DOUBLE
                 ? (first, second, _) -> ResultLimits.checkFinite(
                         onDoubles.applyAsDouble(first.doubleValue(), second.doubleValue()), name)
-                : (first, second, _) -> ResultLimits.fitExactResult(
-                        onDecimals.apply(Numbers.toDecimal(first), Numbers.toDecimal(second)), type, name);
+                : (first, second, context) -> {
+                    BigDecimal leftValue = Numbers.toDecimal(first);
+                    BigDecimal rightValue = Numbers.toDecimal(second);
+                    BigDecimal result = onDecimals.apply(leftValue, rightValue);
+                    return ResultLimits.fitExactResult(
+                            context.usesVersion2Results() ? result : adjustScale(name, leftValue, rightValue, result),
+                            type,
+                            name);
+                };
         Operation operation =
                 type.kind().isInteger() ? createIntegerOperation(onIntegers, type.unsigned(), general) : general;
         // After a NULL, MySQL's decimal arithmetic skips the second operand and the errors in it.
@@ -180,6 +187,14 @@ public final class Arithmetic {
                     return operation.apply(first, second, context);
                 })
                 .withNullable(divides || left.nullable() || right.nullable());
+    }
+
+    /** Gives {@code result} the scale that MySQL computes it with, which a text column stores. */
+    private static BigDecimal adjustScale(String operator, BigDecimal left, BigDecimal right, BigDecimal result) {
+        if (result.signum() != 0) {
+            return operator.equals("MOD") ? result.setScale(Math.max(left.scale(), right.scale())) : result;
+        }
+        return operator.equals("+") && left.signum() == 0 ? result : BigDecimal.ZERO;
     }
 
     private static Expression bindProduct(FunctionCall call) {

@@ -139,6 +139,18 @@ class StoredExpressionTest {
         assertThatCode(() -> converter.accept(ConversionVersion.V3)).doesNotThrowAnyException();
     }
 
+    @ParameterizedTest
+    @CsvSource({"V2, 0.000000000", "V3, 0"})
+    void storesZeroQuotientByConversionVersion(ConversionVersion version, String expectedText) {
+        TableDefinition source = createTable("n INT");
+        TableDefinition target = alterTable(source, "ADD c CHAR(20) AS (n / 3)");
+        byte[] row = new RowCodec(source).encodeRow(new Object[] {1L, 0L});
+        ByteWriter converted = new ByteWriter();
+        new RowConverter(source, target, ZoneOffset.UTC, version, null).convertRow(row, 0, row.length, converted);
+
+        assertThat(new RowCodec(target).decodeRow(converted.toByteArray())[2]).isEqualTo(Text.of(expectedText));
+    }
+
     private static LongPredicate createFitTest(String actions) {
         TableDefinition source = createTable("n INT");
         RowConverter converter = new RowConverter(source, alterTable(source, actions), ZoneOffset.UTC);
