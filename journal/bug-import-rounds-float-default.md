@@ -1,12 +1,12 @@
-# An import rounds a `FLOAT` default to six digits (open)
+# An import rounded a `FLOAT` default to six digits
 
 The import's documentation stated the limit, and a model compared it with MySQL 8.4.
 
-With `ratio FLOAT DEFAULT 1.2345678`, a row that is inserted after the import gets 1.23457, and on the source 1.2345678. Imported rows
-are exact. The definitions come from `SHOW CREATE TABLE`, which prints six digits. MySQL loses the same digits in a dump and at the
-table's next `ALTER TABLE`, even an instant `ADD COLUMN`.
+With `ratio FLOAT DEFAULT 1.2345678`, a row that was inserted after the import got 1.23457, and on the source 1.2345678. The definitions come from
+`SHOW CREATE TABLE`, which prints six digits. The migration that adds the indexes would have rounded the default too, as any `ALTER TABLE` does in MySQL.
 
-`SELECT DEFAULT(ratio) * 1e0` over an outer join returns the exact value in 8.4. A fix would have to write it into the stored
-statement, and keep it through the migrations that add the indexes. It was not attempted.
+`FloatDefaults` now reads `DEFAULT(ratio) * 1e0` and writes it into the stored statement, at one or two queries for each such column. An outer join
+returned NULL for a `NOT NULL` column, and so did an aggregate with `WHERE FALSE`; one row of the table, or the count of an empty table, returns the value.
+Only 8.4 was tested, and a server that returns NULL keeps the printed default. An import's migrations leave the columns as they are.
 
-`ImportFailureIT.keepsEveryDigitOfFloatDefault` is the expected failure.
+`ImportFailureIT.keepsEveryDigitOfFloatDefault` was an expected failure. It is a plain test now, and also covers `NOT NULL` and a table with an index.

@@ -460,20 +460,25 @@ class ImportFailureIT {
 
     @Test
     void keepsEveryDigitOfFloatDefault() throws Exception {
-        executeOn(SOURCE, "CREATE TABLE app.ratios (id INT PRIMARY KEY, ratio FLOAT DEFAULT 1.2345678)");
+        String columns =
+                "(id INT PRIMARY KEY, a FLOAT DEFAULT 1.2345678, `b $1` FLOAT NOT NULL DEFAULT -3.4567891e20, c FLOAT UNSIGNED DEFAULT 16777215";
+        executeOn(
+                SOURCE,
+                "CREATE TABLE app.ratios " + columns + ")",
+                "CREATE TABLE app.indexed_ratios " + columns + ", KEY (a))",
+                "INSERT INTO app.indexed_ratios VALUES (2, 2, 2, 2)");
         startAndFollow();
         app.completeImport(SOURCE).assertExitCode(0);
-        String insert = "INSERT INTO app.ratios (id) VALUES (1)";
-        String query = "SELECT ratio * 1e0 FROM app.ratios";
         try (Connection source = SOURCE.openConnection();
                 Connection target = CLUSTER.connectToPrimary("g1")) {
-            executeSql(source, insert);
-            executeSql(target, insert);
-            String expected = queryString(source, query);
-            String actual = queryString(target, query);
+            for (String table : List.of("app.ratios", "app.indexed_ratios")) {
+                String insert = "INSERT INTO " + table + " (id) VALUES (1)";
+                String query = "SELECT CONCAT_WS(' ', a * 1e0, `b $1` * 1e0, c * 1e0) FROM " + table + " WHERE id = 1";
+                executeSql(source, insert);
+                executeSql(target, insert);
 
-            ExpectedFailure.assertStillFails(
-                    "bug-import-rounds-float-default", () -> assertThat(actual).isEqualTo(expected));
+                assertThat(queryString(target, query)).isEqualTo(queryString(source, query));
+            }
         }
     }
 

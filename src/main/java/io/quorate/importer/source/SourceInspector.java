@@ -77,7 +77,12 @@ public final class SourceInspector {
         if (collation.isEmpty()) {
             problems.add("the default collation %s of the database is not supported".formatted(collationName));
         }
-        List<SourceSchema.Table> tables = readTables();
+        List<SourceSchema.Table> tables = readTables().stream()
+                .map(table -> new SourceSchema.Table(
+                        FloatDefaults.restoreDigits(connection, database, table.statement()),
+                        table.rowCount(),
+                        table.rowBytes()))
+                .toList();
         int indexCount = tables.stream()
                 .mapToInt(table -> new SourceTable(database, table.statement())
                         .getDefinition()

@@ -16,7 +16,7 @@ public record SourceSchema(
         List<Table> tables,
         List<String> warnings,
         boolean jsonAsText) {
-    /** {@code statement} is the result of SHOW CREATE TABLE. The numbers are InnoDB's estimates. */
+    /** {@code statement} is the result of SHOW CREATE TABLE, with exact FLOAT defaults. The numbers are InnoDB's estimates. */
     public record Table(String statement, long rowCount, long rowBytes) {}
 
     public List<SourceTable> parseTables() {

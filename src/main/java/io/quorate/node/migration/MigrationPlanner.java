@@ -127,14 +127,20 @@ final class MigrationPlanner {
                     RowNumberColumn.linkAutoIncrementColumn(numbered, target),
                     plan.autoIncrement());
         }
-        MigrationPlan planned = new MigrationPlan(layoutVersion, source, plan.target(), plan.autoIncrement());
+        // ALTER TABLE rounds FLOAT defaults, and an import only adds indexes.
+        TableDefinition target = isImportMigration(spec) ? plan.target().withColumns(source.columns()) : plan.target();
+        MigrationPlan planned = new MigrationPlan(layoutVersion, source, target, plan.autoIncrement());
         return restartsCounter(planned) ? resetCounter(planned) : planned;
+    }
+
+    private static boolean isImportMigration(MigrationSpec spec) {
+        return spec.id().startsWith(ImportHost.MIGRATION_ID_PREFIX);
     }
 
     /** Throws error 1044 unless the migration may change {@code database}. */
     void checkDatabase(String database, MigrationSpec spec) {
         InternalDatabase.checkUserDatabase(database);
-        if (!spec.id().startsWith(ImportHost.MIGRATION_ID_PREFIX)) {
+        if (!isImportMigration(spec)) {
             store.getImportTargets().checkWriteAccess(database);
         }
     }
