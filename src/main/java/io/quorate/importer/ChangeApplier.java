@@ -66,6 +66,10 @@ final class ChangeApplier {
                     keylessTables.applyChange(change);
                 }
             }
+            if (transaction.isLastPart() && transaction.precedingChangeCount() > 0) {
+                // Reads wait for this entry, so it must not have the first part of the next transaction.
+                writer.submitEntry();
+            }
         });
         lag.recordCommit(transaction.commitTimeMicros());
     }

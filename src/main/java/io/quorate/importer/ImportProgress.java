@@ -49,6 +49,11 @@ record ImportProgress(
         return state == State.VERIFYING || state == State.FOLLOWING;
     }
 
+    /** Returns whether the tables, which are otherwise complete, have a part of a large transaction. */
+    boolean hasPartialTransaction() {
+        return checksChanges() && !position.partialChangeCounts.isEmpty();
+    }
+
     /** Returns the pass of the current state. */
     Scan getScan() {
         return checksChanges() ? verification.scan : copy;

@@ -11,10 +11,12 @@ import io.quorate.schema.SqlException;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.Batch;
 import io.quorate.store.EntryHandler;
+import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +62,8 @@ final class ImportRegistry implements EntryHandler {
                             readRecord(SETTINGS_PREFIX + id, StoredImport.Settings.class),
                             readRecord(REVISION_PREFIX + id, StoredImport.Revision.class)));
         }
-        publishImports(loaded);
+        store.getImportTargets().setPartialTransactionTest(this::hasPartialTransaction);
+        publishImports(store.getAppliedIndex(), loaded);
     }
 
     private <T> T readRecord(String key, Class<T> type) {
@@ -79,7 +82,7 @@ final class ImportRegistry implements EntryHandler {
         writeRecord(REVISION_PREFIX + entry.id(), entry.revision(), batch);
         Map<String, StoredImport> changed = new TreeMap<>(imports);
         changed.put(entry.id(), result);
-        publishImports(changed);
+        publishImports(index, changed);
         return ApplyResult.APPLIED;
     }
 
@@ -112,12 +115,27 @@ final class ImportRegistry implements EntryHandler {
         }
     }
 
-    private void publishImports(Map<String, StoredImport> changed) {
+    private boolean hasPartialTransaction(String database, ReadView view) {
+        return imports.values().stream()
+                .filter(stored -> stored.schema().database().equals(database))
+                .map(stored -> view.listMetadata(REVISION_PREFIX + stored.id()).get(""))
+                .filter(Objects::nonNull)
+                .anyMatch(record -> ImportEntry.decodeRecord(record, StoredImport.Revision.class)
+                        .progress()
+                        .hasPartialTransaction());
+    }
+
+    private void publishImports(long index, Map<String, StoredImport> changed) {
         Map<String, String> idsByDatabase = new HashMap<>();
         changed.values().stream()
                 .filter(stored -> !stored.isFinished())
                 .forEach(stored -> idsByDatabase.put(stored.schema().database(), stored.id()));
         store.getImportTargets().replaceTargets(idsByDatabase);
         imports = changed;
+        store.getImportTargets()
+                .recordPartialTransactions(
+                        index,
+                        changed.values().stream()
+                                .anyMatch(stored -> stored.getProgress().hasPartialTransaction()));
     }
 }

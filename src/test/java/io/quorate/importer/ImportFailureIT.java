@@ -15,16 +15,17 @@ import io.quorate.cluster.Address;
 import io.quorate.cluster.admin.importer.SourceOptions;
 import io.quorate.importer.source.BinlogDecoder;
 import io.quorate.importer.source.BinlogStream;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
-import io.quorate.testing.ExpectedFailure;
 import io.quorate.testing.MysqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -496,11 +497,33 @@ class ImportFailureIT {
         assertThat(app.waitForError()).contains("column day");
         assertThat(app.completeImport(SOURCE).exitCode()).isNotZero();
         try (Connection target = CLUSTER.connectToPrimary("g1")) {
-            long rowCount = queryLong(target, "SELECT COUNT(*) FROM app.items WHERE id >= 100");
+            String query = "SELECT COUNT(*) FROM app.items WHERE id >= 100";
+            executeSql(target, "SET innodb_lock_wait_timeout = 1");
 
-            ExpectedFailure.assertStillFails(
-                    "bug-import-shows-part-of-transaction",
-                    () -> assertThat(rowCount).isZero());
+            assertSqlError(ErrorCode.LOCK_WAIT_TIMEOUT.getNumber(), () -> queryLong(target, query));
+            executeSql(target, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+            assertSqlError(ErrorCode.DEADLOCK.getNumber(), () -> queryLong(target, query));
+        }
+    }
+
+    @Test
+    void showsLargeTransactionsWhole() throws Exception {
+        startAndFollow();
+        try (Connection source = SOURCE.openConnection();
+                Connection target = CLUSTER.connectToPrimary("g1")) {
+            for (int firstId = 100; firstId < 400; firstId += 100) {
+                executeSql(source, "BEGIN");
+                for (int id = firstId; id < firstId + 100; id++) {
+                    executeSql(source, "INSERT INTO app.items (id, data) VALUES (" + id + ", REPEAT('x', 100000))");
+                }
+                executeSql(source, "COMMIT");
+                long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+                long rowCount = 0;
+                while (rowCount == 0 && System.nanoTime() < deadlineNanos) {
+                    rowCount = queryLong(target, "SELECT COUNT(*) FROM app.items WHERE id >= " + firstId);
+                }
+                assertThat(rowCount).isEqualTo(100);
+            }
         }
     }
 

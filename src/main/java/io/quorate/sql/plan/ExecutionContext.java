@@ -7,6 +7,7 @@ import io.quorate.sql.transaction.AutoIncrementSequence;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
 import io.quorate.sql.transaction.Transaction;
+import io.quorate.store.ReadView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,8 @@ public interface ExecutionContext extends EvaluationContext {
     /** Checks that the session may write, and passes the write gate of {@code table}. */
     TableWrites openWrites(TableLayout table, boolean exclusive);
 
-    /** Waits while another session has locked {@code table} for writing. */
-    void awaitReadAccess(TableLayout table);
+    /** Returns the snapshot for a read without locks. Waits while another session or an import excludes that read. */
+    ReadView awaitSnapshot(TableLayout table);
 
     AutoIncrementSequence getAutoIncrementSequence();
 

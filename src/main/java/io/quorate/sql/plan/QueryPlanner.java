@@ -14,7 +14,7 @@ import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.TableLayout;
-import io.quorate.sql.transaction.Transaction;
+import io.quorate.store.ReadView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -244,12 +244,11 @@ public final class QueryPlanner {
 
     private static RowSource createScan(AccessPath path) {
         return (context, consumer) -> {
-            context.awaitReadAccess(path.getTable());
-            Transaction transaction = context.getTransaction();
+            ReadView snapshot = context.awaitSnapshot(path.getTable());
             return IndexScan.scanRows(
                     path,
-                    transaction.getSnapshot(path.getTable()),
-                    transaction.findWrites(path.getTable()),
+                    snapshot,
+                    context.getTransaction().findWrites(path.getTable()),
                     context,
                     (values, _) -> consumer.test(values));
         };

@@ -35,6 +35,8 @@ import io.quorate.sql.transaction.TableWrites;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.transaction.WriteGate;
 import io.quorate.store.GroupVersion;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.SessionResult;
 import java.time.Instant;
@@ -286,8 +288,17 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
-    public void awaitReadAccess(TableLayout table) {
+    public ReadView awaitSnapshot(TableLayout table) {
+        Store store = session.services.store;
+        String database = table.getDefinition().database();
+        if (store.getImportTargets().mayHavePartialTransaction(store.getAppliedIndex())
+                && !session.transactions.hasSnapshot()) {
+            ImportedRows.awaitWholeTransactions(store, database, createLockRequester());
+        }
         awaitAccess(table.getDefinition().id(), TableAccess.PLAIN_READ);
+        ReadView snapshot = getTransaction().getSnapshot(table);
+        ImportedRows.checkSnapshot(store, database, snapshot);
+        return snapshot;
     }
 
     @Override
