@@ -527,6 +527,35 @@ class ImportFailureIT {
         }
     }
 
+    @Test
+    void refusesGeneratedPrimaryKeyThatSourceHides() throws Exception {
+        executeOn(
+                SOURCE,
+                "SET sql_generate_invisible_primary_key = ON",
+                "CREATE TABLE app.hidden_key (n INT)",
+                "SET GLOBAL show_gipk_in_create_table_and_information_schema = OFF");
+        CommandResult refusal = app.startImport(SOURCE);
+        executeOn(SOURCE, "SET GLOBAL show_gipk_in_create_table_and_information_schema = ON");
+
+        assertThat(readOutput(refusal.assertExitCode(3))).contains("table hidden_key", "INVISIBLE");
+    }
+
+    @Test
+    void takesOverCounterAboveSignedRange() throws Exception {
+        executeOn(
+                SOURCE,
+                "CREATE TABLE app.counted (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY)",
+                "INSERT INTO app.counted VALUES (18446744073709551000)",
+                "DELETE FROM app.counted");
+        startAndFollow();
+        app.completeImport(SOURCE).assertExitCode(0);
+        try (Connection target = CLUSTER.connectToPrimary("g1")) {
+            executeSql(target, "INSERT INTO app.counted VALUES ()");
+
+            assertThat(queryString(target, "SELECT id FROM app.counted")).isEqualTo("18446744073709551001");
+        }
+    }
+
     private void startAndFollow() throws IOException {
         app.startImport(SOURCE, "--wait").assertExitCode(0);
     }

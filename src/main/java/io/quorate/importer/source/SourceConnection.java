@@ -51,6 +51,7 @@ public final class SourceConnection implements AutoCloseable {
             SET time_zone = '+00:00', sql_mode = '', sql_quote_show_create = 1, \
             transaction_isolation = 'REPEATABLE-READ', autocommit = 1, completion_type = 'NO_CHAIN', \
             max_execution_time = 0, sql_big_selects = 1, sql_select_limit = 18446744073709551615, max_sort_length = 65536, \
+            /*!80030 show_gipk_in_create_table_and_information_schema = 1, */ \
             information_schema_stats_expiry = 0, lock_wait_timeout = 2, wait_timeout = 2147483, net_write_timeout =\s""" + WRITE_TIMEOUT.toSeconds();
 
     private final SourceOptions source;
