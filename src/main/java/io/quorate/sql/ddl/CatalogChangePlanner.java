@@ -45,7 +45,8 @@ final class CatalogChangePlanner {
     List<CatalogChange> planChanges(DdlStatement statement) {
         return switch (statement) {
             case DdlStatement.CreateDatabase create -> planCreateDatabase(create);
-            case DdlStatement.AlterDatabase(String name, CollationClause collation) -> planAlterDatabase(name, collation);
+            case DdlStatement.AlterDatabase(String name, CollationClause collation) ->
+                planAlterDatabase(name, collation);
             case DdlStatement.DropDatabase drop -> planDropDatabase(drop);
             case CreateTable create -> planCreateTable(create);
             case DdlStatement.CreateTableLike(TableName table, boolean ifNotExists, TableName source) ->

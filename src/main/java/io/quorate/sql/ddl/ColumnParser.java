@@ -55,7 +55,8 @@ final class ColumnParser {
     /**
      * Reads a column's name, type and attributes, and passes the constraints that they declare to {@code constraints}.
      */
-    static ColumnSpecification readColumn(ErrorRecovery recovery, DeferredChecks checks, Consumer<TableClause> constraints) {
+    static ColumnSpecification readColumn(
+            ErrorRecovery recovery, DeferredChecks checks, Consumer<TableClause> constraints) {
         return new ColumnParser(recovery.cursor(), checks).readDefinition(recovery, constraints);
     }
 

@@ -36,7 +36,9 @@ public final class DdlExecutor {
     public void checkSupported(String statementText, StatementContext context) {
         DeferredChecks checks = new DeferredChecks();
         DdlStatement statement = DdlParser.parseStatement(
-                TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode()), context.getDatabase(), checks);
+                TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode()),
+                context.getDatabase(),
+                checks);
         if (statement instanceof CreateTable create) {
             create.clauses().checkDeclarations(context.getTimeZone());
         } else if (statement instanceof AlterTable alter) {

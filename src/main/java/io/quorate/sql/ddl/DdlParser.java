@@ -39,7 +39,11 @@ public final class DdlParser {
     private final DeferredChecks checks;
     private final TableClauseParser clauseParser;
 
-    private DdlParser(TokenCursor cursor, @Nullable String defaultDatabase, Consumer<SqlException> errorHandler, DeferredChecks checks) {
+    private DdlParser(
+            TokenCursor cursor,
+            @Nullable String defaultDatabase,
+            Consumer<SqlException> errorHandler,
+            DeferredChecks checks) {
         this.cursor = cursor;
         this.defaultDatabase = defaultDatabase;
         this.checks = checks;
@@ -137,8 +141,7 @@ public final class DdlParser {
             boolean ifNotExists = cursor.acceptKeywords("IF", "NOT", "EXISTS");
             String name = checkDatabase(cursor.readIdentifier());
             return new DdlStatement.CreateDatabase(
-                    new DatabaseDefinition(
-                            name, readDatabaseOptions().resolveCollation(Collation.DEFAULT)),
+                    new DatabaseDefinition(name, readDatabaseOptions().resolveCollation(Collation.DEFAULT)),
                     ifNotExists);
         }
         boolean unique = cursor.acceptKeywords("UNIQUE", "INDEX");
