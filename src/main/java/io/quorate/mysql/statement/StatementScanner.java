@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.CharacterSet;
+import io.quorate.schema.ServerProperties;
 import io.quorate.schema.value.Text;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -13,6 +14,7 @@ import java.util.regex.Pattern;
 /** Splits and classifies statement text by its quotes, comments and first words, without parsing it. */
 public final class StatementScanner {
     private static final int CLASSIFIED_PREFIX_BYTES = 64;
+    private static final int VERSION_DIGITS = 5;
     private static final Pattern KILL =
             Pattern.compile("KILL\\s+(?:(?:QUERY|CONNECTION)\\s+)?(\\d{1,18})\\b", Pattern.CASE_INSENSITIVE);
     private static final Pattern INTRODUCER =
@@ -22,9 +24,10 @@ public final class StatementScanner {
 
     /** Returns the offset of the semicolon that ends the statement at {@code offset}, or the length of the text. */
     public static int findStatementEnd(byte[] text, int offset, boolean backslashEscapes) {
+        ElementReader elements = new ElementReader(text, backslashEscapes);
         int position = offset;
-        while (position < text.length && text[position] != ';') {
-            position = skipElement(text, position, backslashEscapes);
+        while (position < text.length && (text[position] != ';' || elements.inVersionedComment)) {
+            position = elements.skipElement(position);
         }
         return position;
     }
@@ -51,9 +54,10 @@ public final class StatementScanner {
     /** Converts a latin1 statement to UTF-8. A literal with an introducer, such as _binary, keeps its bytes. */
     public static byte[] convertFromLatin1(byte[] text, boolean backslashEscapes) {
         ByteWriter converted = new ByteWriter(text.length);
+        ElementReader elements = new ElementReader(text, backslashEscapes);
         boolean keepsBytes = false;
         for (int start = 0, end; start < text.length; start = end) {
-            end = skipElement(text, start, backslashEscapes);
+            end = elements.skipElement(start);
             Text element = new Text(Arrays.copyOfRange(text, start, end));
             // An introducer also covers the strings that follow, which a doubled quote or white space separates.
             boolean isString = text[start] == '\'' || text[start] == '"';
@@ -74,14 +78,34 @@ public final class StatementScanner {
                 .find();
     }
 
-    /** Returns the offset after the quoted text, comment or single byte at {@code start}. */
-    private static int skipElement(byte[] text, int start, boolean backslashEscapes) {
-        return switch (text[start]) {
-            case '\'', '"' -> skipQuoted(text, start, backslashEscapes);
-            case '`' -> skipQuoted(text, start, false);
-            case '#', '-', '/' -> Math.max(start + 1, skipComment(text, start));
-            default -> start + 1;
-        };
+    /** Divides a text into elements, in order. As for the parser, the content of a versioned comment is SQL. */
+    private static final class ElementReader {
+        private final byte[] text;
+        private final boolean backslashEscapes;
+        private boolean inVersionedComment;
+
+        ElementReader(byte[] text, boolean backslashEscapes) {
+            this.text = text;
+            this.backslashEscapes = backslashEscapes;
+        }
+
+        /** Returns the offset after the quoted text, comment, comment delimiter or single byte at {@code start}. */
+        int skipElement(int start) {
+            return switch (text[start]) {
+                case '\'', '"' -> skipQuoted(text, start, backslashEscapes);
+                case '`' -> skipQuoted(text, start, false);
+                case '#', '-', '/' -> {
+                    inVersionedComment |= skipVersionPrefix(text, start) > start;
+                    yield Math.max(start + 1, skipComment(text, start));
+                }
+                case '*' -> {
+                    boolean endsComment = inVersionedComment && hasPair(text, start, '*', '/');
+                    inVersionedComment &= !endsComment;
+                    yield start + (endsComment ? 2 : 1);
+                }
+                default -> start + 1;
+            };
+        }
     }
 
     private static String decodePrefix(byte[] text, int start) {
@@ -108,9 +132,32 @@ public final class StatementScanner {
         return Math.min(position + 1, text.length);
     }
 
-    /** Returns the offset after the comment at {@code start}, or {@code start} if no comment starts there. */
+    /** Returns the offset of the SQL in the versioned comment at {@code start}, or {@code start} if there is none. */
+    private static int skipVersionPrefix(byte[] text, int start) {
+        int digitStart = start + 3;
+        if (!hasPair(text, start, '/', '*') || !hasPair(text, start + 1, '*', '!')) {
+            return start;
+        }
+        int position = digitStart;
+        double version = 0;
+        for (; position < text.length && text[position] >= '0' && text[position] <= '9'; position++) {
+            version = 10 * version + (text[position] - '0');
+        }
+        if (position - digitStart < VERSION_DIGITS) {
+            return digitStart;
+        }
+        return version <= ServerProperties.VERSION_NUMBER ? position : start;
+    }
+
+    /**
+     * Returns the offset after the comment at {@code start}, or {@code start} if no comment starts there. Of a versioned
+     * comment, it skips only the prefix.
+     */
     private static int skipComment(byte[] text, int start) {
-        int position = start;
+        int position = skipVersionPrefix(text, start);
+        if (position > start) {
+            return position;
+        }
         if (hasPair(text, start, '/', '*')) {
             position += 2;
             while (position < text.length && !hasPair(text, position, '*', '/')) {

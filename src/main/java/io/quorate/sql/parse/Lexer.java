@@ -8,6 +8,7 @@ import io.quorate.schema.ByteWriter;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A cursor over MySQL's tokens in UTF-8 text. It skips comments and expands versioned comments. */
 final class Lexer {
-    private static final int SERVER_VERSION_NUMBER = 80400;
     private static final int VERSION_DIGITS = 5;
     private static final int ERROR_CONTEXT_LENGTH = 80;
     private static final List<String> LONG_SYMBOLS =
@@ -389,7 +389,7 @@ final class Lexer {
             if (position - start < VERSION_DIGITS) {
                 position = start;
             }
-            if (position == start || Double.parseDouble(getText()) <= SERVER_VERSION_NUMBER) {
+            if (position == start || Double.parseDouble(getText()) <= ServerProperties.VERSION_NUMBER) {
                 inVersionedComment = true;
                 return;
             }

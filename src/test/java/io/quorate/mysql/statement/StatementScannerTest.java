@@ -22,7 +22,12 @@ class StatementScannerTest {
                 "SELECT -- ;'\n 1",
                 "SELECT # ;\n 1",
                 "SELECT 1--1",
-                "SELECT 4/2"
+                "SELECT 4/2",
+                "/*!40000 SELECT '*/;' */",
+                "SELECT /*! 2 */* 3",
+                "SELECT 2*/* ; */3",
+                "SELECT /*! 1; */ + 1",
+                "SELECT /*!90000 ' */ 1"
             })
     void endsStatementAtFirstSemicolonOutsideQuotesAndComments(String statement) {
         byte[] text = (statement + "; SELECT ';'").getBytes(UTF_8);
@@ -43,6 +48,8 @@ class StatementScannerTest {
         "KILL 7, 7",
         "/* x */ kill  query 1048577;, 1048577",
         "KILL CONNECTION 3, 3",
+        "/*!50000 KILL QUERY 5 */, 5",
+        "/*!90000 KILL 5 */, -1",
         "KILL @id, -1",
         "SELECT 1, -1"
     })
@@ -56,6 +63,13 @@ class StatementScannerTest {
         byte[] converted =
                 StatementScanner.convertFromLatin1("SELECT 'é', _binary 'é' AS é".getBytes(ISO_8859_1), true);
         assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT 'Ã©', _binary 'é' AS Ã©");
+    }
+
+    @Test
+    void keepsBytesOfBinaryLiteralInVersionedComment() {
+        byte[] converted =
+                StatementScanner.convertFromLatin1("SELECT /*!40000 _binary'é', 'é' */".getBytes(ISO_8859_1), true);
+        assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT /*!40000 _binary'é', 'Ã©' */");
     }
 
     @Test
