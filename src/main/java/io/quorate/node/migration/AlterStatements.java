@@ -87,10 +87,10 @@ final class AlterStatements {
         List<Migration> candidates = current.listUnfinished().stream()
                 .filter(migration -> migration.spec().hasSameChange(spec))
                 .toList();
-        Optional<Migration> identical = candidates.stream()
+        List<Migration> identical = candidates.stream()
                 .filter(migration -> StatementEquivalence.haveSameEffect(
                         migration.spec(), spec, current.isQueueHead(migration) ? table : null))
-                .findFirst();
+                .toList();
         if (identical.isEmpty() && !candidates.isEmpty()) {
             MigrationSpec other = candidates.getFirst().spec();
             throw new SqlException(
@@ -101,7 +101,18 @@ final class AlterStatements {
                                     other.zone().getId().equals("Z") ? "+00:00" : other.zone(),
                                     other.defaultDatabase()));
         }
-        return identical;
+        List<Migration> queue = current.listUnfinished().stream()
+                .filter(migration -> migration.spec().tableId() == table.id())
+                .toList();
+        TableDefinition layout = queue.stream()
+                .findFirst()
+                .flatMap(Migration::findPlan)
+                .map(MigrationPlan::source)
+                .orElse(table);
+        List<MigrationSpec> specs = queue.stream().map(Migration::spec).toList();
+        return identical.stream()
+                .filter(migration -> !StatementEquivalence.isUndoneLater(layout, specs, queue.indexOf(migration)))
+                .findFirst();
     }
 
     /** Implements {@link DdlService#hasMigration}. */

@@ -155,6 +155,34 @@ class AlterStatementIT {
     }
 
     @Test
+    void queuesTheTextOfAMigrationThatALaterOneUndoes() throws Exception {
+        String widening = "MODIFY zip VARCHAR(30) NOT NULL";
+        MigratingTable table = new MigratingTable(CLUSTER, widening);
+        table.startMigration(widening, POSTPONE);
+        CLUSTER.runJsonCommand(
+                "migration",
+                "start",
+                "ALTER TABLE items MODIFY zip VARCHAR(20) NOT NULL",
+                "--database=" + table.getId());
+        try (Connection connection = table.connectToPrimary()) {
+            Future<Integer> errorCode = startStatement(connection, "ALTER TABLE items " + widening);
+            waitForAlterSession(table);
+
+            table.runControl("complete", "--wait").assertExitCode(0);
+
+            assertThat(errorCode.get()).isNull();
+            GroupAdmin admin = CLUSTER.createAdmin(GROUP);
+            table.waitForState(admin.findLatestMigration().orElseThrow().id(), State.COMPLETED);
+            assertThat(
+                            queryColumn(
+                                    connection,
+                                    "SELECT COLUMN_TYPE FROM information_schema.COLUMNS"
+                                            + " WHERE TABLE_SCHEMA = DATABASE() AND TABLE_NAME = 'items' AND COLUMN_NAME = 'zip'"))
+                    .containsExactly("varchar(30)");
+        }
+    }
+
+    @Test
     void countsChangedValuesInDryRun() throws SQLException {
         try (Connection connection = createTable("id INT PRIMARY KEY, c DECIMAL(8,3), d DATETIME")) {
             executeSql(

@@ -9,6 +9,8 @@ import io.quorate.sql.ddl.CreateTable;
 import io.quorate.sql.ddl.DdlParser;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +40,31 @@ class StatementEquivalenceTest {
                         createSpec(clauses, database, zone),
                         isQueued ? null : TABLE))
                 .isEqualTo(expectedAttachment);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            MODIFY s LONGTEXT                            | MODIFY s TINYTEXT   | true
+            MODIFY s LONGTEXT                            | ADD c INT           | false
+            MODIFY s LONGTEXT                            | MODIFY absent INT   | false
+            MODIFY id BIGINT                             | ADD KEY (local)     | false
+            MODIFY id BIGINT                             | MODIFY id SMALLINT  | true
+            ADD c INT                                    | DROP c              | true
+            ADD c INT                                    | ADD KEY (c)         | false
+            ADD c DATETIME DEFAULT CURRENT_TIMESTAMP     | ADD KEY (c)         | false
+            DROP s                                       | ADD s INT           | true
+            ADD KEY k (local)                            | DROP KEY k          | true
+            ADD KEY (local)                              | DROP KEY local      | true
+            ADD KEY (local)                              | ADD KEY (instant)   | false
+            DROP PRIMARY KEY, ADD PRIMARY KEY (id, local) | ADD KEY (instant)   | false
+            FORCE                                        | ADD KEY (instant)   | false
+            """)
+    void detectsLaterMigrationThatUndoesTheChange(String clauses, String laterClauses, boolean expected) {
+        List<MigrationSpec> queue = Stream.of("ADD first INT", clauses, laterClauses)
+                .map(text -> createSpec(text, "shop", ZoneOffset.UTC))
+                .toList();
+
+        assertThat(StatementEquivalence.isUndoneLater(TABLE, queue, 1)).isEqualTo(expected);
     }
 
     private static MigrationSpec createSpec(String clauses, String defaultDatabase, ZoneId zone) {

@@ -1,0 +1,16 @@
+# An ALTER TABLE succeeded, and an earlier queued migration then undid it
+
+**Found.** A model that checked client histories suspected it from the code, and the model that fixed it reproduced it.
+
+**Symptom.** While `MODIFY amount BIGINT` ran and `MODIFY amount SMALLINT` was queued, a client sent the first text again. It
+succeeded, and the column ended as `SMALLINT`, although migrations of one table run in submission order.
+
+**Cause.** A statement attached to any unfinished migration with its text.
+
+**Fix.** `StatementEquivalence.isUndoneLater` plans the table's queue. If the statement would change the layout at the end of the
+queue, but not directly after its twin, it is queued. For a statement that changes the layout at each repetition, such as
+`ADD KEY (c)`, it checks whether the added indexes remain. Queuing behind every other migration was rejected: a repeated
+`ADD COLUMN` would then fail with 1060, although it is promised to attach. Only the primary decides, so no format changes.
+
+**Test.** `AlterStatementIT.queuesTheTextOfAMigrationThatALaterOneUndoes` failed without the fix. `StatementEquivalenceTest` gained
+the cases of the new function.
