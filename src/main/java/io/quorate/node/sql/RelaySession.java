@@ -292,7 +292,10 @@ final class RelaySession implements ResponseTarget {
         }
         session.setTransactionLost(false);
         if (result.sequence() < request.sequence()) {
-            // Only the implicit commit that precedes the statement took effect.
+            // Only the implicit commit that precedes the statement took effect. Error 1317 would deny that.
+            if (!request.executable()) {
+                session.markEarlierOutcomeUnknown();
+            }
             return false;
         }
         sink.completeUpdate(session.recoverResult(result));

@@ -202,6 +202,21 @@ class RelaySessionTest {
     }
 
     @Test
+    void endsSessionInsteadOfDenyingImplicitCommitOfAbandonedStatement() throws InterruptedException {
+        StreamClient first = attachSession(1, 1);
+        for (String statement : List.of("BEGIN", "UPDATE t SET n = 1", "LOCK TABLES t READ")) {
+            assertThat(findErrorCode(first, statement)).isNull();
+        }
+        StreamClient second = attachAfterLostTransaction();
+
+        second.sendMessage(new Request(2, 0, 0, TestPackets.createQuery("LOCK TABLES t READ"), false));
+
+        assertThat(second.readPacket().getType()).isEqualTo(Responses.ERROR);
+        assertThat(second.readPacket()).isNull();
+        assertCounterEquals(1);
+    }
+
+    @Test
     void endsSessionInsteadOfDenyingEffectOfAbandonedMigration() throws InterruptedException {
         engine.recordMigration(new CommitTag(SESSION_ID, 2));
         StreamClient connection = attachSession(1, 1);
