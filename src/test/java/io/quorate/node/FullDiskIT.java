@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.testing.ClusterFixture;
 import java.io.File;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -197,6 +200,40 @@ class FullDiskIT {
                     () -> tryWriteDuringSwitchover(() -> CLUSTER.executeSql(GROUP, statement)));
         } finally {
             Files.delete(sparseFile);
+        }
+    }
+
+    @Test
+    void refusesADrainThatLeavesNoMajorityWithSpace() throws Exception {
+        setCapacities(16 * CAPACITY_BYTES);
+        CLUSTER.waitUntilHealthy(GROUP);
+        List<String> replicas = CLUSTER.listReplicas(GROUP);
+        List<String> fullNodes = replicas.subList(0, 2);
+        try {
+            waitUntil("two full replicas serve reads", () -> {
+                for (String id : fullNodes) {
+                    // The reserve is a third of the capacity, and a replica serves reads down to half of it.
+                    INJECTORS
+                            .get(id)
+                            .setCapacity(measureUsedBytes(CLUSTER.getConfig().getNode(id)) * 10 / 7);
+                }
+                GroupView group = CLUSTER.readGroup(GROUP);
+                return group.isHealthy()
+                        && group.listStatuses().stream()
+                                .filter(status -> status.alerts().toString().contains("avoids the primary role"))
+                                .map(NodeStatus::id)
+                                .toList()
+                                .equals(fullNodes);
+            });
+
+            assertThat(CLUSTER.runCommand("drain", "--node", replicas.getLast())
+                            .assertExitCode(3)
+                            .stderr())
+                    .contains("disk space");
+            CLUSTER.runCommand("drain", "--node", fullNodes.getFirst()).assertExitCode(0);
+        } finally {
+            setCapacities(16 * CAPACITY_BYTES);
+            replicas.forEach(id -> CLUSTER.runCommand("undrain", "--node", id).assertExitCode(0));
         }
     }
 

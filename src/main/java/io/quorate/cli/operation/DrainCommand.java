@@ -52,6 +52,25 @@ public final class DrainCommand extends NodeSelectionCommand {
                         "cannot drain: group %s would lose its majority: remaining_nodes=%s, majority=%d; run 'quorate status --problems' for the nodes to undrain or start first"
                                 .formatted(group.name(), remaining, group.getMajoritySize()));
             }
+            requireRemainingSpace(group);
+        }
+    }
+
+    /** A group without such a majority may be drained, because that is how its disks get enlarged. */
+    private void requireRemainingSpace(GroupView group) {
+        List<NodeView> nodesWithSpace = group.listVoters().stream()
+                .filter(node -> node.isAvailable() || isSelected(node.member()))
+                .filter(node -> node.status() != null
+                        && !Boolean.TRUE.equals(node.status().resources().diskAlmostFull()))
+                .toList();
+        List<String> remaining = nodesWithSpace.stream()
+                .filter(node -> !isSelected(node.member()))
+                .map(NodeView::id)
+                .toList();
+        if (nodesWithSpace.size() >= group.getMajoritySize() && remaining.size() < group.getMajoritySize()) {
+            throw OperationException.ofRefusal(
+                    "cannot drain: group %s would lose its majority with disk space, and refuse writes: remaining_nodes=%s, majority=%d; first enlarge the disks that 'quorate status --problems' names"
+                            .formatted(group.name(), remaining, group.getMajoritySize()));
         }
     }
 

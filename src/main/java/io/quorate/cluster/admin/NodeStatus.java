@@ -75,10 +75,17 @@ public record NodeStatus(
     /** The group version that the node has applied, and the newest one that its release supports. */
     public record Versions(int applied, int supported) {}
 
-    /** {@code hostLoad} is null if the node cannot measure it. */
+    /**
+     * The resources of the node and its host.
+     *
+     * @param diskAlmostFull whether so little space is free that the node avoids the primary role; null on a node of an
+     *     earlier release
+     * @param hostLoad null if the node cannot measure it
+     */
     public record Resources(
             long diskFreeBytes,
             long diskTotalBytes,
+            @Nullable Boolean diskAlmostFull,
             Instant certificateExpiry,
             @Nullable HostLoad hostLoad) {}
 

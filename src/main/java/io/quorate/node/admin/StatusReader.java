@@ -64,7 +64,11 @@ final class StatusReader {
         long usableBytes = disk.getUsableSpace();
         long usedBytes = disk.getTotalSpace() - disk.getFreeSpace();
         return new NodeStatus.Resources(
-                usableBytes, usedBytes + usableBytes, node.tls().getCertificateExpiry(), hostLoad.sampleLoad());
+                usableBytes,
+                usedBytes + usableBytes,
+                node.diskMeter().isAlmostFull(),
+                node.tls().getCertificateExpiry(),
+                hostLoad.sampleLoad());
     }
 
     private State classifyState(ReplicationStatus replication, Duration applyLag) {

@@ -10,6 +10,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the file systems of a node's tables and log, and derives the log's budget. Thread-safe. */
@@ -55,6 +56,12 @@ public final class DiskMeter {
                 log,
                 settings.replayBytes(),
                 injectedRetentionBytes > 0 ? injectedRetentionBytes : configuredBytes);
+    }
+
+    /** Returns whether the tables or the log have at most a quarter of a reserve left to grow. */
+    public boolean isAlmostFull() {
+        return Stream.of(tablesDirectory, logDirectory)
+                .anyMatch(directory -> measureSpace(directory).isBelow(FileSystemSpace.Threshold.BUILD_FILES));
     }
 
     private FileSystemSpace measureSpace(File directory) {

@@ -113,7 +113,7 @@ public final class GroupViewBuilder {
                 state == State.LAGGING ? 2.5 : 0,
                 List.of(),
                 List.of(),
-                new NodeStatus.Resources(diskFreeBytes, 1L << 30, Instant.MAX, hostLoads.get(number)),
+                new NodeStatus.Resources(diskFreeBytes, 1L << 30, false, Instant.MAX, hostLoads.get(number)),
                 new NodeStatus.Traffic(state == State.RUNNING ? writesPerSecond : 0, 0, null, null));
         return new GroupView.NodeView(member, status, null);
     }
