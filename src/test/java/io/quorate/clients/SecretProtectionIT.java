@@ -226,6 +226,24 @@ class SecretProtectionIT {
                 .isEqualTo(401);
     }
 
+    /** A paused process keeps the old token if its host has other files, whereas a stopped one reads them at its start. */
+    @Test
+    void reportsRotationAsUnfinishedWhileProcessDoesNotAnswer() throws IOException {
+        String coordinator = "c1";
+        String oldToken = readCredentials().adminToken();
+        CLUSTER.getProcess(coordinator).pause();
+        try {
+            CommandResult result = CLUSTER.runCommand("credentials", "rotate-token", "--timeout=2m");
+
+            assertThat(result.assertExitCode(4).stderr()).contains("processes=[" + coordinator + "]");
+        } finally {
+            CLUSTER.getProcess(coordinator).kill();
+        }
+        assertThat(readHttpStatus(CLUSTER.getConfig().getRouter("r1"), oldToken))
+                .isEqualTo(401);
+        CLUSTER.runCommand("credentials", "rotate-token", "--timeout=2m").assertExitCode(0);
+    }
+
     @Test
     void exportsOnlyKeysOfHost(@TempDir Path directory) throws IOException {
         String clusterOption =

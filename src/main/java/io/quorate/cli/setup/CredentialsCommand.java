@@ -104,6 +104,9 @@ public final class CredentialsCommand {
         private enum TokenState {
             LOADED,
             OUTDATED,
+            /** The process refuses connections, and reads the files at its start. */
+            STOPPED,
+            /** The process is paused or cut off, or its host is down. It may still accept the old token. */
             UNREACHABLE
         }
 
@@ -111,11 +114,19 @@ public final class CredentialsCommand {
         protected void runCommand() {
             Credentials credentials = Credentials.read(getCluster());
             TokenRotation rotation = new TokenRotation(credentials);
-            List<String> unreachable;
+            Map<TokenState, List<String>> ids;
             do {
-                unreachable = waitUntilLoaded(credentials.adminTokens().computeFingerprints(), rotation);
+                ids = waitUntilLoaded(credentials.adminTokens().computeFingerprints(), rotation);
                 rotation.advanceRotation();
             } while (rotation.isInProgress());
+            // These processes do not delay the steps, because a lost host must not keep the old token valid.
+            if (ids.containsKey(TokenState.UNREACHABLE)) {
+                throw new OperationException(
+                        OperationException.Kind.OUTCOME_UNKNOWN,
+                        "the reachable processes accept only the new admin token, but processes=%s do not answer and may accept the old one: copy files=%s to their hosts"
+                                .formatted(ids.get(TokenState.UNREACHABLE), rotation.listTokenFiles()));
+            }
+            List<String> unreachable = ids.getOrDefault(TokenState.STOPPED, List.of());
             printResult(
                     new RotationResult(unreachable),
                     unreachable.isEmpty()
@@ -124,8 +135,9 @@ public final class CredentialsCommand {
                                     .formatted(unreachable, rotation.listTokenFiles()));
         }
 
-        /** Waits until every reachable process has the {@code expected} tokens, and returns the ids of the others. */
-        private List<String> waitUntilLoaded(AdminTokens.Fingerprints expected, TokenRotation rotation) {
+        /** Waits until every reachable process has the {@code expected} tokens, and returns the ids by state. */
+        private Map<TokenState, List<String>> waitUntilLoaded(
+                AdminTokens.Fingerprints expected, TokenRotation rotation) {
             Deadline deadline = Deadline.after(getTimeout(DEFAULT_STEP_TIMEOUT));
             while (true) {
                 Map<TokenState, List<String>> ids = Parallel.mapAll(
@@ -138,7 +150,7 @@ public final class CredentialsCommand {
                     if (!ids.containsKey(TokenState.LOADED)) {
                         throw OperationException.ofRefusal("cannot rotate the admin token: no process is reachable");
                     }
-                    return ids.getOrDefault(TokenState.UNREACHABLE, List.of());
+                    return ids;
                 }
                 if (deadline.isExpired()) {
                     throw new OperationException(
@@ -158,9 +170,10 @@ public final class CredentialsCommand {
                         .call(process.httpAddress(), ProcessApi.IDENTIFY, Empty.INSTANCE, REQUEST_TIMEOUT)
                         .adminTokens();
             } catch (OperationException e) {
-                return e.getKind() == OperationException.Kind.UNREACHABLE
-                        ? TokenState.UNREACHABLE
-                        : TokenState.OUTDATED;
+                if (e.getKind() != OperationException.Kind.UNREACHABLE) {
+                    return TokenState.OUTDATED;
+                }
+                return isConnectionRefused(e) ? TokenState.STOPPED : TokenState.UNREACHABLE;
             }
             if (actual == null) {
                 throw OperationException.ofRefusal(
@@ -168,6 +181,11 @@ public final class CredentialsCommand {
                                 .formatted(process.id()));
             }
             return actual.equals(expected) ? TokenState.LOADED : TokenState.OUTDATED;
+        }
+
+        /** Netty also reports timeouts as {@code ConnectException}. */
+        private static boolean isConnectionRefused(OperationException failure) {
+            return failure.getMessage().contains("Connection refused");
         }
     }
 }

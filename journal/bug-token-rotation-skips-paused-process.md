@@ -1,0 +1,14 @@
+# `rotate-token` succeeded while a paused node kept the old token
+
+**Found.** A model that tested the operator's commands suspected it from the code, and the model that fixed it reproduced it.
+
+**Symptom.** A node with its own credentials directory was paused during the rotation. The command exited with 0, and the resumed
+node accepted the old token.
+
+**Cause.** Every process without an answer counted as stopped.
+
+**Fix.** Only a refused connection shows that. For any other process without an answer, the command finishes all steps, names
+the process and exits with 4. Waiting at the first step was rejected, because one lost host would then keep a compromised token valid
+everywhere. The cost: while a host of the cluster file is down, every rotation ends with 4.
+
+**Test.** `SecretProtectionIT.reportsRotationAsUnfinishedWhileProcessDoesNotAnswer` failed without the fix.
