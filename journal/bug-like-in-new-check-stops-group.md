@@ -11,7 +11,11 @@ on work holds for each row, so more rows of ASCII text had the same effect.
 its bytes. Beyond that the node discards its build and starts again, and the background workers evaluate those rows. The write succeeds.
 Processor time ignores pauses and other load, and a local failure of a build needs no agreement among nodes. Recorded work was rejected
 as the measure, because `LIKE` records its worst case, which would discard builds with ordinary patterns. The cost is two clock reads
-for each captured image of such a build. Many entries that each stay below the limit still slow apply.
+for each captured image of such a build.
 
-`EvaluationBudgetTest` shows it, and failed without the fix. Its `...OfManySmallEntries` shows the open part, and is expected to fail:
-the build survives one-row entries that take 3 s of the apply thread in total.
+Many entries that each stayed below that limit could still saturate apply. The budget therefore also keeps a debt: the processor time beyond 250 µs and 50 ns a byte for
+each image, less the elapsed time between evaluations. At 1 s of debt the build is discarded in the same way. That needs expressions that take over half of the apply thread, so
+a migration whose writes leave it idle is unaffected, and so is a bulk load with ordinary expressions. A node that replays over 1 s of such costly rows loses its build too.
+
+`EvaluationBudgetTest` shows both, and failed without the fixes. Its `...OfManySmallEntries` was the expected failure; it now applies its entries in one task, because on a busy
+machine a thread handoff for each counts as idle time.

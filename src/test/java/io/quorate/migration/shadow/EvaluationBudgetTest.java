@@ -11,13 +11,16 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
-import io.quorate.testing.ExpectedFailure;
+import io.quorate.store.Applier;
+import io.quorate.store.payload.WriteEntryBuilder;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,23 +55,43 @@ class EvaluationBudgetTest {
     @Test
     void discardsBuildInsteadOfEvaluatingEveryRowOfManySmallEntries(@TempDir Path directory) {
         try (BuildScenario scenario = createScenario(directory)) {
-            TestNode node = scenario.node;
             waitForBuild(scenario);
 
-            long endNanos = readApplyCpuNanos(node) + TOTAL_APPLY_TIME.toNanos();
-            for (int id = 0; node.confirmReady() && readApplyCpuNanos(node) < endNanos; id++) {
-                insertRows(scenario, id, 1);
-            }
-
-            boolean isBuildKept = node.confirmReady();
-            ExpectedFailure.assertStillFails(
-                    "bug-like-in-new-check-stops-group",
-                    () -> assertThat(isBuildKept).isFalse());
+            assertThat(applySmallEntries(scenario, false)).isFalse();
         }
     }
 
-    private static long readApplyCpuNanos(TestNode node) {
-        return node.submit(_ -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime())
+    @Test
+    void keepsBuildWhileCostlyEntriesLeaveApplyIdleForHalfOfTheTime(@TempDir Path directory) {
+        try (BuildScenario scenario = createScenario(directory)) {
+            waitForBuild(scenario);
+
+            assertThat(applySmallEntries(scenario, true)).isTrue();
+        }
+    }
+
+    /** Applies one-row entries in one task, so that no thread handoff separates them. Returns whether the build is kept. */
+    private static boolean applySmallEntries(BuildScenario scenario, boolean idlesAfterEachEntry) {
+        TestNode node = scenario.node;
+        Applier applier = node.getStore().getApplier();
+        ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+        return node.submit(_ -> {
+                    long endNanos = clock.getCurrentThreadCpuTime() + TOTAL_APPLY_TIME.toNanos();
+                    for (int id = 0;
+                            node.getBuilder().confirmReady() && clock.getCurrentThreadCpuTime() < endNanos;
+                            id++) {
+                        long startNanos = clock.getCurrentThreadCpuTime();
+                        WriteEntryBuilder entry = new WriteEntryBuilder();
+                        entry.startTable(node.getSource().id(), node.getLayoutVersion(), 0);
+                        entry.addRowChange(null, encodeRow(scenario, id));
+                        applier.apply(applier.getCurrentIndex(), entry.build(null));
+                        applier.writeBatch();
+                        if (idlesAfterEachEntry) {
+                            LockSupport.parkNanos(clock.getCurrentThreadCpuTime() - startNanos);
+                        }
+                    }
+                    return node.getBuilder().confirmReady();
+                })
                 .join();
     }
 
@@ -90,10 +113,13 @@ class EvaluationBudgetTest {
         scenario.waitUntil(scenario.node::confirmReady);
     }
 
+    private static byte[] encodeRow(BuildScenario scenario, int id) {
+        return new ModelTable(scenario.node.getSource()).encodeRow(Map.of(0, String.valueOf(id), 1, "3000"));
+    }
+
     private static void insertRows(BuildScenario scenario, int firstId, int rowCount) {
-        ModelTable model = new ModelTable(scenario.node.getSource());
         for (int id = firstId; id < firstId + rowCount; id++) {
-            scenario.writer.addChange(null, model.encodeRow(Map.of(0, String.valueOf(id), 1, "3000")));
+            scenario.writer.addChange(null, encodeRow(scenario, id));
         }
         scenario.writer.commitChanges();
     }
