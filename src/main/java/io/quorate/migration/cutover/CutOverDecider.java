@@ -66,6 +66,9 @@ public final class CutOverDecider {
     private Duration inheritedTime = Duration.ZERO;
     private @Nullable Round round;
 
+    /** The time until a majority was first ready. A postponement or a later restart of a replica does not add to it. */
+    private @Nullable Duration majorityBuildTime;
+
     /** {@code roundNumbers} gives increasing positive numbers; all deciders of one epoch share it. */
     public CutOverDecider(String primaryNode, LongSupplier roundNumbers, Duration maxGracePeriod) {
         this.maxGracePeriod = maxGracePeriod;
@@ -106,7 +109,11 @@ public final class CutOverDecider {
             return failureDecision;
         }
         List<VoterState> ready = voters.stream().filter(VoterState::isReady).toList();
-        if (!isMajority(ready.size(), voters) || !controls.allowsCutOver()) {
+        boolean isMajorityReady = isMajority(ready.size(), voters);
+        if (isMajorityReady && majorityBuildTime == null) {
+            majorityBuildTime = elapsedTime.minus(inheritedTime);
+        }
+        if (!isMajorityReady || !controls.allowsCutOver()) {
             majorityReadyNanos = OptionalLong.empty();
             return new Decision.Wait("%d of %d nodes are ready".formatted(ready.size(), voters.size()));
         }
@@ -122,8 +129,7 @@ public final class CutOverDecider {
                 .filter(voter -> voter.node().equals(primaryNode))
                 .findAny()
                 .orElseThrow();
-        boolean staysBehind =
-                trackPrimaryDelay(primary, elapsedTime.minus(inheritedTime).minus(waitedTime), nowNanos);
+        boolean staysBehind = trackPrimaryDelay(primary, nowNanos);
         if (!primary.isReady()) {
             return decideForUnreadyPrimary(primary, rotateByTime(ready, nowNanos), staysBehind);
         }
@@ -159,8 +165,8 @@ public final class CutOverDecider {
     }
 
     /** Updates the timers of the primary's delay, and returns whether one has expired. */
-    private boolean trackPrimaryDelay(VoterState primary, Duration majorityBuildTime, long nowNanos) {
-        Duration threshold = computeToleratedPrimaryDelay(majorityBuildTime);
+    private boolean trackPrimaryDelay(VoterState primary, long nowNanos) {
+        Duration threshold = computeToleratedPrimaryDelay(requireNonNull(majorityBuildTime));
         Duration remainingTime = primary.getRemainingTime();
         boolean isFarBehind =
                 remainingTime == null ? primary.reportsNoCompletedWork() : remainingTime.compareTo(threshold) > 0;

@@ -164,6 +164,19 @@ class CutOverDeciderTest {
     }
 
     @Test
+    void doesNotTolerateALongerDelayOfThePrimaryAfterAPostponement() {
+        controls = new Controls(false, 0, true);
+        reportReady(0, "n2", "n3", "n4");
+        report("n1", Phase.MERGE, Duration.ofHours(1), 0, Duration.ZERO);
+        assertThat(decideAfter(60_000)).isInstanceOf(Decision.Wait.class);
+
+        controls = Controls.DEFAULT;
+        assertThat(decideAfter(Duration.ofHours(10).toMillis())).isInstanceOf(Decision.Wait.class);
+
+        assertThat(decideAfter(15_000)).isEqualTo(new Decision.Switchover("n2"));
+    }
+
+    @Test
     void variesTheFirstTargetOfASwitchoverBetweenEpochs() {
         reportReady(0, "n3", "n4", "n5");
         report("n1", Phase.FAILED, null, 0, Duration.ZERO);
