@@ -14,5 +14,6 @@ The export takes a checkpoint of the store and then links the builds' files. Rea
 `StoredMigrationsTest.exportsABuildThatEndsAfterTheCheckpoint` and `exportsABuildThatStartsBeforeTheCheckpoint` show the first two, and failed without the fix. The
 third has no test, and the load was not run again.
 
-A receiver still resumes at the progress of the checkpoint, so it is behind by what the others copy during the transfer
-([returning-nodes.md](returning-nodes.md)).
+A receiver keeps all the work of the checkpoint, so it is behind only by what the others copy during the transfer ([returning-nodes.md](returning-nodes.md)). It has no table to copy from
+meanwhile, and a newer checkpoint would need a transfer of its own. Under a row limit it then makes up that deficit. `SnapshotBuildIT.makesUpTheProgressThatTheOthersMadeAfterTheCheckpoint` tests
+that on real processes, with a helper of that class extended for it.

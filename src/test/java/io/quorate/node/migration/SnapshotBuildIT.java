@@ -2,6 +2,7 @@ package io.quorate.node.migration;
 
 import static io.quorate.node.migration.MigratingTable.GROUP;
 import static io.quorate.testing.ClusterFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.log.LogSettings;
 import io.quorate.platform.Directories;
@@ -9,6 +10,7 @@ import io.quorate.testing.ClusterFixture;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,28 @@ class SnapshotBuildIT {
         completeMigration(table);
     }
 
+    /** The receiver is down after its installation, which leaves it behind as a long transfer does. */
+    @Test
+    void makesUpTheProgressThatTheOthersMadeAfterTheCheckpoint() throws Exception {
+        String change = "MODIFY price DECIMAL(14,4) NOT NULL";
+        MigratingTable table = new MigratingTable(CLUSTER, change);
+        String replica = CLUSTER.listReplicas(GROUP).getFirst();
+        table.startMigration(change, "--max-rows-per-second=1", "--postpone-cut-over");
+        restartWithEmptyDisk(table, replica);
+        CLUSTER.getProcess(replica).stop();
+        table.runControl("throttle", "--max-rows-per-second=40").assertExitCode(0);
+        waitUntil("the other nodes are ahead", () -> findHighestProgress(table) > 0.1);
+        table.runControl("throttle", "--max-rows-per-second=20").assertExitCode(0);
+
+        CLUSTER.startProcess(replica);
+
+        waitUntil(
+                "the receiver is within 2 points", () -> findLeastProgress(table) >= findHighestProgress(table) - 0.02);
+        assertThat(findHighestProgress(table)).isLessThan(1);
+        table.runControl("throttle", "--max-rows-per-second=0").assertExitCode(0);
+        completeMigration(table);
+    }
+
     private static void restartWithEmptyDisk(MigratingTable table, String node) throws Exception {
         CLUSTER.getProcess(node).kill();
         Directories.deleteRecursively(CLUSTER.getConfig().getNode(node).dataDirectory());
@@ -89,9 +113,16 @@ class SnapshotBuildIT {
     }
 
     private static double findLeastProgress(MigratingTable table) {
+        return summarizeProgress(table).getMin();
+    }
+
+    private static double findHighestProgress(MigratingTable table) {
+        return summarizeProgress(table).getMax();
+    }
+
+    private static DoubleSummaryStatistics summarizeProgress(MigratingTable table) {
         return table.showMigration(table.getId()).nodes().stream()
                 .mapToDouble(node -> (double) Objects.requireNonNullElse(node.rows(), 0L) / MigratingTable.ROW_COUNT)
-                .min()
-                .orElseThrow();
+                .summaryStatistics();
     }
 }
