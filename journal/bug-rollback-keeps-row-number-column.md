@@ -1,9 +1,13 @@
 # A rolled-back numbering leaves its hidden column
 
-Open. A model that reviewed the history noted that the row number column stays after a rollback, until the table's next cut-over. Statements do not
-see it, but each written row gets a number, which takes a few bytes and counts against the row size limit.
+Partly open. A model that reviewed the history noted that the row number column stays after a rollback, until the table's next cut-over.
 
-No fix was tried. Removing the column changes the layout, so it needs a write hold and aborts open transactions, which a rollback never does today.
-It also needs a log entry without an unfinished migration, and a retry would lose the numbers that were given.
+**Fixed.** The number counted against the row size limit. A row that had rolled the migration back for its size could no longer be updated, and during the migration
+such a write failed with 1118 instead of stopping the migration. A client's row that has no space for a number is now stored without one. The numbering, or the build, then
+rolls the migration back. `MigrationStartTest.keepsTheRowSizeLimitOfClientsInATableWithRowNumbers` failed without the fix; it shares its setup with an existing test of that class.
+
+**Open.** Each written row still gets a number, of at most 9 bytes, which no statement sees. Removing the column contradicts the promise that a retry keeps the numbers that were
+given, which `RowNumberingIT.keepsTheNumbersOfUpdatedRowsAcrossARetry` now tests. Any rolled-back migration can be retried, and an update writes only the columns of the current
+layout, so it would erase its row's number. A retry that restored the column would then leave a gap for each updated row, and one that started anew would repeat hours of work.
 
 Any later `ALTER TABLE` removes the column. `StoredMigrationsTest.removesTheRowNumberColumnAtARollback` is the expected failure.

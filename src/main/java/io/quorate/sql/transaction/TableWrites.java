@@ -292,9 +292,11 @@ public final class TableWrites {
 
     private byte[] encodeRow(@Nullable LockedRow previous, @Nullable Object[] values) {
         RowCodec numberedCodec = table.getNumberedRowCodec();
-        byte[] image = numberedCodec == null
-                ? table.getRowCodec().encodeRow(values)
-                : numberedCodec.encodeRow(appendRowNumber(previous, values));
+        byte[] image = numberedCodec == null ? null : numberedCodec.encodeRow(appendRowNumber(previous, values));
+        // A number must not fail a client's write, least of all after its migration has rolled back.
+        if (image == null || (image.length > SqlLimits.MAX_ROW_BYTES && writer.owner.isSession())) {
+            image = table.getRowCodec().encodeRow(values);
+        }
         if (image.length > SqlLimits.MAX_ROW_BYTES) {
             throw new SqlException(
                     ErrorCode.ROW_TOO_LARGE,

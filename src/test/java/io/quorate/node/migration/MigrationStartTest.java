@@ -73,18 +73,39 @@ class MigrationStartTest {
     }
 
     @Test
+    void keepsTheRowSizeLimitOfClientsInATableWithRowNumbers() {
+        try (TestEngine engine = new TestEngine(directory)) {
+            int length = createNumberedTableWithLargestRow(engine);
+            TestSession session = engine.openSession();
+
+            assertThat(session.execute("UPDATE t SET content = REPEAT('b', %d)".formatted(length)))
+                    .isEqualTo("ok 1");
+            assertThat(session.execute("UPDATE t SET content = REPEAT('c', %d)".formatted(length + 1)))
+                    .isEqualTo("error 1118");
+            assertThat(session.execute("SELECT LENGTH(content), ASCII(content) FROM t"))
+                    .isEqualTo(length + "|98");
+        }
+    }
+
+    /** Returns the length of the row's content. The row has no number. */
+    private static int createNumberedTableWithLargestRow(TestEngine engine) {
+        TestSession session = engine.openSession();
+        session.executeAll("CREATE TABLE t (id INT PRIMARY KEY, content LONGBLOB)");
+        int length = SqlLimits.MAX_ROW_BYTES;
+        while (!session.execute("INSERT INTO t VALUES (1, REPEAT('a', %d))".formatted(length))
+                .equals("ok 1")) {
+            assertThat(--length).isGreaterThan(SqlLimits.MAX_ROW_BYTES - 32);
+        }
+        engine.getLog()
+                .replaceTable(
+                        RowNumberColumn.addTo(engine.getStore().getCatalog().getTable("test", "t"), "m1"));
+        return length;
+    }
+
+    @Test
     void reportsARowThatHasNoSpaceForItsNumber() {
         try (TestEngine engine = new TestEngine(directory)) {
-            TestSession session = engine.openSession();
-            session.executeAll("CREATE TABLE t (id INT PRIMARY KEY, content LONGBLOB)");
-            int length = SqlLimits.MAX_ROW_BYTES;
-            while (!session.execute("INSERT INTO t VALUES (1, REPEAT('a', %d))".formatted(length))
-                    .equals("ok 1")) {
-                assertThat(--length).isGreaterThan(SqlLimits.MAX_ROW_BYTES - 32);
-            }
-            engine.getLog()
-                    .replaceTable(
-                            RowNumberColumn.addTo(engine.getStore().getCatalog().getTable("test", "t"), "m1"));
+            createNumberedTableWithLargestRow(engine);
             TableDefinition table = engine.getStore().getCatalog().getTable("test", "t");
             PacedNumbering numbering = new PacedNumbering(
                     engine.getEngine().openRowNumbering(table, engine.getLog().getWritableEpoch(), null),

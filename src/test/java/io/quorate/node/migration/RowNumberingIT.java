@@ -135,6 +135,21 @@ class RowNumberingIT {
     }
 
     @Test
+    void keepsTheNumbersOfUpdatedRowsAcrossARetry() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.startMigration(CHANGE, "--postpone-cut-over");
+        table.waitForState(State.READY);
+        table.runControl("cancel").assertExitCode(0);
+        table.executeSql("UPDATE items SET id = -id WHERE id <= 100");
+
+        table.runControl("retry").assertExitCode(0);
+        table.runControl("complete", "--wait").assertExitCode(0);
+
+        assertThat(queryPrimary(table, "SELECT COUNT(*) FROM items WHERE number = ABS(id)"))
+                .containsExactly(List.of(Integer.toString(MigratingTable.ROW_COUNT)));
+    }
+
+    @Test
     void numbersRowsAgainAfterAnotherMigrationHasFailed() throws SQLException {
         MigratingTable table = new MigratingTable(CLUSTER);
         try (Connection connection = table.connectToPrimary()) {
