@@ -26,7 +26,8 @@ final class CommitReplies {
 
     private final ApplyQueue apply;
     private final LongConsumer latencyRecorder;
-    // Invariant: the three queues are in index order, and follow each other in this order.
+    // Invariant: the four queues are in index order, and follow each other in this order.
+    private final Deque<PendingCommit> awaitingCompletion = new ArrayDeque<>();
     private final Deque<PendingCommit> acknowledged = new ArrayDeque<>();
     private final Deque<PendingCommit> awaitingApply = new ArrayDeque<>();
     private final Deque<PendingCommit> unqueued = new ArrayDeque<>();
@@ -64,11 +65,18 @@ final class CommitReplies {
                 new PendingCommit(index, appendNanos, TableHeader.findHeaders(payload), callback, latencyRecorder));
     }
 
-    /** Forgets the applied commits. Those up to {@code queuedIndex} that were never queued are in a snapshot. */
+    /**
+     * Forgets the applied commits once they are complete. A snapshot can cover one long before apply reaches its batch.
+     * Those up to {@code queuedIndex} that were never queued are in a snapshot too.
+     */
     void removeAppliedCommits(long queuedIndex) {
         long appliedIndex = apply.getAppliedIndex();
-        removeThrough(acknowledged, appliedIndex, _ -> {});
-        removeThrough(awaitingApply, appliedIndex, _ -> {});
+        removeThrough(acknowledged, appliedIndex, awaitingCompletion::add);
+        removeThrough(awaitingApply, appliedIndex, awaitingCompletion::add);
+        while (!awaitingCompletion.isEmpty()
+                && awaitingCompletion.getFirst().getOutcome().isDone()) {
+            awaitingCompletion.removeFirst();
+        }
         removeThrough(unqueued, queuedIndex, commit -> completeAfterApply(commit, null));
     }
 
@@ -109,9 +117,10 @@ final class CommitReplies {
         failCommits(uncommitted, cause);
     }
 
-    /** Completes every commit that is not applied. One that was acknowledged has been answered, and only ends. */
+    /** Completes every remaining commit. One that was acknowledged has been answered, and only ends. */
     void abandonCommits(String cause) {
         removeAppliedCommits(0);
+        failCommits(awaitingCompletion, cause);
         failCommits(acknowledged, cause);
         failCommits(awaitingApply, cause);
         failCommits(unqueued, cause);

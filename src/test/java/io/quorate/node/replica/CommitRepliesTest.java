@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The store has applied index 1, and applies nothing more. */
+/** The store has applied index 1, and its apply thread does not run. */
 class CommitRepliesTest {
     private static final Duration LONG_LAG = Duration.ofSeconds(1);
 
@@ -76,6 +76,18 @@ class CommitRepliesTest {
         queued.remove().complete(null);
 
         assertThat(events).containsExactly("2 OUTCOME_UNKNOWN", "3 OUTCOME_UNKNOWN");
+    }
+
+    @Test
+    void abandonsAQueuedCommitThatASnapshotHasCovered() {
+        addCommits(write);
+        replies.takeCommits(2, LONG_LAG);
+        fixture.applyPayload(write);
+        replies.removeAppliedCommits(2);
+
+        replies.abandonCommits("timeout");
+
+        assertThat(events).containsExactly("2 OUTCOME_UNKNOWN");
     }
 
     private void addCommits(byte[]... payloads) {
