@@ -199,6 +199,7 @@ public final class Node implements AutoCloseable {
                 driver.getTableRepair(),
                 options.getDataDirectory().root());
         checks.registerRoutes(routes, registry);
+        snapshotServer.setSourceCondition(checks::isSnapshotSource);
         DiskManager disk = new DiskManager(
                 diskMeter, store, driver, new DiskManager.Consumers(diskSpace, snapshotServer, snapshots));
         ImportService imports = new ImportService(

@@ -71,6 +71,11 @@ public final class CheckService implements AutoCloseable {
                         state -> state.progress().pass().positions().size()));
     }
 
+    /** Returns whether a member may copy this node's tables, unless they are damaged. Blocks. */
+    public boolean isSnapshotSource() {
+        return damageMonitor.isSnapshotSource();
+    }
+
     /** Returns this node's damage and, on the primary, the findings that need an operator. */
     public List<NodeStatus.Alert> listAlerts() {
         List<NodeStatus.Alert> alerts = new ArrayList<>();

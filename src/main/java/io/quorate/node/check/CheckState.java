@@ -46,6 +46,16 @@ record CheckState(
         return reference == null || reference.pendingNodes == null ? Set.of() : reference.pendingNodes;
     }
 
+    /** Returns whether a running repair has yet to show that {@code node} holds the chosen copy, or quarantine it. */
+    boolean isUncompared(String node) {
+        if (reference == null) {
+            return false;
+        }
+        return reference.pendingNodes == null
+                ? !node.equals(reference.node) && !progress.hasCovered(node, reference.logIndex)
+                : reference.pendingNodes.contains(node);
+    }
+
     /** Returns the node whose data an operator has preferred to that of {@code node}, or null. */
     @Nullable
     String getRepairSource(String node) {

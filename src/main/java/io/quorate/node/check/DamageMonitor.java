@@ -130,6 +130,16 @@ final class DamageMonitor {
                 || arbiter.requestLease(RepairArbiter.NO_DIFFERENCE).isPresent();
     }
 
+    /** A peer must not copy tables that a repair may yet reject, because nothing would list that peer. Blocks. */
+    boolean isSnapshotSource() {
+        if (!context.store().getGroupVersion().isAtLeast(GroupVersion.V2)) {
+            return true;
+        }
+        // A returning node has not applied the start of the repair yet.
+        return readLocalState().filter(state -> state.isUncompared(context.getNodeName())).isEmpty()
+                && !arbiter.isUncomparedAtPrimary();
+    }
+
     /** Suspends service while a repair from a chosen node has not covered this node. */
     private synchronized void updatePendingComparison() {
         boolean wasPending = pendingReference != null;
@@ -281,7 +291,7 @@ final class DamageMonitor {
         public @Nullable CheckState readStateAsPrimary() {
             return context.commits().getWritableEpoch() == CommitService.NO_EPOCH
                     ? null
-                    : CheckState.readState(context.store());
+                    : readLocalState().orElse(null);
         }
 
         @Override

@@ -32,12 +32,18 @@ final class RepairArbiter {
         static final Request STATUS = new Request(false, NO_DIFFERENCE, false);
     }
 
-    /** {@code source} is the only node that a permitted repair may copy, or null if any intact node may be. */
+    /**
+     * The state of a node, and the primary's decisions about the sender.
+     *
+     * @param source the only node that a permitted repair may copy, or null if any intact node may be
+     * @param senderUncompared see {@link CheckState#isUncompared}
+     */
     record Response(
             boolean damaged,
             boolean repairing,
             boolean repairPermitted,
-            @Nullable String source) {}
+            @Nullable String source,
+            boolean senderUncompared) {}
 
     /** The local node. */
     interface Host {
@@ -51,7 +57,7 @@ final class RepairArbiter {
 
         boolean isSnapshotWithheld();
 
-        /** Returns null unless the node is the primary. */
+        /** Returns null unless the node is the primary and can read the state. */
         @Nullable
         CheckState readStateAsPrimary();
 
@@ -98,6 +104,11 @@ final class RepairArbiter {
                 .filter(Response::repairPermitted);
     }
 
+    /** Returns whether a primary responds that a repair has yet to compare this node. Blocks. */
+    boolean isUncomparedAtPrimary() {
+        return host.callPrimary(Request.STATUS).filter(Response::senderUncompared).isPresent();
+    }
+
     /** Returns whether each member that responds is damaged. Blocks. */
     Map<String, Boolean> fetchDamage() {
         return host.callMembers(Request.STATUS).entrySet().stream()
@@ -116,12 +127,13 @@ final class RepairArbiter {
     }
 
     Response answerRequest(String sender, Request request) {
-        CheckState state = request.requestsRepair() ? host.readStateAsPrimary() : null;
+        CheckState state = host.readStateAsPrimary();
         return new Response(
                 host.isDamaged(),
                 isStarting || host.isRepairRunning(),
-                state != null && tryGrantLease(sender, request, state),
-                state == null ? null : state.getRepairSource(sender));
+                state != null && request.requestsRepair() && tryGrantLease(sender, request, state),
+                state == null ? null : state.getRepairSource(sender),
+state != null && state.isUncompared(sender));
     }
 
     private synchronized boolean tryGrantLease(String node, Request request, CheckState state) {

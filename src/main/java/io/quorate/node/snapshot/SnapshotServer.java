@@ -38,6 +38,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -70,6 +71,7 @@ public final class SnapshotServer implements AutoCloseable {
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("snapshot-server").daemon().factory());
     private final Map<NodeId, OpenSnapshot> snapshots = new HashMap<>();
+    private volatile BooleanSupplier isSource = () -> true;
 
     /**
      * Keeps checkpoints under {@code directory}, which must be on the store's file system.
@@ -96,6 +98,11 @@ public final class SnapshotServer implements AutoCloseable {
                         SnapshotMessage.SERVICE,
                         executor,
                         (peer, request) -> answerEncodedRequest(peer, request, true));
+    }
+
+    /** A member can start or resume a transfer only while {@code condition}, which may block, is true. Thread-safe. */
+    public void setSourceCondition(BooleanSupplier condition) {
+        isSource = condition;
     }
 
     /** Answers a request that arrived outside the peer network. Thread-safe. */
@@ -153,6 +160,9 @@ public final class SnapshotServer implements AutoCloseable {
             return switch (request) {
                 case Open _, Read _
                 when store.isDamaged() -> throw new IOException("the tables of the node are damaged");
+                case Open _
+                when isMember && !isSource.getAsBoolean() ->
+                    throw new IOException("the node has not been compared with the copy that a group repair chose");
                 case Open open -> openSnapshot(peer, open, isMember);
                 case Read read -> readChunk(peer, read);
                 case Acknowledge acknowledge -> releaseFile(peer, acknowledge);
