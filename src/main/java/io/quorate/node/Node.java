@@ -316,7 +316,7 @@ public final class Node implements AutoCloseable {
                         diskSpace,
                         diskMeter,
                         faults));
-        RecoveryEndpoints.registerRoutes(routes, driver.getReplica(), snapshotServer);
+        RecoveryEndpoints.registerRoutes(routes, driver.getReplica(), snapshotServer, checks);
         resources.register(HttpServer.start(options.config().httpAddress(), tls, routes));
     }
 

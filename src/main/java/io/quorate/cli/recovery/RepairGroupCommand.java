@@ -6,6 +6,7 @@ import io.quorate.cluster.Address;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.check.CheckApi;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,8 +36,10 @@ public final class RepairGroupCommand extends ClusterCommand {
     @Override
     protected void runCommand() {
         GroupView view = getClient().readGroup(getCluster().getGroup(groupName));
-        RecoverGroupCommand.getSourceNode(view, sourceId);
+        GroupView.NodeView source = RecoverGroupCommand.getSourceNode(view, sourceId);
+        // Without a primary, the source promotes itself.
         Address primary = view.findPrimary()
+                .or(() -> Optional.of(source.member()).filter(_ -> view.hasReachableMajority()))
                 .orElseThrow(() -> OperationException.ofRefusal(
                         "cannot repair group %s, which has no primary: %s".formatted(groupName, view.describeNodes())))
                 .httpAddress();

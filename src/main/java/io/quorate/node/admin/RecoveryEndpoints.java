@@ -6,6 +6,7 @@ import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.RecoveryApi;
 import io.quorate.cluster.http.HttpRoutes;
+import io.quorate.node.check.CheckService;
 import io.quorate.node.replica.Replica;
 import io.quorate.node.snapshot.SnapshotServer;
 import io.quorate.replication.MembershipChange;
@@ -19,11 +20,13 @@ public final class RecoveryEndpoints {
 
     private RecoveryEndpoints() {}
 
-    public static void registerRoutes(HttpRoutes routes, Replica replica, SnapshotServer snapshots) {
+    public static void registerRoutes(
+            HttpRoutes routes, Replica replica, SnapshotServer snapshots, CheckService checks) {
         routes.addAction(RecoveryApi.CHANGE_MEMBERSHIP, request -> changeMembership(replica, request));
         routes.addAction(
                 RecoveryApi.RECOVER_GROUP,
-                _ -> GroupOperations.waitForSuccess("recovery", replica.recoverGroup(), Deadline.after(TIMEOUT)));
+                _ -> checks.runRecovery(() ->
+                        GroupOperations.waitForSuccess("recovery", replica.recoverGroup(), Deadline.after(TIMEOUT))));
         routes.addAction(
                 RecoveryApi.RECORD_REMOVAL,
                 _ -> GroupOperations.waitForSuccess("the removal", replica.recordRemoval(), Deadline.after(TIMEOUT)));

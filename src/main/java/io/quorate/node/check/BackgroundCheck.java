@@ -61,12 +61,12 @@ final class BackgroundCheck {
             nextStep = Deadline.after(START_DELAY);
         }
         Map<String, Long> requiredIndexes = listRequiredIndexes();
-        if (!requiredIndexes.isEmpty()) {
-            runUnpacedSteps(requiredIndexes);
+        if (!requiredIndexes.isEmpty() && runUnpacedSteps(requiredIndexes)) {
             return;
         }
+        // A pass also stalls if the nodes that a repair lets decide have left the group.
         runner.advanceReference();
-        if (nextStep.isExpired() && !isBuildRunning.getAsBoolean()) {
+        if (requiredIndexes.isEmpty() && nextStep.isExpired() && !isBuildRunning.getAsBoolean()) {
             runPacedStep();
         }
     }
@@ -83,18 +83,22 @@ final class BackgroundCheck {
         return indexes;
     }
 
-    private void runUnpacedSteps(Map<String, Long> requiredIndexes) {
+    /** Returns false if a step has compared no range. */
+    private boolean runUnpacedSteps(Map<String, Long> requiredIndexes) {
         if (progress.pass().isFinished()
                 || !requiredIndexes.entrySet().stream()
                         .allMatch(entry -> progress.canCover(entry.getKey(), entry.getValue()))) {
             startPass();
         }
         for (int stepCount = 0; stepCount < UNPACED_STEPS_PER_POLL; stepCount++) {
-            if (runStep(requiredIndexes.keySet()).ranges().isEmpty()
-                    || progress.pass().isFinished()) {
-                return;
+            if (runStep(requiredIndexes.keySet()).ranges().isEmpty()) {
+                return false;
+            }
+            if (progress.pass().isFinished()) {
+                break;
             }
         }
+        return true;
     }
 
     private void runPacedStep() {

@@ -5,6 +5,7 @@ import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.admin.check.Finding;
 import io.quorate.cluster.admin.check.ScanPosition;
+import io.quorate.replication.Member;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
@@ -108,7 +109,11 @@ final class CheckRunner {
             return;
         }
         CheckState.Reference next = ReferenceProgress.computeNextReference(
-                reference, state.progress(), context.listMembers(_ -> true), arbiter::fetchDamage);
+                reference,
+                state.progress(),
+                context.listMembers(_ -> true),
+                context.listMembers(Member::voter),
+                arbiter::fetchDamage);
         if (!reference.equals(next)) {
             updateState(current -> reference.equals(current.reference()) ? current.withReference(next) : current);
         }

@@ -2,24 +2,28 @@ package io.quorate.node.check;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.PeriodicTask;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.http.GaugeSet;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.node.replica.TableRepair;
+import io.quorate.replication.Role;
+import io.quorate.replication.RoleState;
 import io.quorate.sql.CommitService;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 
 /** Starts a node's part in the consistency check, and exposes its endpoints, alerts and metrics. */
 public final class CheckService implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration PROMOTION_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration PROMOTION_POLL_INTERVAL = Duration.ofMillis(10);
     private static final int MAX_ALERT_COUNT = 10;
 
     private final CheckContext context;
@@ -49,7 +53,7 @@ public final class CheckService implements AutoCloseable {
         routes.addEndpoint(CheckApi.PLAN, _ -> runner.planPass());
         routes.addAction(CheckApi.VERIFY_FILES, _ -> context.store().verifyFiles());
         routes.addEndpoint(CheckApi.STEP, request -> runner.runStep(request, Set.of()));
-        routes.addAction(CheckApi.REPAIR, request -> runner.setReference(request.source()));
+        routes.addAction(CheckApi.REPAIR, request -> chooseCopy(request.source()));
         registry.register(new GaugeSet<CheckState>(
                         () -> List.of(CheckState.readState(context.store())),
                         _ -> Labels.of("group", context.group(), "node", context.getNodeName()))
@@ -71,6 +75,30 @@ public final class CheckService implements AutoCloseable {
                         state -> state.progress().pass().positions().size()));
     }
 
+    /** A group without a primary may have only nodes that are out of service, so the chosen one is promoted first. */
+    private void chooseCopy(String source) {
+        if (!source.equals(context.getNodeName())
+                || context.replica().getRoleState().primary() != null) {
+            runner.setReference(source);
+            return;
+        }
+        damageMonitor.runAsChosenNode(() -> {
+            Deadline.after(PROMOTION_TIMEOUT).waitUntil(this::hasWritablePrimary, PROMOTION_POLL_INTERVAL);
+            runner.setReference(source);
+        });
+    }
+
+    private boolean hasWritablePrimary() {
+        RoleState state = context.replica().getRoleState();
+        return context.commits().getWritableEpoch() != CommitService.NO_EPOCH
+                || (state.role() == Role.REPLICA && state.primary() != null);
+    }
+
+    /** Runs {@code recovery}, which makes this node the only member. Blocks. */
+    public void runRecovery(Runnable recovery) {
+        damageMonitor.runRecovery(recovery);
+    }
+
     /** Returns whether a member may copy this node's tables, unless they are damaged. Blocks. */
     public boolean isSnapshotSource() {
         return damageMonitor.isSnapshotSource();
@@ -86,6 +114,12 @@ public final class CheckService implements AutoCloseable {
             alerts.add(new NodeStatus.Alert(
                     "needs a snapshot to catch up, but may hold the only copy of some rows", repairCommand));
         }
+        if (damageMonitor.isComparisonRequired()
+                && context.replica().getRoleState().primary() == null) {
+            alerts.add(new NodeStatus.Alert(
+                    "cannot be promoted until it is compared with the copy that a group repair chose; start a node with that copy, or choose another",
+                    repairCommand));
+        }
         if (context.commits().getWritableEpoch() == CommitService.NO_EPOCH) {
             return alerts;
         }
@@ -93,10 +127,11 @@ public final class CheckService implements AutoCloseable {
         if (state.getReferenceNode() != null) {
             alerts.add(new NodeStatus.Alert("repairing the nodes that differ from " + state.getReferenceNode(), null));
         }
-        if (!state.getPendingNodes().isEmpty()) {
-            alerts.add(new NodeStatus.Alert(
-                    "the group repair waits for nodes=" + String.join(",", new TreeSet<>(state.getPendingNodes())),
-                    null));
+        List<String> awaitedNodes =
+                context.listMembers(_ -> true).stream().filter(state::isAwaited).toList();
+        if (!awaitedNodes.isEmpty()) {
+            alerts.add(
+                    new NodeStatus.Alert("the group repair waits for nodes=" + String.join(",", awaitedNodes), null));
         }
         state.openFindings().findings().stream()
                 .limit(MAX_ALERT_COUNT)

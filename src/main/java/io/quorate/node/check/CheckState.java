@@ -18,8 +18,9 @@ record CheckState(
     /**
      * From {@code logIndex} on, the data of {@code node} takes the place of the majority's.
      *
-     * @param pendingNodes null until the nodes that were present equal {@code node}. Afterwards it lists the other nodes,
-     *     which do not serve, and whose data the majority of the remaining voters overrules.
+     * @param pendingNodes null until the nodes that were present, and a majority of the voters, equal {@code node}.
+     *     Afterwards it lists the other nodes, which do not serve, and whose data the majority of the remaining
+     *     voters overrules.
      */
     record Reference(String node, long logIndex, @Nullable Set<String> pendingNodes) {}
 
@@ -54,6 +55,24 @@ record CheckState(
         return reference.pendingNodes == null
                 ? !node.equals(reference.node) && !progress.hasCovered(node, reference.logIndex)
                 : reference.pendingNodes.contains(node);
+    }
+
+    /** Returns whether a repair has completed a pass without {@code node}. */
+    boolean isAwaited(String node) {
+        return reference != null
+                && isUncompared(node)
+                && (reference.pendingNodes != null || progress.hasCovered(reference.node, reference.logIndex));
+    }
+
+    /**
+     * Returns whether {@code node} must not serve until a pass has compared it. That starts only once a majority of
+     * {@code voters} has been compared, so that every failover can reach a node that this rule leaves in service.
+     */
+    boolean isSuspended(String node, Set<String> voters) {
+        long comparedCount =
+                voters.stream().filter(voter -> !isUncompared(voter)).count();
+        // Without a voter to compare with, as after a recovery, the suspension would never end.
+        return isAwaited(node) && (getReferenceNode() == null ? comparedCount > 0 : 2 * comparedCount > voters.size());
     }
 
     /** Returns the node whose data an operator has preferred to that of {@code node}, or null. */

@@ -35,8 +35,10 @@ final class DamageMonitor {
     private volatile QuarantineFiles.@Nullable Marker marker;
     private final PendingComparisonGuard comparisonGuard;
 
-    /** Not null while a repair from a chosen node has not covered this node. */
+    /** Not null while a repair from a chosen node waits for a pass that covers this node. */
     private volatile CheckState.@Nullable Reference pendingReference;
+
+    private volatile boolean isComparisonRequired;
 
     /** Must precede the start of replication, so that a quarantined node never serves. */
     DamageMonitor(CheckContext context, TableRepair repair, QuarantineFiles files) {
@@ -58,7 +60,7 @@ final class DamageMonitor {
         repair.setCatchUpCondition(this::isCatchUpPermitted);
         // The membership is not known yet, so the first poll decides whether a listing at the start stands.
         boolean isListedAtStart = readLocalState()
-                .filter(state -> state.getPendingNodes().contains(context.getNodeName()))
+                .filter(state -> state.isAwaited(context.getNodeName()))
                 .isPresent();
         PendingComparisonGuard guard = new PendingComparisonGuard(context.store(), isListedAtStart, this::isListed);
         comparisonGuard = guard;
@@ -71,6 +73,10 @@ final class DamageMonitor {
 
     boolean isQuarantined() {
         return marker != null;
+    }
+
+    boolean isComparisonRequired() {
+        return isComparisonRequired;
     }
 
     Optional<String> describeDamage() {
@@ -113,6 +119,34 @@ final class DamageMonitor {
         }
     }
 
+    /** Lets this node be promoted during {@code selection}, which must commit the choice of its copy. Blocks. */
+    void runAsChosenNode(Runnable selection) {
+        QuarantineFiles.Marker current = marker;
+        if (current != null && !current.isDivergent()) {
+            throw OperationException.ofRefusal("cannot repair group %s, which has no primary, from node=%s: %s"
+                    .formatted(context.group(), context.getNodeName(), current.reason()));
+        }
+        repair.runWithoutSuspension(() -> {
+            selection.run();
+            updatePendingComparison();
+            releaseReference();
+        });
+    }
+
+    /** Lets {@code recovery} promote a node that awaits a comparison, which needs the lost majority. Blocks. */
+    void runRecovery(Runnable recovery) {
+        if (marker == null
+                && isComparisonRequired
+                && !isMajority(fetchVoterDamage().keySet())) {
+            repair.runWithoutSuspension(() -> {
+                recovery.run();
+                updatePendingComparison();
+            });
+        } else {
+            recovery.run();
+        }
+    }
+
     /** A snapshot must not replace tables that may hold the only copy of some rows. Blocks. */
     private boolean isCatchUpPermitted() {
         QuarantineFiles.Marker current = marker;
@@ -136,30 +170,29 @@ final class DamageMonitor {
             return true;
         }
         // A returning node has not applied the start of the repair yet.
-        return readLocalState().filter(state -> state.isUncompared(context.getNodeName())).isEmpty()
+        return readLocalState()
+                        .filter(state -> state.isUncompared(context.getNodeName()))
+                        .isEmpty()
                 && !arbiter.isUncomparedAtPrimary();
     }
 
     /** Suspends service while a repair from a chosen node has not covered this node. */
     private synchronized void updatePendingComparison() {
-        boolean wasPending = pendingReference != null;
-        pendingReference = readLocalState()
-                .filter(this::isListed)
-                .map(CheckState::reference)
-                .orElse(null);
-        if (wasPending != (pendingReference != null) && marker == null) {
+        Optional<CheckState> state = readLocalState().filter(local -> local.isAwaited(context.getNodeName()));
+        pendingReference = state.map(CheckState::reference).orElse(null);
+        boolean wasRequired = isComparisonRequired;
+        isComparisonRequired = state.filter(this::isListed).isPresent();
+        if (wasRequired != isComparisonRequired && marker == null) {
             updateService();
         }
     }
 
     private boolean isListed(CheckState state) {
-        // Without another member to compare with, as after a recovery, the suspension would never end.
-        return state.getPendingNodes().contains(context.getNodeName())
-                && !state.getPendingNodes().containsAll(context.listMembers(_ -> true));
+        return state.isSuspended(context.getNodeName(), context.listMembers(Member::voter));
     }
 
     private void updateService() {
-        if (pendingReference != null) {
+        if (isComparisonRequired) {
             repair.suspendService(PENDING_REASON);
         } else {
             repair.resumeService();
@@ -256,9 +289,21 @@ final class DamageMonitor {
     /** If every node that could serve has a corrupt file, failing the reads of that file is better than failing all. */
     private boolean isDamageShared() {
         Set<String> voters = context.listMembers(Member::voter);
+        Map<String, Boolean> damage = fetchVoterDamage();
+        readLocalState()
+                .ifPresent(
+                        state -> damage.replaceAll((node, isDamaged) -> isDamaged || state.isSuspended(node, voters)));
+        return isMajority(damage.keySet()) && !damage.containsValue(false);
+    }
+
+    private Map<String, Boolean> fetchVoterDamage() {
         Map<String, Boolean> damage = new HashMap<>(arbiter.fetchDamage());
-        damage.keySet().retainAll(voters);
-        return 2 * damage.size() > voters.size() && !damage.containsValue(false);
+        damage.keySet().retainAll(context.listMembers(Member::voter));
+        return damage;
+    }
+
+    private boolean isMajority(Set<String> voters) {
+        return 2 * voters.size() > context.listMembers(Member::voter).size();
     }
 
     private final class LocalNode implements RepairArbiter.Host {

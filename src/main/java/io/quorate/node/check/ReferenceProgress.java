@@ -1,9 +1,11 @@
 package io.quorate.node.check;
 
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for which nodes a repair from a chosen node has ended. */
@@ -11,7 +13,7 @@ final class ReferenceProgress {
     private ReferenceProgress() {}
 
     /**
-     * Returns null once every member equals the chosen copy, or no member is known to hold that copy.
+     * Returns null once every member equals the chosen copy, or no voter is known to hold that copy.
      *
      * @param damageFetcher returns whether each responding member is damaged
      */
@@ -19,6 +21,7 @@ final class ReferenceProgress {
             CheckState.Reference reference,
             PassProgress progress,
             Set<String> members,
+            Set<String> voters,
             Supplier<Map<String, Boolean>> damageFetcher) {
         Set<String> previousNodes = reference.pendingNodes();
         Set<String> pendingNodes = new TreeSet<>(previousNodes == null ? members : previousNodes);
@@ -32,18 +35,22 @@ final class ReferenceProgress {
         if (previousNodes == null && !progress.hasCovered(reference.node(), reference.logIndex())) {
             return reference;
         }
-        Map<String, Boolean> damage = coveredNodes.isEmpty() ? Map.of() : damageFetcher.get();
+        Map<String, Boolean> damage = previousNodes == null && coveredNodes.isEmpty() ? Map.of() : damageFetcher.get();
         if (previousNodes == null && coveredNodes.stream().anyMatch(node -> damage.getOrDefault(node, false))) {
             return reference;
         }
         pendingNodes.removeIf(node -> coveredNodes.contains(node) && !damage.getOrDefault(node, true));
-        String source = members.contains(reference.node())
-                ? reference.node()
-                : members.stream()
-                        .filter(node -> !pendingNodes.contains(node))
-                        .findFirst()
-                        .orElse(null);
-        return source == null || pendingNodes.isEmpty()
+        if (previousNodes == null
+                && 2 * voters.stream().filter(pendingNodes::contains).count() >= voters.size()) {
+            // The failure of a minority could leave only nodes that must not be promoted.
+            return reference;
+        }
+        // Every other member holds the chosen copy, so the repairs need not wait for an absent or damaged source.
+        String source = Stream.concat(Stream.of(reference.node()), members.stream())
+                .filter(node -> members.contains(node) && !pendingNodes.contains(node))
+                .min(Comparator.comparing(node -> damage.getOrDefault(node, true)))
+                .orElse(null);
+        return source == null || pendingNodes.isEmpty() || pendingNodes.containsAll(voters)
                 ? null
                 : new CheckState.Reference(source, reference.logIndex(), pendingNodes);
     }

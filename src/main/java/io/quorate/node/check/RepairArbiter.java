@@ -106,7 +106,9 @@ final class RepairArbiter {
 
     /** Returns whether a primary responds that a repair has yet to compare this node. Blocks. */
     boolean isUncomparedAtPrimary() {
-        return host.callPrimary(Request.STATUS).filter(Response::senderUncompared).isPresent();
+        return host.callPrimary(Request.STATUS)
+                .filter(Response::senderUncompared)
+                .isPresent();
     }
 
     /** Returns whether each member that responds is damaged. Blocks. */
@@ -133,7 +135,7 @@ final class RepairArbiter {
                 isStarting || host.isRepairRunning(),
                 state != null && request.requestsRepair() && tryGrantLease(sender, request, state),
                 state == null ? null : state.getRepairSource(sender),
-state != null && state.isUncompared(sender));
+                state != null && state.isUncompared(sender));
     }
 
     private synchronized boolean tryGrantLease(String node, Request request, CheckState state) {

@@ -8,6 +8,7 @@ import io.quorate.replication.RoleState;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class TableRepair {
     private final Store store;
     private final SnapshotInstaller snapshots;
     private final ReplicaHandle replica;
+    private final AtomicInteger overrideCount = new AtomicInteger();
     private volatile Deadline nextAttempt = Deadline.after(Duration.ZERO);
     private volatile boolean running;
     private volatile @Nullable String suspensionReason;
@@ -56,8 +58,21 @@ public final class TableRepair {
         suspensionCheck = check;
     }
 
+    /** Allows reads and promotions while {@code action} runs, whatever has suspended them. */
+    public void runWithoutSuspension(Runnable action) {
+        overrideCount.incrementAndGet();
+        try {
+            action.run();
+        } finally {
+            overrideCount.decrementAndGet();
+        }
+    }
+
     @Nullable
     String getSuspensionReason() {
+        if (overrideCount.get() > 0) {
+            return null;
+        }
         // The check ends only after suspendService has taken over, so it is read first.
         String checkReason = suspensionCheck.get();
         String reason = suspensionReason;

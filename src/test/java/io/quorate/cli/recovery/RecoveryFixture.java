@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.GroupView;
+import io.quorate.log.LogSettings;
+import io.quorate.node.DataDirectory;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -46,6 +49,27 @@ final class RecoveryFixture {
         return IntStream.range(rowCount - count, rowCount)
                 .mapToObj(id -> "(%d, '%s')".formatted(id, UUID.randomUUID()))
                 .collect(Collectors.joining(", ", "INSERT INTO shop.items VALUES ", ""));
+    }
+
+    /** Afterwards a node that has missed these writes needs a snapshot. */
+    void writeBeyondLogRetention() throws SQLException {
+        cluster.executeSql(GROUP, "CREATE TABLE IF NOT EXISTS shop.filler (id INT PRIMARY KEY, content LONGBLOB)");
+        cluster.executeSql(
+                GROUP,
+                IntStream.range(0, 200)
+                        .mapToObj(number ->
+                                "REPLACE INTO shop.filler VALUES (1, REPEAT('%04d', 1 << 18))".formatted(number))
+                        .toArray(String[]::new));
+        Path log = new DataDirectory(cluster.getConfig()
+                        .getNode(cluster.waitForPrimary(GROUP))
+                        .dataDirectory())
+                .getLogDirectory();
+        ClusterFixture.waitUntil(
+                "the log is trimmed",
+                () -> Directories.listChildren(log).stream()
+                                .mapToLong(file -> file.toFile().length())
+                                .sum()
+                        < LogSettings.SMALL.retentionBytes() * 5 / 4);
     }
 
     List<String> readRows(String nodeId) throws SQLException {
