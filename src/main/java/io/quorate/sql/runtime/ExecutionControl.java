@@ -217,7 +217,8 @@ public final class ExecutionControl {
         }
     }
 
-    private void blockWithoutSlot(Runnable blockingCall) {
+    /** Releases the worker's slot, if it has one, for the duration of {@code blockingCall}. */
+    public void blockWithoutSlot(Runnable blockingCall) {
         WorkerSlots released = slots;
         releaseSlot();
         try {

@@ -317,7 +317,7 @@ public final class Transaction {
                 for (TableWrites writes : tables) {
                     getGate().awaitAccess(writes.writer.tableId, TableAccess.COMMIT, requester);
                 }
-                payload = buildPayload(sessionResult);
+                payload = buildPayload(sessionResult, requester.control());
             } while (!tryBeginCommit());
         } catch (Suspension e) {
             throw e;
@@ -352,9 +352,10 @@ public final class Transaction {
         }
     }
 
-    private byte[] buildPayload(@Nullable SessionResult sessionResult) {
+    private byte[] buildPayload(@Nullable SessionResult sessionResult, ExecutionControl control) {
         if (memory.getUsedBytes() > MAX_CONCURRENT_COMMIT_BYTES) {
-            manager.largeCommitPermit.acquireUninterruptibly();
+            // The holder of the permit may need this worker's slot before it releases the permit.
+            control.blockWithoutSlot(manager.largeCommitPermit::acquireUninterruptibly);
             hasLargeCommitPermit = true;
         }
         checkEpoch();
