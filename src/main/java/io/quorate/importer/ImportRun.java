@@ -139,11 +139,11 @@ final class ImportRun {
             GtidSet finalGtids = connection.readVisibleGtids();
             List<SourceTable> finalTables = inspector.readUnchangedTables(context.tables());
             waitForChecks(finalGtids);
-            List<String> changedNames = writer.getProgress().verification().changedKeylessTables();
-            context.workers()
-                    .runTasks(
-                            context.tables().stream().filter(table -> changedNames.contains(table.getName())),
-                            keylessTables::compareTable);
+            if (inspector.mayOmitStatements(context.schema())) {
+                compareAllTables(connection);
+            } else {
+                compareChangedKeylessTables();
+            }
             connection.requireTransactions(writer.getPosition().formatStartedGtids());
             inspectReadOnlySource(connection);
             if (!connection.readVisibleGtids().isContainedWithin(finalGtids)) {
@@ -160,6 +160,21 @@ final class ImportRun {
         } catch (RuntimeException e) {
             scope.endRun(e);
         }
+    }
+
+    /** Synchronized because concurrent requests would share the progress of the pass. */
+    private synchronized void compareAllTables(SourceConnection connection) {
+        scope.checkRunning();
+        writer.updateProgress(progress -> progress.withScan(ImportProgress.Scan.START));
+        new TableScanner(context, connection, this::compareChunk).scanTables();
+    }
+
+    private void compareChangedKeylessTables() {
+        List<String> changedNames = writer.getProgress().verification().changedKeylessTables();
+        context.workers()
+                .runTasks(
+                        context.tables().stream().filter(table -> changedNames.contains(table.getName())),
+                        keylessTables::compareTable);
     }
 
     private SourceInspector inspectReadOnlySource(SourceConnection connection) {

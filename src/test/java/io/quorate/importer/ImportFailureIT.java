@@ -49,6 +49,10 @@ class ImportFailureIT {
     static final MysqlServer OTHER_SERVER = new MysqlServer().withBinaryLog(2);
 
     @RegisterExtension
+    @Order(3)
+    static final MysqlServer FILTERED_SOURCE = new MysqlServer().withBinaryLog(3).withIgnoredDatabase("mysql");
+
+    @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1);
 
     private static final String[] SCHEMA = {
@@ -67,6 +71,7 @@ class ImportFailureIT {
     static void createAccounts() throws SQLException {
         TestImport.createAccount(SOURCE);
         TestImport.createAccount(OTHER_SERVER);
+        TestImport.createAccount(FILTERED_SOURCE);
     }
 
     @BeforeEach
@@ -554,6 +559,26 @@ class ImportFailureIT {
 
             assertThat(queryString(target, "SELECT id FROM app.counted")).isEqualTo("18446744073709551001");
         }
+    }
+
+    @Test
+    void findsTruncateThatBinaryLogOmits() throws Exception {
+        executeOn(FILTERED_SOURCE, SCHEMA);
+        app.startImport(FILTERED_SOURCE, "--wait").assertExitCode(0);
+        executeOn(FILTERED_SOURCE, "USE mysql", "TRUNCATE app.items", "INSERT INTO app.items (id) VALUES (4)");
+
+        assertThat(app.completeImport(FILTERED_SOURCE).exitCode()).isNotZero();
+        assertThat(app.waitForError()).contains("(id=1) of table app.items is not on the source");
+    }
+
+    @Test
+    void completesWithFilteredBinaryLog() throws Exception {
+        executeOn(FILTERED_SOURCE, SCHEMA);
+        app.startImport(FILTERED_SOURCE, "--wait").assertExitCode(0);
+        executeOn(FILTERED_SOURCE, "USE mysql", "INSERT INTO app.items (id) VALUES (4)");
+
+        app.completeImport(FILTERED_SOURCE).assertExitCode(0);
+        app.assertSameTables(FILTERED_SOURCE);
     }
 
     private void startAndFollow() throws IOException {

@@ -46,6 +46,13 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
         return this;
     }
 
+    /** Call it after {@link #withBinaryLog}. */
+    public MysqlServer withIgnoredDatabase(String database) {
+        binaryLogOptions = Stream.concat(binaryLogOptions.stream(), Stream.of("--binlog-ignore-db=" + database))
+                .toList();
+        return this;
+    }
+
     /** Returns the first MySQL 8.4 server in {@code $QUORATE_MYSQL_HOME/bin} or {@code $PATH}. */
     public static Optional<Path> findServerProgram() {
         Stream<String> home =

@@ -44,6 +44,10 @@ public final class SourceInspector {
     private static final int REPLICA_SQL_RUNNING_COLUMN = 11;
     private static final int RETRIEVED_GTIDS_COLUMN = 51;
 
+    /** An import's record has this text if its source had a filter at the start, so it must not change. */
+    private static final String FILTER_WARNING =
+            "the binary log has a filter, which can omit DDL such as TRUNCATE, so 'quorate import complete' compares every row";
+
     private final SourceConnection connection;
     private final String database;
     private final Map<String, String> variables = new HashMap<>();
@@ -109,6 +113,11 @@ public final class SourceInspector {
         checkSettings();
         checkPrivileges();
         throwProblems();
+    }
+
+    /** Returns whether the source filters its binary log, or did when {@code schema} was read. Call {@link #checkServer} first. */
+    public boolean mayOmitStatements(SourceSchema schema) {
+        return warnings.contains(FILTER_WARNING) || schema.warnings().contains(FILTER_WARNING);
     }
 
     private void throwProblems() {
@@ -262,6 +271,9 @@ public final class SourceInspector {
             if ((!included.isEmpty() && !containsDatabase(included)) || containsDatabase(excluded)) {
                 problems.add("the binary log omits the database: binlog-do-db='%s', binlog-ignore-db='%s'"
                         .formatted(included, excluded));
+            }
+            if (!included.isEmpty() || !excluded.isEmpty()) {
+                warnings.add(FILTER_WARNING);
             }
         }
     }
