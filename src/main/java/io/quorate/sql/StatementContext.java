@@ -1,6 +1,7 @@
 package io.quorate.sql;
 
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
 import io.quorate.sql.parse.LexicalMode;
 import io.quorate.store.payload.SessionResult;
 import java.time.Instant;
@@ -76,6 +77,9 @@ public interface StatementContext {
     default boolean isStrictMode() {
         return hasSqlMode(SqlMode.STRICT_TRANS_TABLES) || hasSqlMode(SqlMode.STRICT_ALL_TABLES);
     }
+
+    /** Records that SHOW CREATE TABLE prints {@code table}. */
+    void recordShownTable(TableDefinition table);
 
     /** Returns the system variables as SHOW VARIABLES prints them. */
     SortedMap<String, String> listSystemVariables(boolean global);

@@ -22,6 +22,24 @@ class MetadataChangeTest extends EngineTestBase {
     }
 
     @Test
+    void refusesRowsWhoseColumnsDifferFromShownDefinition() {
+        first.executeAll("START TRANSACTION WITH CONSISTENT SNAPSHOT", "SHOW CREATE TABLE t");
+        changeMetadata(EngineTestBase::addColumn);
+
+        assertThat(first.execute("SELECT * FROM t")).isEqualTo("error 1412");
+        first.executeAll("SHOW CREATE TABLE t");
+        assertThat(first.execute("SELECT * FROM t WHERE id = 1")).isEqualTo("1|a|0|NULL");
+    }
+
+    @Test
+    void forgetsShownDefinitionWithItsTransaction() {
+        first.executeAll("START TRANSACTION WITH CONSISTENT SNAPSHOT", "SHOW CREATE TABLE t", "COMMIT", "BEGIN");
+        changeMetadata(EngineTestBase::addColumn);
+
+        assertThat(first.execute("SELECT * FROM t WHERE id = 1")).isEqualTo("1|a|0|NULL");
+    }
+
+    @Test
     void commitsHeldTransactionInNewLayout() {
         first.executeAll("BEGIN", "DELETE FROM t WHERE id = 1");
         CompletableFuture<TestSession.Reply> commit;

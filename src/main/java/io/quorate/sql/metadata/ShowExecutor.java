@@ -162,6 +162,7 @@ final class ShowExecutor {
     }
 
     private RowSet showCreateTable(TableDefinition table) {
+        context.recordShownTable(table);
         String statement = DefinitionFormatter.formatTable(
                 table, systemRows.store().getNextAutoIncrement(table.id()), context.getTimeZone());
         return createSingleRow(List.of("Table", "Create Table"), table.name(), statement);

@@ -1,9 +1,11 @@
 package io.quorate.sql.session;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.CommitTag;
 import io.quorate.sql.InternalDatabase;
@@ -298,7 +300,26 @@ final class Execution implements ExecutionContext, StatementContext {
         awaitAccess(table.getDefinition().id(), TableAccess.PLAIN_READ);
         ReadView snapshot = getTransaction().getSnapshot(table);
         ImportedRows.checkSnapshot(store, database, snapshot);
+        ShownTables shownTables = findShownTables();
+        if (shownTables != null) {
+            shownTables.checkColumns(table.getDefinition());
+        }
         return snapshot;
+    }
+
+    @Override
+    public void recordShownTable(TableDefinition table) {
+        if (session.transactions.hasSnapshot()) {
+            session.transactions.shownTables = requireNonNullElseGet(findShownTables(), () -> new ShownTables(getTransaction()));
+            session.transactions.shownTables.addTable(table);
+        }
+    }
+
+    private @Nullable ShownTables findShownTables() {
+        if (session.transactions.shownTables != null && !session.transactions.shownTables.belongsTo(getTransaction())) {
+            session.transactions.shownTables = null;
+        }
+        return session.transactions.shownTables;
     }
 
     @Override

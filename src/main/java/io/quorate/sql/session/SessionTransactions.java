@@ -37,6 +37,9 @@ final class SessionTransactions {
 
     final LockOwner lockOwner;
     final SessionLocks locks;
+
+    @Nullable
+    ShownTables shownTables;
     private final TransactionManager manager;
     private final TransactionDrain drain;
     private final SessionState state;
