@@ -50,7 +50,8 @@ class ImportFailureIT {
 
     @RegisterExtension
     @Order(3)
-    static final MysqlServer FILTERED_SOURCE = new MysqlServer().withBinaryLog(3).withIgnoredDatabase("mysql");
+    static final MysqlServer FILTERED_SOURCE =
+            new MysqlServer().withBinaryLog(3).withIgnoredDatabase("mysql");
 
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1);

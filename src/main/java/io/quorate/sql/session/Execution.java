@@ -310,7 +310,8 @@ final class Execution implements ExecutionContext, StatementContext {
     @Override
     public void recordShownTable(TableDefinition table) {
         if (session.transactions.hasSnapshot()) {
-            session.transactions.shownTables = requireNonNullElseGet(findShownTables(), () -> new ShownTables(getTransaction()));
+            session.transactions.shownTables =
+                    requireNonNullElseGet(findShownTables(), () -> new ShownTables(getTransaction()));
             session.transactions.shownTables.addTable(table);
         }
     }

@@ -40,6 +40,7 @@ final class SessionTransactions {
 
     @Nullable
     ShownTables shownTables;
+
     private final TransactionManager manager;
     private final TransactionDrain drain;
     private final SessionState state;
