@@ -132,7 +132,9 @@ final class BackgroundCheck {
                 CheckedIndex.listIndexes(context.store().getCatalog()).keySet();
         // The rows of a rewritten table are in keyspaces that this pass does not read.
         boolean isPlanCurrent = positions.stream().allMatch(position -> keyspaceIds.contains(position.keyspaceId()));
-        PassProgress next = (isPlanCurrent ? progress : progress.discardCoverage()).recordStep(result);
+        PassProgress next = (isPlanCurrent ? progress : progress.discardCoverage())
+                .excludeUnquarantined(result, arbiter::fetchDamage)
+                .recordStep(result);
         if (next.pass().isFinished() || nextSave.isExpired()) {
             runner.updateState(state -> state.withProgress(next));
             nextSave = Deadline.after(SAVE_INTERVAL);

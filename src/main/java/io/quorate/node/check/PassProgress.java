@@ -2,11 +2,13 @@ package io.quorate.node.check;
 
 import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.admin.check.CheckPass;
+import io.quorate.cluster.admin.check.Finding;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * The current background pass, and what the completed ones have covered. Immutable and free of I/O.
@@ -30,6 +32,27 @@ record PassProgress(
     /** Returns this progress with a current pass that covers no node. */
     PassProgress discardCoverage() {
         return new PassProgress(completedPassCount, pass, startIndex, Set.of(), coveredIndexes);
+    }
+
+    /**
+     * Returns this progress without the nodes that {@code step} has found to differ, but that may have missed their
+     * quarantine. They would count as equal to the chosen copy.
+     *
+     * @param damageFetcher returns whether each responding member is damaged
+     */
+    PassProgress excludeUnquarantined(CheckApi.StepResult step, Supplier<Map<String, Boolean>> damageFetcher) {
+        List<String> differingNodes = step.ranges().stream()
+                .flatMap(range -> range.findings().stream())
+                .filter(finding -> finding.kind() == Finding.Kind.DIFFERS)
+                .flatMap(finding -> finding.nodes().stream())
+                .toList();
+        if (differingNodes.isEmpty()) {
+            return this;
+        }
+        Map<String, Boolean> damage = damageFetcher.get();
+        Set<String> nodes = new TreeSet<>(coveredNodes);
+        nodes.removeIf(node -> differingNodes.contains(node) && !damage.getOrDefault(node, false));
+        return new PassProgress(completedPassCount, pass, startIndex, nodes, coveredIndexes);
     }
 
     PassProgress recordStep(CheckApi.StepResult step) {
