@@ -5,6 +5,7 @@ import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.quorate.node.DataDirectory;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
 import java.nio.file.Files;
@@ -71,8 +72,15 @@ class GroupRepairIT {
 
     @Test
     void copiesNoSnapshotFromUncomparedNodes() throws Exception {
-        List<String> rejectedNodes = replicas.subList(0, 3);
-        String receiver = replicas.getLast();
+        // A node that has lost only its tables asks its peers in this order, for any index that its log continues.
+        List<String> nodes = table.listVoterIds();
+        List<String> rejectedNodes = nodes.subList(0, 3);
+        String receiver = nodes.get(3);
+        source = nodes.getLast();
+        waitUntil(source + " is the primary", () -> {
+            CLUSTER.runCommand("switchover", GROUP, "--to", source, "--yes");
+            return CLUSTER.waitForPrimary(GROUP).equals(source);
+        });
         table.writeBeyondLogRetention();
         damage.runWithoutBackgroundCheck(() -> {
             rejectedNodes.forEach(node -> damage.truncateIndexes(node, "items", 0, 0, 1));
@@ -80,7 +88,9 @@ class GroupRepairIT {
         });
         startRepairWithout(rejectedNodes);
 
-        table.eraseNode(receiver);
+        CLUSTER.getProcess(receiver).kill();
+        Directories.deleteRecursively(
+                new DataDirectory(CLUSTER.getConfig().getNode(receiver).dataDirectory()).getTablesDirectory());
         CLUSTER.startProcess(receiver);
 
         waitForReads(receiver);

@@ -51,7 +51,7 @@ final class RecoveryFixture {
                 .collect(Collectors.joining(", ", "INSERT INTO shop.items VALUES ", ""));
     }
 
-    /** Afterwards a node that has missed these writes needs a snapshot. */
+    /** Afterwards a node without its tables needs a snapshot. */
     void writeBeyondLogRetention() throws SQLException {
         cluster.executeSql(GROUP, "CREATE TABLE IF NOT EXISTS shop.filler (id INT PRIMARY KEY, content LONGBLOB)");
         cluster.executeSql(
@@ -60,16 +60,15 @@ final class RecoveryFixture {
                         .mapToObj(number ->
                                 "REPLACE INTO shop.filler VALUES (1, REPEAT('%04d', 1 << 18))".formatted(number))
                         .toArray(String[]::new));
-        Path log = new DataDirectory(cluster.getConfig()
-                        .getNode(cluster.waitForPrimary(GROUP))
-                        .dataDirectory())
-                .getLogDirectory();
-        ClusterFixture.waitUntil(
-                "the log is trimmed",
-                () -> Directories.listChildren(log).stream()
-                                .mapToLong(file -> file.toFile().length())
-                                .sum()
-                        < LogSettings.SMALL.retentionBytes() * 5 / 4);
+        for (String id : listVoterIds()) {
+            Path log = new DataDirectory(cluster.getConfig().getNode(id).dataDirectory()).getLogDirectory();
+            ClusterFixture.waitUntil(
+                    "the log of " + id + " is trimmed",
+                    () -> Directories.listChildren(log).stream()
+                                    .mapToLong(file -> file.toFile().length())
+                                    .sum()
+                            < LogSettings.SMALL.retentionBytes() * 5 / 4);
+        }
     }
 
     List<String> readRows(String nodeId) throws SQLException {
