@@ -27,8 +27,6 @@ public final class GroupCheck {
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
-    /** The second plan has the keyspaces that replaced others during the first. */
-    private static final int PLAN_COUNT = 2;
 
     private final ClusterClient client;
     private final GroupConfig group;
@@ -53,21 +51,11 @@ public final class GroupCheck {
 
     /** {@code exhaustive} is that of {@link CheckApi.StepRequest}. */
     public CheckReport runPass(boolean exhaustive) {
-        Set<Long> plannedIds = new HashSet<>();
-        for (int planNumber = 0; planNumber < PLAN_COUNT; planNumber++) {
-            CheckPass pass = new CheckPass(callPrimary(CheckApi.PLAN, Empty.INSTANCE).positions().stream()
-                    .filter(position -> plannedIds.add(position.keyspaceId()))
-                    .toList());
-            while (!pass.isFinished()) {
-                CheckApi.StepResult step = runStep(new CheckApi.StepRequest(pass.listNextPositions(), exhaustive));
-                logIndex = step.logIndex();
-                step.ranges().forEach(this::recordRange);
-                pass = pass.advancePositions(step.remaining());
-                reportProgress(pass);
-            }
-        }
-        List<CheckReport.NodeResult> nodes =
-                comparedCounts.keySet().stream().map(this::describeNode).toList();
+        boolean hasScannedAll = PlanSequence.scanKeyspaces(
+                () -> callPrimary(CheckApi.PLAN, Empty.INSTANCE), positions -> scanPositions(positions, exhaustive));
+        List<CheckReport.NodeResult> nodes = comparedCounts.keySet().stream()
+                .map(id -> describeNode(id, hasScannedAll))
+                .toList();
         boolean complete = nodes.stream().allMatch(node -> node.result() == CheckReport.Result.CONSISTENT);
         return new CheckReport(
                 group.name(),
@@ -77,6 +65,17 @@ public final class GroupCheck {
                 entryCount,
                 nodes,
                 findings);
+    }
+
+    private void scanPositions(List<ScanPosition> positions, boolean exhaustive) {
+        CheckPass pass = new CheckPass(positions);
+        while (!pass.isFinished()) {
+            CheckApi.StepResult step = runStep(new CheckApi.StepRequest(pass.listNextPositions(), exhaustive));
+            logIndex = step.logIndex();
+            step.ranges().forEach(this::recordRange);
+            pass = pass.advancePositions(step.remaining());
+            reportProgress(pass);
+        }
     }
 
     /** Repeats a step for a while if it misses a node that is complete so far, as happens around a failover. */
@@ -117,13 +116,13 @@ public final class GroupCheck {
         range.confirmedNodes().forEach(node -> confirmedCounts.merge(node, 1L, Long::sum));
     }
 
-    private CheckReport.NodeResult describeNode(String id) {
+    private CheckReport.NodeResult describeNode(String id, boolean hasScannedAll) {
         long confirmedCount = confirmedCounts.getOrDefault(id, 0L);
         boolean hasFinding =
                 findings.stream().anyMatch(finding -> finding.nodes().contains(id));
         return new CheckReport.NodeResult(
                 id,
-                classifyResult(hasFinding, confirmedCount == rangeCount),
+                classifyResult(hasFinding, hasScannedAll && confirmedCount == rangeCount),
                 comparedCounts.getOrDefault(id, 0L),
                 confirmedCount);
     }

@@ -1,0 +1,40 @@
+package io.quorate.cluster.admin.check;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Plans a check again while tables are rewritten, because a step skips the keyspaces that no longer exist. */
+final class PlanSequence {
+    static final int MAX_PLAN_COUNT = 100;
+
+    private PlanSequence() {}
+
+    /** Gives each keyspace to {@code scanner} once. Returns false if rewrites may have kept a table from being compared. */
+    static boolean scanKeyspaces(Supplier<CheckApi.Plan> planner, Consumer<List<ScanPosition>> scanner) {
+        Set<Long> plannedIds = new HashSet<>();
+        List<ScanPosition> scannedPositions = List.of();
+        for (int planNumber = 0; planNumber < MAX_PLAN_COUNT; planNumber++) {
+            List<ScanPosition> positions = planner.get().positions();
+            // The second plan also has the tables that were created during the first.
+            if (planNumber > 1 && listIds(positions).containsAll(listIds(scannedPositions))) {
+                return true;
+            }
+            scannedPositions = positions.stream()
+                    .filter(position -> plannedIds.add(position.keyspaceId()))
+                    .toList();
+            if (scannedPositions.isEmpty()) {
+                return true;
+            }
+            scanner.accept(scannedPositions);
+        }
+        return false;
+    }
+
+    private static Set<Long> listIds(List<ScanPosition> positions) {
+        return positions.stream().map(ScanPosition::keyspaceId).collect(Collectors.toSet());
+    }
+}
