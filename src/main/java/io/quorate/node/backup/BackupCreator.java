@@ -144,7 +144,12 @@ public final class BackupCreator {
     private BackupManifest copyTables(BackupSource source, UUID transferId) throws IOException {
         NodeStatus status = waitForApply(source);
         long groupId = HexFormat.fromHexDigitsToLong(Objects.requireNonNullElse(status.groupId(), "0"));
-        Path copy = download.createWorkingCopy(downloadSnapshot(source, groupId, transferId));
+        Path snapshot = downloadSnapshot(source, groupId, transferId);
+        if (selector.hasDiverged(source)) {
+            download.deleteFiles();
+            throw new IOException("a consistency check after the copy has found a fault in its data");
+        }
+        Path copy = download.createWorkingCopy(snapshot);
         long logIndex = Store.prepareSnapshot(copy, StoreOptions.SMALL).getAppliedIndex();
         List<TableContent> tables = new StoreCheckpoint(copy).readTables(TableContent::readTables);
         Path tablesDirectory = BackupManifest.getTablesDirectory(request.directory());

@@ -74,6 +74,33 @@ final class SourceSelector {
                 isConfirmed.test(source));
     }
 
+    /**
+     * Returns whether a second check finds a difference on a confirmed source, which may have arisen between the first
+     * check and the checkpoint. A copy is not given up because the source or its group has failed since.
+     */
+    boolean hasDiverged(BackupSource source) {
+        if (!source.confirmed()) {
+            return false;
+        }
+        String id = source.member().id();
+        String reason = "not every range was compared";
+        try {
+            CheckReport report = runCheck();
+            if (report.findings().stream().anyMatch(finding -> finding.nodes().contains(id))) {
+                return true;
+            }
+            if (report.isConfirmed(id)) {
+                return false;
+            }
+        } catch (OperationException e) {
+            reason = OperationException.describeCause(e);
+        }
+        request.diagnostics()
+                .accept("warning: node %s was confirmed before the copy, but not again after it: %s"
+                        .formatted(id, reason));
+        return false;
+    }
+
     private OptionalLong waitForAcknowledgedIndex() {
         Deadline deadline = Deadline.after(request.deadline().limitTimeout(PRIMARY_TIMEOUT));
         GroupView view = client.readGroup(request.group());
@@ -97,6 +124,10 @@ final class SourceSelector {
                     .accept("warning: the source cannot be compared with other nodes before every node is upgraded");
             return null;
         }
+        return runCheck();
+    }
+
+    private CheckReport runCheck() {
         CheckReport report =
                 new GroupCheck(client, request.group(), request.deadline(), request.diagnostics()).runPass(false);
         report.findings().forEach(finding -> request.diagnostics().accept("warning: " + finding.formatDescription()));

@@ -3,11 +3,16 @@ package io.quorate.cli.recovery;
 import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.cluster.Deadline;
+import io.quorate.node.backup.BackupCreator;
+import io.quorate.node.backup.BackupRequest;
+import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -16,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +83,47 @@ class BackupFaultIT {
         createBackup().assertExitCode(0);
 
         assertThat(verifyBackup().assertExitCode(0).stdout()).contains("rows=5000 confirmed=true");
+    }
+
+    @Test
+    void refusesSourceThatLosesRowsBetweenItsCheckAndItsCheckpoint() throws Exception {
+        List<String> replicas = CLUSTER.listReplicas(GROUP);
+        String source = replicas.getFirst();
+        // A file in place of the directory fails every repair, which would let a later attempt succeed.
+        Path obstacle = CLUSTER.getConfig().getNode(source).dataDirectory().resolve("quarantine");
+        Directories.deleteRecursively(obstacle);
+        Files.createFile(obstacle);
+        AtomicBoolean isSourceDamaged = new AtomicBoolean();
+        // The warning about another node follows the first check, and precedes the copy.
+        BackupRequest request = new BackupRequest(
+                CLUSTER.getConfig().getGroup(GROUP),
+                backup,
+                source,
+                false,
+                Deadline.after(ClusterFixture.TIMEOUT.multipliedBy(2)),
+                message -> {
+                    if (message.contains("differs from the majority") && !isSourceDamaged.getAndSet(true)) {
+                        waitUntil(
+                                "the other node is quarantined",
+                                () -> CLUSTER.runCommand("events", GROUP)
+                                        .stdout()
+                                        .contains("table=shop.other"));
+                        CLUSTER.waitUntilHealthy(GROUP);
+                        damage.truncateIndexes(source, "items", 0, 0, 1);
+                    }
+                });
+        CLUSTER.executeSql(GROUP, "CREATE TABLE shop.other (id INT PRIMARY KEY)", "INSERT INTO shop.other VALUES (1)");
+
+        damage.runWithoutBackgroundCheck(() -> {
+            damage.truncateIndexes(replicas.getLast(), "other", 0, 0);
+            assertThatThrownBy(new BackupCreator(CLUSTER.getCluster().getClient(), request)::createBackup)
+                    .hasMessageContaining("did not confirm the data of " + source);
+        });
+
+        assertThat(isSourceDamaged).isTrue();
+        assertThat(verifyBackup().assertExitCode(1).stderr()).contains("not a complete backup");
+        Directories.deleteRecursively(obstacle);
+        table.assertCompleteOnEveryMember();
     }
 
     @Test
