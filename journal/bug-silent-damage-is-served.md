@@ -1,14 +1,34 @@
-# A silently damaged node serves until a pass finds it
+# A silently damaged node serves until a check finds it
 
-Open. A limit that the documents state, listed as a bug by a model that reviewed them.
+Open in part. A limit that the documents state, listed as a bug by a model that reviewed them.
 
-A node whose table files are valid but lack rows serves reads, can be promoted and can be the source of a snapshot until a pass
-compares that range. The background pass pauses during builds. A backup is confirmed by a pass before its copy, so it misses
-damage that arises between the two.
+A node whose table files are valid but lack rows serves reads, can be promoted and can be the source of a snapshot until a check
+compares that range.
 
-Nothing on the node records what its tables should hold, so only a comparison with other nodes shows the damage. No fix was
-tried. [consistency-check.md](consistency-check.md) says why checksums that apply maintains, and a comparison of the backup's
-own checkpoint, were rejected.
+**Fixed.**
+
+| Gap | Fix | Cost | Test |
+|---|---|---|---|
+| A backup was confirmed by a pass before its checkpoint, which on a large table compares most ranges hours earlier | A second pass follows the copy, and a finding on the source discards it | A backup runs two passes | `BackupFaultIT.refusesSourceThatLosesRowsBetweenItsCheckAndItsCheckpoint` |
+| The background check paused for a whole build, which can last 20 hours | It pauses for 5 minutes, which spares short builds | 2% of a thread during a long build | `BuildPauseTest` |
+| An emptied table, the only silent damage seen so far, was found only at the start of the next pass, up to two weeks later | The first range of every index is repeated 10 s after a promotion and every 10 minutes, so also on a snapshot's receiver | At most half of the pass's steps, in a group with very many indexes | `FirstRangeScanTest` |
+
+A backup can still miss damage if the second pass cannot compare the source, which it reports, or if the damaged rows are overwritten before that pass.
+Discarding a finished copy because its group has failed since would lose it when it is needed most.
+
+**Why the rest stays open.** Take two runs in which a node applies the same log. In the second its files change at time T, and keep valid
+checksums. No peer receives anything different before the node reads the changed range for a comparison. A client can read that range first,
+however early the comparison is scheduled, and a promotion or a snapshot can come first too. So no schedule of checks closes the gap. Only a test
+of each read can: against a peer, or against a hash tree that apply maintains.
+
+| Option | Why it was rejected, by reasoning |
+|---|---|
+| Compare each read with a peer | A round trip and a second execution for every read, and no reads from a replica that is cut off |
+| A hash tree over every index | A new storage format, and several more writes for each row |
+| Serve, promote or copy a node only after a pass since its start | A pass over 3 billion rows takes four hours without pauses, and needs a primary, so a restarted group would never get one. It also misses damage to a running node. |
+| Compare the first ranges before a switchover | It would make the test below pass, and protect neither a failover nor a replica's reads. |
+
+Damage that only removes rows is not made permanent by a snapshot while one intact node remains: that node has [extra rows](../docs/consistency.md#findings), and is never repaired automatically.
 
 Test: `GroupCheckIT.backgroundCheckDeposesAndRepairsPrimaryWithEmptyTable` promotes a node with an emptied table during a build,
-and expects the assertion of its row count to fail. The snapshot and the backup have no such test.
+and expects the assertion of its row count to fail. `TableDamage` changed only in a comment.

@@ -36,7 +36,8 @@ final class BackgroundCheck {
     private final CheckContext context;
     private final CheckRunner runner;
     private final RepairArbiter arbiter;
-    private final BooleanSupplier isBuildRunning;
+    private final BuildPause buildPause;
+    private FirstRangeScan firstRanges = new FirstRangeScan(System::nanoTime);
     private long epoch = CommitService.NO_EPOCH;
     private PassProgress progress = PassProgress.INITIAL;
     private Deadline nextStep = Deadline.after(START_DELAY);
@@ -46,10 +47,12 @@ final class BackgroundCheck {
         this.context = context;
         this.runner = runner;
         this.arbiter = arbiter;
-        this.isBuildRunning = isBuildRunning;
+        buildPause = new BuildPause(isBuildRunning, System::nanoTime);
     }
 
     void runDueSteps() {
+        // Polled in every role, so that the pause starts with the build, and a promotion does not extend it.
+        boolean isPaused = buildPause.isActive();
         long writableEpoch = context.commits().getWritableEpoch();
         if (writableEpoch == CommitService.NO_EPOCH
                 || !context.store().getGroupVersion().isAtLeast(GroupVersion.V2)) {
@@ -58,6 +61,7 @@ final class BackgroundCheck {
         if (writableEpoch != epoch) {
             epoch = writableEpoch;
             progress = CheckState.readState(context.store()).progress();
+            firstRanges = new FirstRangeScan(System::nanoTime);
             nextStep = Deadline.after(START_DELAY);
         }
         Map<String, Long> requiredIndexes = listRequiredIndexes();
@@ -66,7 +70,7 @@ final class BackgroundCheck {
         }
         // A pass also stalls if the nodes that a repair lets decide have left the group.
         runner.advanceReference();
-        if (requiredIndexes.isEmpty() && nextStep.isExpired() && !isBuildRunning.getAsBoolean()) {
+        if (requiredIndexes.isEmpty() && nextStep.isExpired() && !isPaused) {
             runPacedStep();
         }
     }
@@ -114,7 +118,12 @@ final class BackgroundCheck {
                 ? FIRST_RANGE_PAUSE_FACTOR
                 : PAUSE_FACTOR;
         long startNanos = System.nanoTime();
-        runStep(Set.of());
+        if (!firstRanges.tryRunStep(
+                progress.pass(),
+                runner::planPass,
+                positions -> runner.runStep(new CheckApi.StepRequest(positions, false), Set.of()))) {
+            runStep(Set.of());
+        }
         long chargedNanos = Math.min(System.nanoTime() - startNanos, MAX_CHARGED_TIME.toNanos());
         nextStep = Deadline.after(
                 progress.pass().isFinished() ? PASS_INTERVAL : Duration.ofNanos(chargedNanos * pauseFactor));

@@ -40,7 +40,7 @@ public final class CheckService implements AutoCloseable {
         runner = new CheckRunner(context, digestServer, damageMonitor.getArbiter());
     }
 
-    /** The background check pauses while {@code isBuildRunning}. */
+    /** The background check pauses for a limited time while {@code isBuildRunning}. */
     public void startTasks(BooleanSupplier isBuildRunning) {
         tasks.add(PeriodicTask.start("repair the tables", POLL_INTERVAL, damageMonitor::pollDamage));
         tasks.add(PeriodicTask.start(

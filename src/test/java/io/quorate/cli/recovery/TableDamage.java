@@ -79,7 +79,7 @@ record TableDamage(ClusterFixture cluster) {
         }
     }
 
-    /** Runs {@code action} during a slow migration, for which the background check pauses. */
+    /** Runs {@code action} during a slow migration, for which the background check pauses for 5 minutes. */
     void runWithoutBackgroundCheck(ThrowingCallable action) throws SQLException {
         cluster.executeSql(
                 RecoveryFixture.GROUP,
