@@ -24,6 +24,8 @@ The same review found four related faults:
 | A source with a corrupt file quarantined itself although all other nodes were listed | Listed nodes do not count as intact, so it keeps serving. This has no test. |
 | After a recovery from a listed node, its request for a pass kept the repair from ending | A stalled pass no longer delays that decision. The first version of this fix hung there. |
 
-**Cost.** While fewer than a majority is compared, a missed node serves its copy until the next pass finds a difference.
+**Cost.** While fewer than a majority is compared, a missed node serves its copy until the next pass finds a difference. If the source is lost
+then, nothing is compared, and only compared nodes give snapshots, until it returns or an operator chooses another.
 
-**Tests.** Three cases of `GroupRepairIT`, and `ReferenceProgressTest`.
+**Tests.** Three cases of `GroupRepairIT`, and `ReferenceProgressTest`. Without the fix, the first found no primary, the second no waiting
+repair in the status, and the third got a refusal of the recovery.
