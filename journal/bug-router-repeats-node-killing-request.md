@@ -1,14 +1,26 @@
-# A router repeats a small request until three nodes are down (open)
+# A router repeated a small request until a group had lost its majority
 
-The manual states it, and a model that reviewed the promises listed it as a bug: if a request of under 1 MiB kills every
-node that runs it, the router stops only when three are down together, and a group of five has then lost its majority
-until one restarts. No such request is known.
+**Found.** The manual stated it, and a model that reviewed the promises listed it as a bug. No request that kills a node is known,
+so the test patches one in.
 
-Stopping after two nodes keeps the majority, and large requests, the only kind seen to kill nodes, already do so. It was
-not extended to all requests, because the router cannot tell a cause from a bystander. A statement that waits for a lock or
-a migration while two primaries fail looks the same, and is promised to succeed exactly once. It would get 1317 or 1180 in
-a double failure that the group survives.
+**Symptom.** A request of under 1 MiB that kills every node that runs it was repeated until three of five were down.
 
-A fix needs evidence from the failed node, such as a durable note of the statement that was computing when it died.
+**Cause.** The router could not tell a cause from a bystander, and a statement that waits through two failovers is promised to succeed.
 
-`ReplayLimitTest.leavesMajorityToGroupWhoseNodesSmallRequestKills` is marked as expected to fail.
+**Fix.** While a node runs a repeated request, it tells the router whenever the request starts to wait or to compute, and hands
+the latter message to the socket before it computes. The router stops a request once two of its nodes are down together and
+it was computing on one of them. After such a loss it waits 300 ms for its routing table, which tells a dead node from a reset
+connection. First attempts report nothing, so their cost is unchanged. The router asks for the reports with a trailing flag of
+its attachment; with an earlier release on either side, the limit stays at three nodes.
+
+A durable note on the node was rejected, because the router can read it only after a restart, and the third node is dead by then.
+
+**Cost.** A statement that is computing when the second of two primaries fails gets 1317, or success if it has committed. That looks
+exactly like a fatal one. A repeated request sends two small messages for each wait.
+
+**Limit.** One failure proves nothing, and a request must survive a failover beside a dead replica. A fatal request therefore still takes two
+nodes, which is the majority of a group that had already lost one.
+
+**Tests.** `FatalRequestIT` runs nodes that a statement halts. `ReplayLimitTest.leavesMajorityToGroupWhoseNodesSmallRequestKills` is now a
+plain test, with the second node's report as a new input. `RelaySessionTest` and `DecoderFuzzTest` gained the new message.
+`ClusterFixture` can start patched nodes, with code that moved from `TestGroups` to `SeededDefect`.

@@ -2,6 +2,7 @@ package io.quorate.router;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketWriter;
@@ -12,6 +13,7 @@ import io.quorate.mysql.server.MemoryPool;
 import io.quorate.mysql.statement.StatementScanner;
 import io.quorate.schema.SqlException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ final class PendingRequest {
     /** The routing tables, one in each 100 ms, for which a KILL waits until its target has a node. */
     private static final int MAX_KILL_DELAYS = 30;
 
+    /** The time in which the routing table shows whether a node has died, or has only lost a connection. */
+    private static final Duration REACHABILITY_DELAY = RelayMessage.NodeState.INTERVAL.multipliedBy(3);
+
     private static final int HIGH_MEMORY_USAGE_BYTES = 1 << 20;
     private static final byte[] EMPTY = new byte[0];
 
@@ -43,6 +48,8 @@ final class PendingRequest {
     private byte[] bufferedResponse = EMPTY;
     private boolean streaming;
     private boolean running;
+    private boolean computing;
+    private @Nullable Deadline earliestAttempt;
     private boolean highMemoryUsage;
     private @Nullable ReplayLimit replayLimit;
 
@@ -66,6 +73,7 @@ final class PendingRequest {
         boolean executable = attemptCount < MAX_ATTEMPTS
                 && (replayLimit == null || !replayLimit.isExceeded(table.reachableNodeIds()::contains));
         running = true;
+        computing = false;
         discardBufferedParts();
         boolean isFirst = attemptCount++ == 0;
         if (isFirst) {
@@ -74,6 +82,15 @@ final class PendingRequest {
         Packet sent = statementOffset == 0 || isNewConnection ? command : new Packet(EMPTY, command.nextSequenceId());
         return new Request(
                 sequence, isFirst ? Request.FIRST_ATTEMPT : indexBeforeFirstAttempt, statementOffset, sent, executable);
+    }
+
+    void recordActivity(boolean isComputing) {
+        computing = isComputing;
+    }
+
+    /** Returns whether the next attempt must wait, because the last one may have killed its node. */
+    boolean isAwaitingReachability() {
+        return earliestAttempt != null && !earliestAttempt.isExpired();
     }
 
     void recordRefusal() {
@@ -88,7 +105,12 @@ final class PendingRequest {
             replayLimit = requireNonNullElse(replayLimit, new ReplayLimit());
             replayLimit.recordLostAttempt(
                     nodeId, disconnected, highMemoryUsage || getSizeBytes() >= HIGH_MEMORY_USAGE_BYTES);
-            replayLimit.isExceeded(id -> table.reachableNodeIds().contains(id) && !(disconnected && id.equals(nodeId)));
+            replayLimit.recordReachability(
+                    id -> table.reachableNodeIds().contains(id) && !(disconnected && id.equals(nodeId)));
+            if (computing) {
+                replayLimit.recordComputation(nodeId);
+                earliestAttempt = Deadline.after(REACHABILITY_DELAY);
+            }
         }
     }
 

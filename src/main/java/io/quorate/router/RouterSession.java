@@ -147,6 +147,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
             case RelayMessage.ResponsePart part ->
                 requireNonNull(node)
                         .pauseUntil(client.sendFragment(requireNonNull(request).addResponsePart(part.packets())));
+            case RelayMessage.Activity activity -> requireNonNull(request).recordActivity(activity.computing());
             case RelayMessage.Attached attached -> handleAttached(attached);
             case RelayMessage.Refusal refusal -> {
                 if (attachedRoute != null) {
@@ -249,7 +250,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         RoutingTable table = group.getTable();
         RouterSession killTarget = findKillTarget();
         Route route = selectRoute(table, killTarget);
-        if (route == null) {
+        if (route == null || (request != null && request.isAwaitingReachability() && table.refusal() == null)) {
             holdRequest(table, table.superseded());
         } else if (!route.equals(attachedRoute) || attachedIdle || (attachedForKill && killTarget == null)) {
             startHoldTimeout();
@@ -306,7 +307,8 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
                 forKill ? state.createSnapshot(0) : state.createSnapshot(),
                 loginAccepted && request == null
                         ? Math.max(1, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idleSinceNanos))
-                        : 0);
+                        : 0,
+                true);
         node = NodeStream.open(eventLoop, router, route, attach, this);
         nodeIsNew = true;
         attachedForKill = forKill;

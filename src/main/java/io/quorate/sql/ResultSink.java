@@ -32,6 +32,11 @@ public interface ResultSink {
     /** Says that the statement is about to use much memory. */
     default void reportHighMemoryUsage() {}
 
+    /**
+     * Says that the statement starts to wait, or computes again. Unlike the other calls, this may briefly block a worker.
+     */
+    default void reportActivity(boolean computing) {}
+
     void endResultSet();
 
     void completeUpdate(UpdateResult result);

@@ -138,6 +138,7 @@ class DecoderFuzzTest {
                         new RelayMessage.Attached("signature", state),
                         new RelayMessage.Detach(),
                         new RelayMessage.Request(6, -1, 10, TestPackets.createQuery("SELECT 1")),
+                        new RelayMessage.Activity(true),
                         new RelayMessage.ResponsePart(new byte[9]),
                         new RelayMessage.Response(state, 11, 3, new byte[9]),
                         new RelayMessage.Refusal("reason"))

@@ -2,7 +2,6 @@ package io.quorate.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,12 +30,30 @@ class ReplayLimitTest {
     void leavesMajorityToGroupWhoseNodesSmallRequestKills() {
         limit.recordLostAttempt("n1", true, false);
         limit.recordLostAttempt("n2", true, false);
+        limit.recordComputation("n2");
 
-        boolean exceeded = limit.isExceeded(id -> !id.equals("n1") && !id.equals("n2"));
+        assertThat(limit.isExceeded(id -> !id.equals("n1") && !id.equals("n2"))).isTrue();
+    }
 
-        ExpectedFailure.assertStillFails(
-                "bug-router-repeats-node-killing-request",
-                () -> assertThat(exceeded).isTrue());
+    @Test
+    void allowsRequestThatWasWaitingOnSecondFailedNode() {
+        limit.recordLostAttempt("n1", true, false);
+        limit.recordLostAttempt("n2", true, false);
+        limit.recordComputation("n2");
+        limit.recordLostAttempt("n2", true, false);
+
+        assertThat(limit.isExceeded(id -> !id.equals("n1") && !id.equals("n2"))).isFalse();
+    }
+
+    @Test
+    void allowsComputingRequestAfterFailoverAndConnectionReset() {
+        limit.recordLostAttempt("n1", true, false);
+        limit.recordLostAttempt("n2", true, false);
+        limit.recordComputation("n2");
+        limit.recordReachability(id -> !id.equals("n1") && !id.equals("n2"));
+
+        assertThat(limit.isExceeded(id -> !id.equals("n1"))).isFalse();
+        assertThat(limit.isExceeded(id -> !id.equals("n2"))).isFalse();
     }
 
     @Test

@@ -57,6 +57,7 @@ public final class ClusterFixture
     private int nodesPerGroup = LocalTopology.NODES_PER_GROUP;
     private boolean automaticStart = true;
     private ByteSize nodeMemory;
+    private List<SeededDefect> defects = List.of();
     private boolean sharedByClass;
     private PortReservation ports;
     private LocalCluster cluster;
@@ -83,6 +84,11 @@ public final class ClusterFixture
     /** Selects the standard memory profile with this {@code node_memory}. */
     public ClusterFixture withNodeMemory(ByteSize budget) {
         nodeMemory = budget;
+        return this;
+    }
+
+    public ClusterFixture withDefects(SeededDefect... seededDefects) {
+        defects = List.of(seededDefects);
         return this;
     }
 
@@ -266,7 +272,11 @@ public final class ClusterFixture
                     config.file(),
                     Files.readString(config.file()).replace("memory_profile: small", "node_memory: " + nodeMemory));
         }
-        cluster = LocalCluster.open(directory, LaunchOptions.forTemporaryCluster());
+        cluster = LocalCluster.open(
+                directory,
+                defects.isEmpty()
+                        ? LaunchOptions.forTemporaryCluster()
+                        : SeededDefect.createLaunchOptions(defects, directory));
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.testing;
 
+import io.quorate.cluster.local.LaunchOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -24,6 +25,18 @@ import javax.tools.ToolProvider;
  */
 public record SeededDefect(String className, String original, String replacement) {
     private static final String CLASS_PATH = System.getProperty("java.class.path");
+
+    /** Compiles {@code defects} under {@code directory}, and returns the options of processes that have them. */
+    public static LaunchOptions createLaunchOptions(List<SeededDefect> defects, Path directory) throws IOException {
+        Path overlay = directory.resolve("overlay");
+        for (SeededDefect defect : defects) {
+            defect.compileOverlay(overlay);
+        }
+        String classPath = overlay
+                + File.pathSeparator
+                + LaunchOptions.forTemporaryCluster().classPath();
+        return new LaunchOptions(true, false, classPath, List.of());
+    }
 
     /** Writes the patched classes to {@code outputDirectory}, which must precede the product on a class path. */
     public void compileOverlay(Path outputDirectory) throws IOException {

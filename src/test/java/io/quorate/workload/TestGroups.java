@@ -4,7 +4,6 @@ import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.local.LaunchOptions;
 import io.quorate.testing.SeededDefect;
 import io.quorate.workload.group.TemporaryGroup;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,13 +24,6 @@ final class TestGroups {
 
     /** Starts a group whose nodes run with {@code defects}, each of which must patch another class. */
     static TemporaryGroup startPatchedGroup(Path directory, List<SeededDefect> defects) throws IOException {
-        Path overlay = directory.resolve("overlay");
-        for (SeededDefect defect : defects) {
-            defect.compileOverlay(overlay);
-        }
-        String classPath = overlay
-                + File.pathSeparator
-                + LaunchOptions.forTemporaryCluster().classPath();
-        return startGroup(directory, new LaunchOptions(true, false, classPath, List.of()));
+        return startGroup(directory, SeededDefect.createLaunchOptions(defects, directory));
     }
 }

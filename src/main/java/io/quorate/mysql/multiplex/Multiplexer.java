@@ -64,6 +64,11 @@ public final class Multiplexer extends SimpleChannelInboundHandler<ByteBuf> {
         return registerStream(lastStreamId, _ -> handler);
     }
 
+    /** Hands the frames of the connection of {@code stream} to its socket now, and not after the running task. */
+    public static void flushConnection(Channel stream) {
+        ((StreamChannel) stream).flushConnection();
+    }
+
     /** Reports {@code cause} to every stream and closes it. The caller closes the connection. */
     public void failStreams(Throwable cause) {
         writer.close();

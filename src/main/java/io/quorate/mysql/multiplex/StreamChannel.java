@@ -55,6 +55,10 @@ final class StreamChannel extends AbstractChannel {
         flush();
     }
 
+    void flushConnection() {
+        writer.flushFrames();
+    }
+
     void handleRemoteClose() {
         var _ = close();
     }

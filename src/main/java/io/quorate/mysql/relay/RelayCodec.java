@@ -5,6 +5,7 @@ import io.quorate.mysql.PayloadReader;
 import io.quorate.mysql.auth.AuthenticationPlugin;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.PasswordProof;
+import io.quorate.mysql.relay.RelayMessage.Activity;
 import io.quorate.mysql.relay.RelayMessage.Attach;
 import io.quorate.mysql.relay.RelayMessage.Attached;
 import io.quorate.mysql.relay.RelayMessage.Detach;
@@ -42,6 +43,8 @@ public final class RelayCodec {
     /** An idle attachment. A node of an earlier release, which would count it as a connection, answers error 1835. */
     private static final int IDLE_ATTACH = 0x8A;
 
+    private static final int ACTIVITY = 0x8B;
+
     private RelayCodec() {}
 
     public static byte[] encodeMessage(RelayMessage message) {
@@ -57,6 +60,10 @@ public final class RelayCodec {
             }
             case Detach _ -> out.writeByte(DETACH);
             case Request request -> writeRequest(request, out);
+            case Activity activity -> {
+                out.writeByte(ACTIVITY);
+                out.writeBoolean(activity.computing());
+            }
             case ResponsePart part -> {
                 out.writeByte(RESPONSE_PART);
                 out.writeVarInt(part.packets().length);
@@ -96,6 +103,7 @@ public final class RelayCodec {
                             in.readVarInt(),
                             readCommand(in),
                             packet.getType() == REQUEST);
+                case ACTIVITY -> new Activity(in.readBoolean());
                 case RESPONSE_PART -> new ResponsePart(in.readSizedBytes());
                 case RESPONSE ->
                     new Response(readSessionState(in), in.readVarInt(), in.readByte(), in.readSizedBytes());
@@ -159,10 +167,9 @@ public final class RelayCodec {
         writeLogin(attach.login(), out);
         writeProof(attach.proof(), out);
         writeSessionState(attach.state(), out);
-        // Nodes of earlier releases ignore this field.
-        if (attach.idleMillis() > 0) {
-            out.writeVarLong(attach.idleMillis());
-        }
+        // Nodes of earlier releases ignore these fields.
+        out.writeVarLong(attach.idleMillis());
+        out.writeBoolean(attach.acceptsActivity());
     }
 
     private static Attach readAttach(ByteReader in) {
@@ -174,7 +181,8 @@ public final class RelayCodec {
                 readLogin(in),
                 readProof(in),
                 readSessionState(in),
-                in.hasRemaining() ? in.readVarLong() : 0);
+                in.hasRemaining() ? in.readVarLong() : 0,
+                in.hasRemaining() && in.readBoolean());
     }
 
     private static void writeLogin(Login login, ByteWriter out) {

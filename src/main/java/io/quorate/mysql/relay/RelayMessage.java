@@ -45,6 +45,7 @@ public sealed interface RelayMessage {
      * @param epoch the only epoch in which this stream may run statements, or {@link #READ_ONLY}
      * @param proof checked at each attachment, so that a revoked password ends the session on every node
      * @param idleMillis for how long the client has had no command, which counts toward its wait_timeout
+     * @param acceptsActivity whether the router knows {@link Activity}, which those of earlier releases do not
      */
     record Attach(
             long sessionId,
@@ -53,13 +54,14 @@ public sealed interface RelayMessage {
             Login login,
             PasswordProof proof,
             SessionState state,
-            long idleMillis)
+            long idleMillis,
+            boolean acceptsActivity)
             implements RelayMessage {
         public static final long READ_ONLY = 0;
 
         public Attach(
                 long sessionId, int generation, long epoch, Login login, PasswordProof proof, SessionState state) {
-            this(sessionId, generation, epoch, login, proof, state, 0);
+            this(sessionId, generation, epoch, login, proof, state, 0, false);
         }
 
         /**
@@ -78,7 +80,7 @@ public sealed interface RelayMessage {
                     state.lastInsertId(),
                     state.observedIndex(),
                     Map.of());
-            return new Attach(sessionId, generation, epoch, login, proof, summary, idleMillis);
+            return new Attach(sessionId, generation, epoch, login, proof, summary, idleMillis, acceptsActivity);
         }
     }
 
@@ -105,6 +107,12 @@ public sealed interface RelayMessage {
             this(sequence, retryAfterIndex, statementOffset, command, true);
         }
     }
+
+    /**
+     * Says that a repeated request starts to compute, or to wait for a lock, a commit or another event. The node has sent
+     * the former before it computes, so the router has it even if the request kills the node.
+     */
+    record Activity(boolean computing) implements RelayMessage {}
 
     /** Bytes for the client, which precede the rest of a large response. An empty part says that the statement uses much memory. */
     record ResponsePart(byte[] packets) implements RelayMessage {}

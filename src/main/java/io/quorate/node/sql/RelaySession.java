@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PayloadReader;
+import io.quorate.mysql.multiplex.Multiplexer;
 import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.relay.RelayMessage.Attach;
@@ -40,6 +41,8 @@ final class RelaySession implements ResponseTarget {
     /** How long named locks are kept for a router that lost its connection. */
     static final Duration LOCK_RETENTION = Duration.ofSeconds(2);
 
+    private static final Duration ACTIVITY_REPORT_TIMEOUT = Duration.ofSeconds(1);
+
     private final ListenerContext context;
     private final ClientConnection connection;
     private final EventLoop eventLoop;
@@ -70,6 +73,9 @@ final class RelaySession implements ResponseTarget {
 
     /** Whether an earlier attempt of the running statement has started a migration, which has no session result. */
     private boolean migrationReplayed;
+
+    /** Whether the router learns when the running command computes. A first attempt is spared that cost. */
+    private volatile boolean reportsActivity;
 
     private boolean running;
     private boolean terminated;
@@ -181,8 +187,22 @@ final class RelaySession implements ResponseTarget {
     }
 
     @Override
+    public void reportActivity(boolean computing) {
+        if (!reportsActivity) {
+            return;
+        }
+        if (eventLoop.inEventLoop()) {
+            var _ = connection.sendPackets(RelayCodec.encodeMessage(new RelayMessage.Activity(computing)));
+            Multiplexer.flushConnection(connection.getChannel());
+        } else if (!eventLoop.isShuttingDown()) {
+            eventLoop.submit(() -> reportActivity(computing)).awaitUninterruptibly(ACTIVITY_REPORT_TIMEOUT.toMillis());
+        }
+    }
+
+    @Override
     public void completeResponse(Completion completion) {
         running = false;
+        reportsActivity = false;
         if (completion.nextStatementOffset() == 0) {
             commandPayload = new byte[0];
         }
@@ -256,6 +276,8 @@ final class RelaySession implements ResponseTarget {
             commandPayload = request.command().payload();
         }
         running = true;
+        reportsActivity = attach.acceptsActivity() && request.retryAfterIndex() != Request.FIRST_ATTEMPT;
+        reportActivity(true);
         migrationReplayed = false;
         wasReadable = attach.epoch() != Attach.READ_ONLY || isReadable();
         commandEpoch =

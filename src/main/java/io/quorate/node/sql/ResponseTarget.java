@@ -29,6 +29,9 @@ interface ResponseTarget {
     /** Says that the running statement is about to use much memory. Thread-safe. */
     default void reportHighMemoryUsage() {}
 
+    /** Says that the running statement starts to wait, or computes again. Thread-safe. */
+    default void reportActivity(boolean computing) {}
+
     /** Called on the event loop, exactly once for each {@link CommandProcessor#executeCommand}. */
     void completeResponse(Completion completion);
 }

@@ -229,6 +229,11 @@ final class ResponseWriter {
         }
 
         @Override
+        public void reportActivity(boolean computing) {
+            target.reportActivity(computing);
+        }
+
+        @Override
         public CompletableFuture<?> getWritability() {
             return writability;
         }

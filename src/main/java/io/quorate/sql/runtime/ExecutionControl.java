@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public final class ExecutionControl {
     /** About half a millisecond, in units of one scanned row. */
     private static final int MAX_INLINE_WORK = 600;
 
+    private final Consumer<Boolean> activityListener;
     private volatile boolean cancelled;
     private volatile boolean inTimedWait;
     private volatile boolean killed;
@@ -34,6 +36,15 @@ public final class ExecutionControl {
     private long nextCheckWork = MAX_INLINE_WORK;
     private long timeoutNanos = Long.MAX_VALUE;
     private long workerStartNanos;
+
+    public ExecutionControl() {
+        this(_ -> {});
+    }
+
+    /** {@code activityListener} gets false before each blocking wait, and true after it. */
+    public ExecutionControl(Consumer<Boolean> activityListener) {
+        this.activityListener = activityListener;
+    }
 
     /** Returns the result of a completed future, or waits for it regardless of cancellation. */
     public static <T extends @Nullable Object> T joinFuture(CompletableFuture<T> future) {
@@ -221,6 +232,7 @@ public final class ExecutionControl {
     public void blockWithoutSlot(Runnable blockingCall) {
         WorkerSlots released = slots;
         releaseSlot();
+        activityListener.accept(false);
         try {
             blockingCall.run();
         } finally {
@@ -228,6 +240,7 @@ public final class ExecutionControl {
                 released.acquireSlot();
                 slots = released;
             }
+            activityListener.accept(true);
         }
     }
 

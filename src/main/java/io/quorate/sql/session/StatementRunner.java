@@ -32,7 +32,7 @@ final class StatementRunner {
     private static final int MAX_RETRY_COUNT = 16;
 
     final ResultBuffer results;
-    final ExecutionControl control = new ExecutionControl();
+    final ExecutionControl control;
     final StatementMemory memory;
     private final SqlSession session;
     private final Function<StatementRunner, Invocation> resolver;
@@ -60,6 +60,7 @@ final class StatementRunner {
         this.commitTag = commitTag;
         this.sink = sink;
         this.preparation = preparation;
+        control = new ExecutionControl(sink::reportActivity);
         memory = new StatementMemory(
                 session.services.admission, control, session::holdsLocks, sink::reportHighMemoryUsage);
         results = new ResultBuffer(sink, control, memory, session.options.closeConnection());
@@ -234,7 +235,11 @@ final class StatementRunner {
 
     private void runOnEventLoop(CompletableFuture<?> condition, Runnable action) {
         if (!condition.isDone()) {
-            var _ = condition.whenComplete((_, _) -> runOnEventLoop(condition, action));
+            sink.reportActivity(false);
+            var _ = condition.whenComplete((_, _) -> runOnEventLoop(condition, () -> {
+                sink.reportActivity(true);
+                action.run();
+            }));
         } else if (Thread.currentThread().equals(eventLoopThread)) {
             action.run();
         } else {

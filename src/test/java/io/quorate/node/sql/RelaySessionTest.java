@@ -250,6 +250,28 @@ class RelaySessionTest {
     }
 
     @Test
+    void reportsActivityOnlyOfRetriesAndCountsCommitAsWait() throws InterruptedException {
+        StreamClient connection = sendAttach(SESSION_ID, 1, 1, new SessionState(false, false, 0, 0, Map.of()), 0, true);
+        assertThat(readMessage(connection)).isInstanceOf(Attached.class);
+        assertThat(findErrorCode(connection, "SELECT SLEEP(0.01)")).isNull();
+        log.pauseCommits();
+
+        sendIncrement(connection, 0);
+        ClusterFixture.waitUntil("the write is submitted", () -> log.getPendingCount() == 1);
+
+        RelayMessage last = readMessage(connection);
+        assertThat(last).isEqualTo(new RelayMessage.Activity(true));
+        do {
+            last = readMessage(connection);
+            Thread.sleep(50);
+        } while (connection.hasInput() || last.equals(new RelayMessage.Activity(true)));
+        assertThat(last).isEqualTo(new RelayMessage.Activity(false));
+        log.resumeCommits();
+        assertThat(readMessage(connection)).isEqualTo(new RelayMessage.Activity(true));
+        assertThat(readMessage(connection)).isInstanceOf(Response.class);
+    }
+
+    @Test
     void refusesRetryWithoutMajorityConfirmation() throws InterruptedException {
         StreamClient connection = attachSession(2, 1);
         log.loseMajority();
@@ -669,6 +691,11 @@ class RelaySessionTest {
     }
 
     private StreamClient sendAttach(long sessionId, int generation, long epoch, SessionState state, long idleMillis) {
+        return sendAttach(sessionId, generation, epoch, state, idleMillis, false);
+    }
+
+    private StreamClient sendAttach(
+            long sessionId, int generation, long epoch, SessionState state, long idleMillis, boolean acceptsActivity) {
         StreamClient connection =
                 StreamClient.openStream(eventLoops.next(), ports.getLayout().nodeBasePort());
         AuthenticationPlugin plugin = AuthenticationPlugin.CACHING_SHA2_PASSWORD;
@@ -685,7 +712,8 @@ class RelaySessionTest {
                         plugin.computeProof(Credentials.ADMIN_USER, PASSWORD),
                         new byte[0]),
                 state,
-                idleMillis));
+                idleMillis,
+                acceptsActivity));
         return connection;
     }
 
