@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -76,12 +77,16 @@ final class ProblemFinder {
                             .formatted(view.nodes().size(), view.countFailuresTolerated()),
                     "quorate node add " + String.join(" ", view.missingMembers()));
         }
-        if (view.listStatuses().stream().anyMatch(NodeStatus::isUpgradePending)
-                && view.findPrimaryStatus()
-                        .filter(primary -> primary.groupVersion() == null || primary.isUpgradePending())
-                        .isPresent()) {
+        int newestVersion = view.listStatuses().stream()
+                .mapToInt(status -> getVersions(status).supported())
+                .max()
+                .orElse(0);
+        if (view.findPrimaryStatus()
+                .filter(primary -> getVersions(primary).applied() < newestVersion)
+                .isPresent()) {
             List<String> outdatedIds = view.nodes().stream()
-                    .filter(node -> node.status() == null || node.status().groupVersion() == null)
+                    .filter(node ->
+                            node.status() == null || getVersions(node.status()).supported() < newestVersion)
                     .map(NodeView::id)
                     .toList();
             if (!outdatedIds.isEmpty()) {
@@ -89,6 +94,11 @@ final class ProblemFinder {
             }
         }
         view.describeZoneImbalance().ifPresent(imbalance -> addGroupWarning(imbalance, null));
+    }
+
+    /** Release 0.1.0 reports no versions, and has only the first. */
+    private static NodeStatus.Versions getVersions(NodeStatus status) {
+        return Objects.requireNonNullElse(status.groupVersion(), new NodeStatus.Versions(1, 1));
     }
 
     /** Explains a group that has a reachable majority and no primary. */

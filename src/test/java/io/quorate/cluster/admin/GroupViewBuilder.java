@@ -23,6 +23,7 @@ public final class GroupViewBuilder {
     private final Set<Integer> drained = new HashSet<>();
     private final Set<Integer> withoutTables = new HashSet<>();
     private final Map<Integer, HostLoad> hostLoads = new HashMap<>();
+    private final Map<Integer, NodeStatus.Versions> versions = new HashMap<>();
     private double writesPerSecond;
     private long diskFreeBytes = 1L << 30;
     private long epoch = 1;
@@ -54,6 +55,11 @@ public final class GroupViewBuilder {
 
     public GroupViewBuilder setTablesLost(Integer... nodeNumbers) {
         withoutTables.addAll(List.of(nodeNumbers));
+        return this;
+    }
+
+    public GroupViewBuilder setVersions(int applied, int supported, Integer... nodeNumbers) {
+        List.of(nodeNumbers).forEach(number -> versions.put(number, new NodeStatus.Versions(applied, supported)));
         return this;
     }
 
@@ -109,7 +115,7 @@ public final class GroupViewBuilder {
                 10,
                 withoutTables.contains(number) ? 0 : 10,
                 1,
-                null,
+                versions.get(number),
                 state == State.LAGGING ? 2.5 : 0,
                 List.of(),
                 List.of(),

@@ -10,6 +10,8 @@ import io.quorate.cluster.admin.NodeStatus.State;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterReportTest {
     @Test
@@ -38,6 +40,18 @@ class ClusterReportTest {
 
         assertThat(problems).extracting(Problem::subject).containsExactly("host host2");
         assertThat(problems.getFirst().severity()).isEqualTo(Problem.Severity.WARNING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void namesNodeThatKeepsGroupAtEarlierVersion(int outdatedNumber) {
+        GroupViewBuilder group = new GroupViewBuilder("g1").setVersions(2, 3, 1, 2, 3, 4, 5);
+
+        assertThat(findProblems(group.setVersions(2, 2, outdatedNumber)))
+                .extracting(Problem::description)
+                .containsExactly(
+                        "the upgrade is unfinished: start the new release on nodes=[n%d]".formatted(outdatedNumber));
+        assertThat(findProblems(group.setVersions(2, 2, 1, 2, 3, 4, 5))).isEmpty();
     }
 
     @Test
