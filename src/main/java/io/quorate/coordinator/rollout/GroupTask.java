@@ -149,6 +149,11 @@ record GroupTask(
         return new GroupTask(group, admitted, attempt, controls, newOutcome, restoreId);
     }
 
+    /** Follows a retry that this rollout did not make, so that the controls apply to its attempt. */
+    GroupTask adoptAttempt(int groupAttempt) {
+        return new GroupTask(group, admitted, Math.max(attempt, groupAttempt), controls, outcome, restoreId);
+    }
+
     GroupTask withRevision(long revision) {
         return new GroupTask(group, admitted, attempt, controls.withRevision(revision), outcome, restoreId);
     }
@@ -174,9 +179,17 @@ record GroupTask(
                 false,
                 migration.maxRowsPerSecond(),
                 migration.postponeCutOver(),
-                false,
+                isCancelledAfterStart(migration),
                 controls.revision() + 1);
         return new GroupTask(group, true, migration.attempt(), current, null, restoreId);
+    }
+
+    /** Returns whether the task was cancelled as pending although its group had started, as after a restore. */
+    private boolean isCancelledAfterStart(GroupMigration migration) {
+        return !admitted
+                && controls.cancelled()
+                && outcome != null
+                && (controls.restored() || migration.startedAt().isBefore(outcome.startedAt()));
     }
 
     boolean isGroupRestored(NodeStatus primary) {

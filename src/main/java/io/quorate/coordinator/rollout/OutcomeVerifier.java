@@ -24,14 +24,30 @@ record OutcomeVerifier(GroupGateway gateway, Rollout rollout) {
         }
     }
 
+    /** Admits the pending {@code task} if its group has started it, and otherwise returns it unchanged. */
+    GroupTask verifyPendingTask(GroupTask task, NodeStatus primary) {
+        try {
+            GroupMigration migration = fetchMigration(task);
+            return hasSameRequest(migration) && migration.attempt() >= task.attempt() ? task.admit(primary) : task;
+        } catch (OperationException e) {
+            return task;
+        }
+    }
+
+    private GroupMigration fetchMigration(GroupTask task) {
+        return gateway.callPrimary(task.group(), MigrationApi.SHOW, new MigrationApi.ShowRequest(rollout.getId()));
+    }
+
+    private boolean hasSameRequest(GroupMigration migration) {
+        MigrationRequest expected = rollout.migration();
+        return migration.hasStatement(expected.statement())
+                && migration.database().equals(expected.database());
+    }
+
     private GroupTask compareWithGroup(GroupTask task, GroupTask.Outcome outcome, boolean restored) {
         try {
-            GroupMigration migration =
-                    gateway.callPrimary(task.group(), MigrationApi.SHOW, new MigrationApi.ShowRequest(rollout.getId()));
-            MigrationRequest expected = rollout.migration();
-            if (outcome.lastAttempt() == 0
-                    && !(migration.hasStatement(expected.statement())
-                            && migration.database().equals(expected.database()))) {
+            GroupMigration migration = fetchMigration(task);
+            if (outcome.lastAttempt() == 0 && !hasSameRequest(migration)) {
                 // The id belongs to another migration of the group.
                 return task;
             }

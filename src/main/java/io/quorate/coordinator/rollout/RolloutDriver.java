@@ -66,6 +66,12 @@ final class RolloutDriver {
         Rollout verified = rollout.withTasks(Parallel.mapAll(rollout.tasks(), task -> {
             GroupTask.Outcome outcome = task.outcome();
             NodeStatus primary = gateway.findPrimaryStatus(task.group()).orElse(null);
+            // A restore pauses the tasks, and may have lost their admission.
+            if (primary != null
+                    && task.isPending()
+                    && (asksEveryGroup || task.controls().paused())) {
+                return new OutcomeVerifier(gateway, rollout).verifyPendingTask(task, primary);
+            }
             if (outcome == null
                     || primary == null
                     || (!asksEveryGroup
@@ -163,7 +169,7 @@ final class RolloutDriver {
                 observed.put(task.group(), new Observation(migration, clock.instant(), null));
                 yield migration.state().isFinished()
                         ? task.withOutcome(GroupTask.Outcome.fromMigration(migration))
-                        : task;
+                        : task.adoptAttempt(migration.attempt());
             }
             case GroupReconciler.Outdated(long groupRevision) -> task.withRevision(groupRevision + 1);
             case GroupReconciler.Deferred _ -> {

@@ -170,7 +170,8 @@ public final class RolloutService {
         MigrationApi.ControlRequest control = request.control();
         Predicate<GroupTask> selection =
                 task -> request.groups().isEmpty() || request.groups().contains(task.group());
-        Rollout current = getVerifiedRollout(control.id());
+        // The control must also reach the groups that were started or retried without this rollout.
+        Rollout current = driver.verifyOutcomes(getRollout(control.id()), true);
         requireIncludedGroups(current, request.groups());
         Consumer<Rollout> validator =
                 rollout -> new ControlValidator(store, gateway, driver.createOrder(rollout), rollout, selection)

@@ -15,6 +15,10 @@ final class InMemoryRolloutStore implements RolloutStore {
 
     volatile boolean failsLists;
 
+    synchronized void restoreRollout(Rollout backup) {
+        rollouts.put(backup.getId(), backup.handleStoreRestore("restored"));
+    }
+
     @Override
     public synchronized Optional<Rollout> findRollout(String id) {
         return Optional.ofNullable(rollouts.get(id));

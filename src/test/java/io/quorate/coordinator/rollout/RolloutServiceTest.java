@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RolloutServiceTest {
     private static final List<String> GROUPS = List.of("g1", "g2", "g3", "g4", "g5");
@@ -493,6 +494,63 @@ class RolloutServiceTest {
     }
 
     @Test
+    void pausesAndCancelsGroupThatStartedAfterBackupOfRollout() {
+        restoreToStateBeforeSecondGroup();
+        service.advanceRollouts();
+        assertThat(groups.listGroups(State.PAUSED)).containsExactly("g2");
+
+        applyControl(Action.CANCEL);
+
+        assertThat(groups.listGroups(State.ROLLED_BACK)).containsExactly("g2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelsUnavailableGroupThatStartedAfterBackupOfRollout(boolean resumed) {
+        restoreToStateBeforeSecondGroup();
+        groups.withoutMajority.addAll(GROUPS.subList(1, GROUPS.size()));
+        if (resumed) {
+            now = Instant.now().plusSeconds(60);
+            applyControl(Action.RESUME);
+        }
+        applyControl(Action.CANCEL);
+
+        groups.withoutMajority.clear();
+        service.advanceRollouts();
+
+        assertRunningGroups();
+        assertThat(groups.listGroups(State.ROLLED_BACK)).containsExactly("g2");
+    }
+
+    @Test
+    void keepsDirectStartThatFollowsCancellation() {
+        startRollout(0, 1, false);
+        applyControl(Action.CANCEL);
+
+        groups.callPrimary("g2", MigrationApi.START, createRequest("m1", "t"));
+        service.showRollout("m1");
+
+        assertRunningGroups("g2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void controlsGroupThatWasRetriedDirectly(boolean rollbackObserved) {
+        startRollout(0, 2, false);
+        groups.failBackfills("g2");
+        if (rollbackObserved) {
+            assertRunningGroups("g1");
+            assertRunningGroups("g1");
+        }
+        groups.callPrimary("g2", MigrationApi.CONTROL, new MigrationApi.ControlRequest("m1", Action.RETRY, 0));
+
+        applyControl(Action.PAUSE);
+        assertThat(groups.listGroups(State.PAUSED)).containsExactly("g1", "g2");
+        applyControl(Action.CANCEL);
+        assertThat(groups.listGroups(State.ROLLED_BACK)).containsExactly("g1", "g2");
+    }
+
+    @Test
     void fencesDelayedCopyOfRefusedStart() {
         groups.refusingStarts.add("g1");
         startRollout(1, 5, false);
@@ -654,6 +712,15 @@ class RolloutServiceTest {
         assertRunningGroups("g2");
         groups.failBackfills("g2");
         assertState(State.ROLLED_BACK);
+    }
+
+    /** Leaves m1 completed in g1 and running in g2, and restores a backup in which g2 is pending. */
+    private void restoreToStateBeforeSecondGroup() {
+        startRollout(0, 1, false);
+        Rollout backup = store.findRollout("m1").orElseThrow();
+        groups.finishBackfills("g1");
+        assertRunningGroups("g2");
+        store.restoreRollout(backup);
     }
 
     private void finishAllRollouts() {
