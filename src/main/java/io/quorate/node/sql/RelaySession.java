@@ -41,6 +41,9 @@ final class RelaySession implements ResponseTarget {
     /** How long named locks are kept for a router that lost its connection. */
     static final Duration LOCK_RETENTION = Duration.ofSeconds(2);
 
+    /** How long a killed session refuses the attachments of a router that has not read its error. */
+    private static final Duration KILL_RETENTION = Duration.ofSeconds(5);
+
     private static final Duration ACTIVITY_REPORT_TIMEOUT = Duration.ofSeconds(1);
 
     private final ListenerContext context;
@@ -77,6 +80,7 @@ final class RelaySession implements ResponseTarget {
     /** Whether the router learns when the running command computes. A first attempt is spared that cost. */
     private volatile boolean reportsActivity;
 
+    private volatile boolean killed;
     private boolean running;
     private boolean terminated;
 
@@ -86,8 +90,7 @@ final class RelaySession implements ResponseTarget {
         this.attach = attach.withoutEntries();
         eventLoop = connection.getChannel().eventLoop();
         int capabilities = attach.login().capabilities();
-        session = context.openSession(
-                attach.login(), account.role(), eventLoop, () -> eventLoop.execute(this::killSession));
+        session = context.openSession(attach.login(), account.role(), eventLoop, this::scheduleKill);
         ResponseWriter response =
                 new ResponseWriter(session, capabilities, connection.getChannel(), this, context.statistics());
         processor = new CommandProcessor(session, capabilities, response, changedEntries::put, context);
@@ -101,6 +104,9 @@ final class RelaySession implements ResponseTarget {
         RelaySession opened = context.relaySessions().compute(attach.sessionId(), (_, predecessor) -> {
             if (predecessor != null && predecessor.attach.generation() >= attach.generation()) {
                 throw new SqlException(ErrorCode.QUERY_INTERRUPTED, "The router has attached this session again");
+            }
+            if (predecessor != null && predecessor.killed) {
+                throw createKillError();
             }
             RelaySession successor = new RelaySession(context, connection, attach, acceptance.account());
             successor.replacePredecessor(predecessor, attach.state());
@@ -262,8 +268,14 @@ final class RelaySession implements ResponseTarget {
 
     private void releaseAttachment() {
         processor.closeStatements();
+        commandPayload = new byte[0];
         var _ = predecessorReleased.thenRun(() -> {
-            context.relaySessions().remove(attach.sessionId(), this);
+            Runnable removal = () -> context.relaySessions().remove(attach.sessionId(), this);
+            if (killed) {
+                var _ = eventLoop.schedule(removal, KILL_RETENTION.toNanos(), TimeUnit.NANOSECONDS);
+            } else {
+                removal.run();
+            }
             released.complete(null);
         });
     }
@@ -399,9 +411,18 @@ final class RelaySession implements ResponseTarget {
         connection.finishCommand(packet);
     }
 
+    /** Thread-safe. */
+    private void scheduleKill() {
+        killed = true;
+        eventLoop.execute(this::killSession);
+    }
+
     private void killSession() {
-        connection.closeWithError(
-                new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was killed or exceeded wait_timeout"));
+        connection.closeWithError(createKillError());
         terminate();
+    }
+
+    private static SqlException createKillError() {
+        return new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was killed or exceeded wait_timeout");
     }
 }

@@ -477,6 +477,19 @@ class RelaySessionTest {
         assertThat(Responses.readError(reply)).hasMessageContaining("Cannot restore named lock 'job'");
     }
 
+    /** The router replaces an idle attachment for the next request, and then no longer reads its stream. */
+    @Test
+    void refusesNextAttachmentOfKilledSession() throws InterruptedException {
+        StreamClient idle = sendAttach(SESSION_ID, 1, 1, new SessionState(false, false, 0, 0, Map.of()), 1);
+        assertThat(readMessage(idle)).isInstanceOf(Attached.class);
+        engine.openSession().executeAll("KILL 100");
+
+        Packet reply = sendAttach(2, 1).readPacket();
+
+        assertThat(reply.getType()).isEqualTo(Responses.ERROR);
+        assertThat(Responses.readError(reply)).hasMessageContaining("killed");
+    }
+
     @Test
     void countsIdleTimeOfEarlierAttachmentsTowardWaitTimeout() throws InterruptedException {
         StreamClient connection =
