@@ -66,9 +66,13 @@ public final class DiskWitness {
         return new DiskWitness(Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE));
     }
 
+    boolean hasSameId(StateFile.SavedState saved) {
+        return saved.witnessId() == record.getLong(ID_OFFSET);
+    }
+
     /** Returns whether a disk with this content has every change that the witness has counted. */
     boolean matchesDisk(StateFile.SavedState saved, long logCounter) {
-        return saved.witnessId() == record.getLong(ID_OFFSET)
+        return hasSameId(saved)
                 && saved.changeCounter() >= record.getLong(STATE_COUNTER_OFFSET)
                 && logCounter >= record.getLong(LOG_COUNTER_OFFSET);
     }

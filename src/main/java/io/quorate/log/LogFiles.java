@@ -28,6 +28,7 @@ public final class LogFiles implements Closeable {
 
     private final LogSettings settings;
     private final Path fullScanMarker;
+    private final Path restoreMarker;
     private final FileOpener segmentOpener;
     private final SpaceWaiter spaceWaiter;
     private final StateFile stateFile;
@@ -70,10 +71,15 @@ public final class LogFiles implements Closeable {
         boolean hasOldTables = !awaitsSnapshot
                 && appliedIndex.isPresent()
                 && appliedIndex.getAsLong() < saved.state().flushedIndex();
-        condition = classifyDisk(saved, scan, hasOldTables, location.witnessPath());
+        restoreMarker = directory.resolve("restored");
+        boolean isRestored = Files.exists(restoreMarker);
+        condition = classifyDisk(saved, scan, hasOldTables, isRestored, location.witnessPath());
 
         // A new id keeps any other copy of this disk from matching the witness, whose counters may now be lower.
-        long witnessId = condition == DiskCondition.MATCHES_WITNESS ? saved.witnessId() : new SecureRandom().nextLong();
+        // A restored directory keeps its id, so that a copy of it that still has the marker is behind the witness.
+        boolean keepsId =
+                condition == DiskCondition.MATCHES_WITNESS || (isRestored && condition == DiskCondition.NO_WITNESS);
+        long witnessId = keepsId ? saved.witnessId() : new SecureRandom().nextLong();
         DurableState state = saved.state().withTrust(saved.state().trust().lowerFor(condition));
         // The loaded record may be only in the page cache after a failed fsync, and the next one replaces its
         // predecessor.
@@ -84,6 +90,12 @@ public final class LogFiles implements Closeable {
         recoveredState =
                 new RecoveredState(state, scan.getLastIndex(), scan.getControlEntries(), appliedIndex.orElse(0));
         Files.deleteIfExists(fullScanMarker);
+        Files.deleteIfExists(restoreMarker);
+    }
+
+    /** Makes the next start ignore the witness of the node's previous disk, which a restore may have had no access to. */
+    public void markRestored() throws IOException {
+        Files.write(restoreMarker, new byte[0]);
     }
 
     /** Makes the next start validate all unapplied entries, and so repair damage that a read has found. Thread-safe. */
@@ -92,7 +104,8 @@ public final class LogFiles implements Closeable {
     }
 
     private static DiskCondition classifyDisk(
-            StateFile.SavedState saved, LogScan scan, boolean hasOldTables, Path witnessPath) throws IOException {
+            StateFile.SavedState saved, LogScan scan, boolean hasOldTables, boolean isRestored, Path witnessPath)
+            throws IOException {
         if (saved.state().groupId() == DurableState.NO_GROUP) {
             return DiskCondition.EMPTY;
         }
@@ -103,7 +116,7 @@ public final class LogFiles implements Closeable {
             return DiskCondition.DAMAGED;
         }
         DiskWitness existing = DiskWitness.openExisting(witnessPath);
-        if (existing == null) {
+        if (existing == null || (isRestored && !existing.hasSameId(saved))) {
             return DiskCondition.NO_WITNESS;
         }
         return existing.matchesDisk(saved, scan.getChangeCounter())

@@ -36,7 +36,7 @@ public record DataDirectory(Path root) {
         return root.resolve("migrations");
     }
 
-    Path getIncomingSnapshotDirectory() {
+    public Path getIncomingSnapshotDirectory() {
         return getTablesFileSystemRoot().resolve("snapshot-incoming");
     }
 

@@ -23,6 +23,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
 
 /** The operations of {@code quorate backup}. They run in the command's process. */
 public final class Backups {
@@ -42,12 +44,16 @@ public final class Backups {
     /** Makes the stopped, empty {@code node} the only member of a group with a new identity and the backup's tables. */
     public static BackupManifest restoreBackup(
             Path directory, NodeConfig node, Path witnessDirectory, MemoryProfile profile) throws IOException {
-        requireEmptyDirectory(node.dataDirectory(), "stop node " + node.id() + " and move its data directory away");
+        DataDirectory dataDirectory = new DataDirectory(node.dataDirectory());
+        String remedy = "stop node " + node.id() + " and move its data directory away";
+        // These two may be mount points or symbolic links.
+        Path[] subdirectories = {dataDirectory.getLogDirectory(), dataDirectory.getTablesDirectory()};
+        requireEmptyDirectory(dataDirectory.root(), remedy, subdirectories);
+        Arrays.stream(subdirectories).forEach(subdirectory -> requireEmptyDirectory(subdirectory, remedy));
         // A backup with a damaged index still holds the rows.
         BackupManifest manifest = verifyFiles(directory);
-        try (NodeStorage storage = new NodeStorage(
-                new DataDirectory(node.dataDirectory()), witnessDirectory, profile, StoreOptions.SMALL)) {
-            Path copy = Files.createDirectory(node.dataDirectory().resolve("restore"));
+        try (NodeStorage storage = new NodeStorage(dataDirectory, witnessDirectory, profile, StoreOptions.SMALL)) {
+            Path copy = Files.createDirectory(dataDirectory.getIncomingSnapshotDirectory());
             for (BackupManifest.TableFile file : manifest.files()) {
                 Files.copy(
                         BackupManifest.getTablesDirectory(directory).resolve(file.name()), copy.resolve(file.name()));
@@ -64,6 +70,7 @@ public final class Backups {
                     .saveState(
                             Succession.createRestoredState(manifest.epoch(), Instant.now(), base, new SecureRandom()));
             storage.getStore().getApplier().installSnapshot(snapshot);
+            storage.getLogFiles().markRestored();
         }
         return manifest;
     }
@@ -78,8 +85,11 @@ public final class Backups {
         Directories.syncDirectory(directory);
     }
 
-    static void requireEmptyDirectory(Path directory, String remedy) {
-        String[] names = directory.toFile().list((_, name) -> !name.equals("lost+found"));
+    static void requireEmptyDirectory(Path directory, String remedy, Path... allowedChildren) {
+        String[] names = directory
+                .toFile()
+                .list((_, name) ->
+                        !name.equals("lost+found") && !List.of(allowedChildren).contains(directory.resolve(name)));
         if (Files.exists(directory) && (names == null || names.length > 0)) {
             throw OperationException.ofRefusal(directory + " is not an empty directory; " + remedy);
         }

@@ -110,6 +110,26 @@ class BackupIT {
     }
 
     @Test
+    void restoresIntoLinkedLogDirectoryWithoutTheNodesWitnessDirectory(@TempDir Path logDirectory) throws Exception {
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        List<String> expectedRows = table.readRows(cluster.waitForPrimary(GROUP));
+        cluster.runJsonCommand("backup", "create", GROUP, backup.toString());
+        Path witness = cluster.getCluster().getWitnessDirectory("g1-n1").resolve("witness");
+        byte[] previousWitness = Files.readAllBytes(witness);
+        table.listVoterIds().forEach(table::eraseNode);
+        Path dataDirectory = cluster.getConfig().getNode("g1-n1").dataDirectory();
+        Files.createSymbolicLink(Files.createDirectories(dataDirectory).resolve("log"), logDirectory);
+
+        restoreBackup().assertExitCode(0);
+        Files.write(witness, previousWitness);
+
+        cluster.startProcess("g1-n1");
+        assertThat(table.readRows(cluster.waitForPrimary(GROUP))).isEqualTo(expectedRows);
+        assertThat(logDirectory.resolve("restored")).doesNotExist();
+        cluster.getProcess("g1-n1").kill();
+    }
+
+    @Test
     void succeedsEarlierRestoreOfSameBackup() throws Exception {
         RecoveryFixture table = new RecoveryFixture(cluster);
         cluster.runJsonCommand("backup", "create", GROUP, backup.toString());
