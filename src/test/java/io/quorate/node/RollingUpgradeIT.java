@@ -86,7 +86,7 @@ class RollingUpgradeIT {
                 new LocalTopology(1, 1, 0, MemoryProfile.SMALL, ports.getLayout()).createConfig(clusterDirectory);
         ClusterFile.write(config);
         runPreviousRelease("init", "--cluster=" + config.file());
-        runPreviousRelease("local", "up", "--dir=" + clusterDirectory);
+        runPreviousRelease("local", "up", "--enable-fault-injection", "--dir=" + clusterDirectory);
         cluster = LocalCluster.open(clusterDirectory, LaunchOptions.forTemporaryCluster());
         RunningGroup group = new RunningGroup(config, config.getGroup("g1"), cluster.getClient(), true);
         admin = group.getAdmin();
@@ -120,6 +120,8 @@ class RollingUpgradeIT {
         promoteNode("g1-n1");
         admin.startPostponedMigration("new-primary", rewrite, 0);
         completeMigration("new-primary");
+        switchOverWithLeftOutNode(rewrite, "g1-n4", "g1-n5");
+        switchOverWithLeftOutNode(rewrite, "g1-n3", "g1-n1");
         upgradeProcess(cluster.getConfig().getRouter(null).id());
         promoteNode("g1-n5");
 
@@ -182,12 +184,46 @@ class RollingUpgradeIT {
         waitUntilHealthy();
     }
 
+    /** The primary and {@code successor} have different releases. A node without disk space cannot finish its build. */
+    private void switchOverWithLeftOutNode(String statement, String leftOutNode, String successor) {
+        String id = "without-" + leftOutNode;
+        admin.limitDisk(leftOutNode, -1);
+        admin.startPostponedMigration(id, statement, 1);
+        waitUntil(
+                leftOutNode + " has suspended its build",
+                () -> admin.readMigration(id).nodes().stream()
+                        .anyMatch(node -> String.valueOf(node.waitReason()).contains("restarts when it fits")));
+        admin.controlMigration(new MigrationApi.ControlRequest(id, MigrationApi.Action.THROTTLE, 0));
+        waitUntil(
+                "the other nodes are ready",
+                () -> admin.readMigration(id).nodes().stream()
+                        .allMatch(node ->
+                                node.id().equals(leftOutNode) || node.phase().equals("ready")));
+        commitCutOver(id);
+        assertThat(admin.readMigration(id).nodes()).anyMatch(node -> node.id().equals(leftOutNode) && node.leftOut());
+
+        admin.switchOver(successor);
+
+        assertThat(admin.waitForPrimary()).isEqualTo(successor);
+        admin.limitDisk(leftOutNode, Long.MAX_VALUE);
+        waitForNewLayout();
+        waitUntilHealthy();
+    }
+
     private void completeMigration(String id) {
+        commitCutOver(id);
+        waitForNewLayout();
+    }
+
+    private void commitCutOver(String id) {
         admin.controlMigration(id, MigrationApi.Action.COMPLETE);
         waitUntil(
                 "migration " + id + " has ended",
                 () -> admin.readMigration(id).state().isFinished());
         assertThat(admin.readMigration(id).error()).isNull();
+    }
+
+    private void waitForNewLayout() {
         waitUntil(
                 "every node serves the new layout",
                 () -> admin.readGroup().listStatuses().stream()
