@@ -48,6 +48,7 @@ class TableFilesTest {
     private final TreeMap<String, String> expected = new TreeMap<>();
     private final List<ReadView> openViews = new ArrayList<>();
     private final Random random = new Random(0);
+    private String keyPrefix = "";
     private Store store;
     private Keyspace keyspace;
 
@@ -93,6 +94,12 @@ class TableFilesTest {
             assertThat(keyspace.getRocksDb().get(keyspace.getHandle(), HEX.parseHex(entry.getKey())))
                     .isEqualTo(HEX.parseHex(entry.getValue()));
         }
+    }
+
+    @Test
+    void agreesWithRocksDbOnKeysOfTheMaximumLength() throws IOException, RocksDBException {
+        keyPrefix = "80".repeat(3072);
+        agreesWithRocksDbAfterFlushesIngestsAndCompactions(1);
     }
 
     @ParameterizedTest
@@ -281,7 +288,7 @@ class TableFilesTest {
 
     /** Keys repeat, share long prefixes, and can be prefixes of each other or resemble a key trailer. */
     private String generateKey() {
-        StringBuilder key = new StringBuilder("80".repeat(random.nextInt(3) * 9));
+        StringBuilder key = new StringBuilder(keyPrefix + "80".repeat(random.nextInt(3) * 9));
         for (int remaining = 1 + random.nextInt(5); remaining > 0; remaining--) {
             key.append(List.of("00", "01", "7f", "ff").get(random.nextInt(4)));
         }
