@@ -10,7 +10,8 @@ import java.util.List;
  * The hidden primary key of a table that has no declared key to take that role. Its column follows the declared ones.
  *
  * <p>A row that predates the removal of a declared key has a zero byte and its former key as its id. Every node
- * therefore computes the same id from the row alone, and rows keep their order. An inserted row has a number from the
+ * therefore computes the same id from the row alone, and rows keep their order. If a column of that key is dropped, the
+ * value of a {@link RowNumberColumn} replaces the key. An inserted row has a number from the
  * primary, after a byte with its length, and so follows all earlier rows.
  */
 public final class RowIdColumn {

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
- * The hidden column from which a new AUTO_INCREMENT column takes its values. Nodes convert rows independently and in
+ * The hidden column from which a new AUTO_INCREMENT column, or the hidden key that replaces a dropped key column, takes its values. Nodes convert rows independently and in
  * any order, so they cannot number them. The primary therefore stores a distinct number in every row, through the log,
  * before the build starts.
  *
@@ -71,7 +71,15 @@ public final class RowNumberColumn {
 
     /** Returns {@code target} with an AUTO_INCREMENT column that continues the row number column of {@code source}. */
     public static TableDefinition linkAutoIncrementColumn(TableDefinition source, TableDefinition target) {
-        int position = target.findAutoIncrementPosition();
+        return linkColumn(source, target, target.findAutoIncrementPosition());
+    }
+
+    /** Returns {@code target} with a {@link RowIdColumn} that continues the row number column of {@code source}. */
+    public static TableDefinition linkRowIdColumn(TableDefinition source, TableDefinition target) {
+        return linkColumn(source, target, target.columns().size() - 1);
+    }
+
+    private static TableDefinition linkColumn(TableDefinition source, TableDefinition target, int position) {
         Column column = target.columns().get(position);
         int id = findIn(source).orElseThrow().id();
         List<Column> columns = new ArrayList<>(target.columns());

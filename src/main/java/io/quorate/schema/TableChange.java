@@ -83,6 +83,14 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                                 && source.findColumnById(column.id()).isEmpty());
     }
 
+    /** Returns whether the ids of a new hidden key would hold the values of a dropped column. */
+    public boolean hidesDroppedKeyColumn() {
+        return RowIdColumn.isIn(target)
+                && !RowIdColumn.isIn(source)
+                && source.primaryKey().columnIds().stream()
+                        .anyMatch(id -> target.findColumnById(id).isEmpty());
+    }
+
     /** Returns the effect on the columns of {@code index}, without the primary key that follows them. */
     public KeyEffect getKeyEffect(IndexDefinition index) {
         if (index.columnIds().stream().anyMatch(this::computesColumn) || changesTruncation(index)) {

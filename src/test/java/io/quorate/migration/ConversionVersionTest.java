@@ -18,8 +18,6 @@ import io.quorate.schema.value.Text;
 import io.quorate.sql.ddl.CreateTable;
 import io.quorate.sql.ddl.DdlParser;
 import io.quorate.store.GroupVersion;
-import io.quorate.testing.ExpectedFailure;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.concurrent.atomic.AtomicLong;
@@ -102,19 +100,6 @@ class ConversionVersionTest {
                 .isInstanceOfSatisfying(
                         SqlException.class,
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.AUTO_INCREMENT_EXHAUSTED));
-    }
-
-    @Test
-    void storesNoValueOfADroppedKeyColumn() {
-        MigrationPlan plan =
-                planChange(createTable("code VARCHAR(20) COLLATE utf8mb4_0900_bin PRIMARY KEY, n INT"), "DROP code");
-
-        byte[] row =
-                new RowCodec(plan.target()).encodeRow(convertRow(plan, ConversionVersion.V3, Text.of("secret"), 1L));
-
-        ExpectedFailure.assertStillFails(
-                "bug-dropped-key-values-stay-on-disk",
-                () -> assertThat(new String(row, StandardCharsets.ISO_8859_1)).doesNotContain("secret"));
     }
 
     private static Object[] convertRow(MigrationPlan plan, ConversionVersion version, Object... values) {

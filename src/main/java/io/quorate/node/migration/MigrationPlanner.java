@@ -116,7 +116,9 @@ final class MigrationPlanner {
         checkNameIsAvailable(catalog, plan.target());
         CheckNames.checkAvailable(plan.target(), catalog.listTables());
         store.getGroupVersion().checkTable(plan.target());
-        if (new TableChange(source, plan.target()).addsFirstAutoIncrementColumn()) {
+        TableChange change = new TableChange(source, plan.target());
+        boolean addsAutoIncrement = change.addsFirstAutoIncrementColumn();
+        if (addsAutoIncrement || needsNumberedRowIds(change)) {
             TableDefinition numbered = RowNumberColumn.addTo(source, spec.id());
             // Other new columns must not get the id of the row number column.
             TableDefinition target = alter.planChange(RowNumberColumn.removeFrom(numbered), time, spec.zone())
@@ -124,13 +126,23 @@ final class MigrationPlanner {
             return new MigrationPlan(
                     layoutVersion,
                     numbered,
-                    RowNumberColumn.linkAutoIncrementColumn(numbered, target),
-                    plan.autoIncrement());
+                    addsAutoIncrement
+                            ? RowNumberColumn.linkAutoIncrementColumn(numbered, target)
+                            : RowNumberColumn.linkRowIdColumn(numbered, target),
+                    addsAutoIncrement ? plan.autoIncrement() : 0);
         }
         // ALTER TABLE rounds FLOAT defaults, and an import only adds indexes.
         TableDefinition target = isImportMigration(spec) ? plan.target().withColumns(source.columns()) : plan.target();
         MigrationPlan planned = new MigrationPlan(layoutVersion, source, target, plan.autoIncrement());
         return restartsCounter(planned) ? resetCounter(planned) : planned;
+    }
+
+    /** The numbering resets and uses the table's counter, so no AUTO_INCREMENT column may depend on that. */
+    private boolean needsNumberedRowIds(TableChange change) {
+        return store.getGroupVersion().isAtLeast(GroupVersion.V3)
+                && change.hidesDroppedKeyColumn()
+                && change.source().findAutoIncrementPosition() < 0
+                && change.target().findAutoIncrementPosition() < 0;
     }
 
     private static boolean isImportMigration(MigrationSpec spec) {

@@ -41,9 +41,27 @@ public final class RowConverter {
             RowIdColumn.appendFormerKeyPrefix(buffer);
             sourceKeys.setRow(row, offset, length);
             sourceKeys.appendKey(0, buffer);
-            Fields.writeStringLength(buffer.length(), output);
-            output.writeBytes(buffer.array(), 0, buffer.length());
+            writeString(buffer, output);
         }
+    }
+
+    /** Computes a new {@link RowIdColumn} from the source's {@link RowNumberColumn}. */
+    private record WriteNumberedRowId(Column source, ByteWriter buffer) implements Step {
+        void writeField(ParsedRow row, ByteWriter output) {
+            if (!(row.readValue(source) instanceof Number number)) {
+                throw new SqlException(
+                        ErrorCode.ROW_TOO_LARGE, "Row size too large: the row has no space for its hidden key");
+            }
+            buffer.reset();
+            RowIdColumn.appendFormerKeyPrefix(buffer);
+            buffer.writeLong(number.longValue());
+            writeString(buffer, output);
+        }
+    }
+
+    private static void writeString(ByteWriter value, ByteWriter output) {
+        Fields.writeStringLength(value.length(), output);
+        output.writeBytes(value.array(), 0, value.length());
     }
 
     private record ConvertValue(Column source, Column target) implements Step {}
@@ -117,6 +135,9 @@ public final class RowConverter {
                     ? new WriteConstant(ValueCodec.encodeInitialValue(target))
                     : new RejectRow(target);
         }
+        if (target.name().equals(RowIdColumn.NAME) && !source.name().equals(RowIdColumn.NAME)) {
+            return new WriteNumberedRowId(source, new ByteWriter());
+        }
         ColumnChange change = new ColumnChange(source, target);
         if (change.keepsFields()) {
             return new CopyFields(source.id(), source.id() + 1);
@@ -145,6 +166,7 @@ public final class RowConverter {
                     case CopyFields copy -> row.copyFields(copy.firstId, copy.endId, output);
                     case ConvertField convert -> convertField(convert, output);
                     case WriteRowId rowId -> rowId.writeField(bytes, offset, length, output);
+                    case WriteNumberedRowId rowId -> rowId.writeField(row, output);
                     case WriteConstant constant -> output.writeBytes(constant.field);
                     case ConvertValue convert -> convertValue(convert, output);
                     case RequireNumber required -> convertRequiredNumber(required.conversion, output);

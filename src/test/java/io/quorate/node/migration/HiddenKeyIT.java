@@ -65,6 +65,30 @@ class HiddenKeyIT {
     }
 
     @Test
+    void dropsKeyColumnUnderWritesAndAcrossAFailover() throws SQLException {
+        String change = "DROP id, ADD rating INT";
+        MigratingTable table = new MigratingTable(CLUSTER);
+        // A unique key on NOT NULL columns would take the role of the primary key.
+        table.executeOnBothTables("ALTER TABLE items MODIFY code VARCHAR(20) NULL");
+        table.runStart(change, "--dry-run").assertExitCode(0);
+        table.startMigration(change, "--postpone-cut-over", "--max-rows-per-second=500");
+        table.writeRandomRows();
+        table.failOver();
+        table.writeRandomRows();
+        table.runControl("throttle", "--max-rows-per-second=0").assertExitCode(0);
+        table.waitForState(State.READY);
+        table.writeRandomRows();
+        table.runControl("complete", "--wait").assertExitCode(0);
+
+        table.executeSql("ALTER TABLE expected DROP PRIMARY KEY", "ALTER TABLE expected " + change);
+        table.executeOnBothTables(
+                "INSERT INTO items (code, price, channel, zip) VALUES ('new', 1, 'web', '1')",
+                "DELETE FROM items WHERE quantity < 10",
+                "ALTER TABLE items ADD PRIMARY KEY (code)");
+        table.assertEqualsExpected();
+    }
+
+    @Test
     void addsNumberedKeyTogetherWithOtherColumn() throws SQLException {
         MigratingTable table = new MigratingTable(CLUSTER);
         table.executeSql("ALTER TABLE items " + DROP_KEYS);
