@@ -6,8 +6,8 @@
 If n2 and n3 were ready for one table, and n4 and n5 for the other, both cut over, and every replica staged writes. A failure of the primary then left
 no node to promote until a build ended, and no source for a snapshot.
 
-**Fix.** The primary decides it, in `CutOverGuard`. A cut-over that leaves out any node starts only when no other such cut-over is in progress, and when a majority
-is both ready for it and serves every earlier cut-over that left it out. The left-out nodes are in the replicated record, so this holds across a failover.
+**Fix.** The primary decides it, in `CutOverGuard`. A cut-over that leaves out any node starts only when a majority
+is ready for it and for every cut-over in progress, and serves every earlier cut-over that left it out. The left-out nodes are in the replicated record, so this holds across a failover.
 
 **Cost.** The second migration waits until enough nodes have both tables. Cut-overs that leave out no node are unaffected.
 

@@ -2,10 +2,12 @@ package io.quorate.migration.cutover;
 
 import io.quorate.migration.Migration;
 import io.quorate.migration.Stage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * promoted. A node's own reports cannot: it learns that it was left out only when it applies the cut-over. Not thread-safe.
  */
 public final class CutOverGuard {
+    private record Attempt(List<String> leftOutNodes, CompletableFuture<?> outcome) {}
+
     private final Supplier<List<Migration>> appliedMigrations;
-    private CompletableFuture<?> lastCutOver = CompletableFuture.completedFuture(null);
+    private final List<Attempt> openAttempts = new ArrayList<>();
 
     public CutOverGuard(Supplier<List<Migration>> appliedMigrations) {
         this.appliedMigrations = appliedMigrations;
@@ -29,22 +33,26 @@ public final class CutOverGuard {
         if (leftOutNodes.isEmpty()) {
             return null;
         }
-        if (!lastCutOver.isDone()) {
-            return "another migration is cutting over";
-        }
+        // In this order, a cut-over that is just being applied is in at least one of the two lists.
+        openAttempts.removeIf(attempt -> attempt.outcome().isDone());
         List<Migration> migrations = appliedMigrations.get();
-        long completeCount = servedIndexes.entrySet().stream()
+        List<String> completeNodes = servedIndexes.entrySet().stream()
                 .filter(voter -> !leftOutNodes.contains(voter.getKey()))
                 .filter(voter -> migrations.stream()
                         .noneMatch(migration -> isLeftOut(voter.getKey(), voter.getValue(), migration)))
-                .count();
-        return completeCount > servedIndexes.size() / 2 ? null : "ready nodes are still left out of another cut-over";
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (completeNodes.size() <= servedIndexes.size() / 2) {
+            return "ready nodes are still left out of another cut-over";
+        }
+        openAttempts.forEach(attempt -> completeNodes.removeAll(attempt.leftOutNodes()));
+        return completeNodes.size() > servedIndexes.size() / 2 ? null : "another migration is cutting over";
     }
 
     /** {@code outcome} completes once the cut-over is applied or abandoned. */
     public void recordStart(List<String> leftOutNodes, CompletableFuture<?> outcome) {
         if (!leftOutNodes.isEmpty()) {
-            lastCutOver = outcome;
+            openAttempts.add(new Attempt(leftOutNodes, outcome));
         }
     }
 

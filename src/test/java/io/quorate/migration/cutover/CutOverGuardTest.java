@@ -52,6 +52,16 @@ class CutOverGuardTest {
         assertThat(guard.findWaitReason(List.of(), servedIndexes)).isNull();
     }
 
+    @Test
+    void delaysACutOverOnlyIfThoseInProgressTogetherLeaveItNoMajority() {
+        guard.recordStart(List.of("n5"), new CompletableFuture<>());
+        assertThat(guard.findWaitReason(List.of("n5"), servedIndexes)).isNull();
+        assertThat(guard.findWaitReason(List.of("n4"), servedIndexes)).isNull();
+
+        guard.recordStart(List.of("n4"), new CompletableFuture<>());
+        assertThat(guard.findWaitReason(List.of("n3"), servedIndexes)).contains("is cutting over");
+    }
+
     private static Migration createCompletedMigration() {
         MigrationSpec spec = new MigrationSpec(
                 "m1", 1, "shop", "items", "ALTER TABLE items FORCE", "shop", ZoneOffset.UTC, null, false);
