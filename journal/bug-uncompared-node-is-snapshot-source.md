@@ -22,4 +22,5 @@ The other uses of such a node's tables were read and left as they are:
 **Cost.** One request to the primary for each transfer, which waits up to 2 s if the primary hangs. Earlier releases ignore the new field of the
 response, and as sources they still serve every transfer.
 
-**Test.** `GroupRepairIT.copiesNoSnapshotFromUncomparedNodes`. Without the fix, the receiver served 0 of 5,000 rows. `RecoveryFixture` has a new helper for it.
+**Test.** `GroupRepairIT.copiesNoSnapshotFromUncomparedNodes`. Without the fix, the receiver served 0 of 5,000 rows. The writes that trim the log moved
+from `GroupCheckIT` to `RecoveryFixture`, so that both tests use them.

@@ -5,7 +5,6 @@ import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.NodeConfig;
-import io.quorate.log.LogSettings;
 import io.quorate.node.DataDirectory;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
@@ -231,7 +230,6 @@ class GroupCheckIT {
 
     @Test
     void keepsExtraRowsThroughARewriteAndAnAbsenceBeyondTheLogRetention() throws Exception {
-        CLUSTER.executeSql(GROUP, "CREATE TABLE shop.filler (id INT PRIMARY KEY, content LONGBLOB)");
         List<String> nodes = table.listVoterIds();
         String absentNode = nodes.getLast();
         damage.runWithoutBackgroundCheck(
@@ -246,22 +244,7 @@ class GroupCheckIT {
         assertThat(listProblems()).contains("quorate group repair g1");
 
         CLUSTER.getProcess(absentNode).stop();
-        CLUSTER.executeSql(
-                GROUP,
-                IntStream.range(0, 200)
-                        .mapToObj(number ->
-                                "REPLACE INTO shop.filler VALUES (1, REPEAT('%04d', 1 << 18))".formatted(number))
-                        .toArray(String[]::new));
-        Path log = new DataDirectory(CLUSTER.getConfig()
-                        .getNode(CLUSTER.waitForPrimary(GROUP))
-                        .dataDirectory())
-                .getLogDirectory();
-        waitUntil(
-                "the log is trimmed",
-                () -> Directories.listChildren(log).stream()
-                                .mapToLong(file -> file.toFile().length())
-                                .sum()
-                        < LogSettings.SMALL.retentionBytes() * 5 / 4);
+        table.writeBeyondLogRetention();
         CLUSTER.startProcess(absentNode);
         waitUntil("the snapshot is withheld", () -> listProblems().contains("needs a snapshot to catch up"));
         table.waitForReadRefusal(CLUSTER.getConfig().getNode(absentNode), "");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.log.LogSettings;
 import io.quorate.node.DataDirectory;
 import io.quorate.platform.Directories;
@@ -51,7 +52,7 @@ final class RecoveryFixture {
                 .collect(Collectors.joining(", ", "INSERT INTO shop.items VALUES ", ""));
     }
 
-    /** Afterwards a node without its tables needs a snapshot. */
+    /** Afterwards a node that has missed these writes, or loses its tables, needs a snapshot. */
     void writeBeyondLogRetention() throws SQLException {
         cluster.executeSql(GROUP, "CREATE TABLE IF NOT EXISTS shop.filler (id INT PRIMARY KEY, content LONGBLOB)");
         cluster.executeSql(
@@ -60,7 +61,8 @@ final class RecoveryFixture {
                         .mapToObj(number ->
                                 "REPLACE INTO shop.filler VALUES (1, REPEAT('%04d', 1 << 18))".formatted(number))
                         .toArray(String[]::new));
-        for (String id : listVoterIds()) {
+        for (NodeStatus status : cluster.readGroup(GROUP).listStatuses()) {
+            String id = status.id();
             Path log = new DataDirectory(cluster.getConfig().getNode(id).dataDirectory()).getLogDirectory();
             ClusterFixture.waitUntil(
                     "the log of " + id + " is trimmed",
