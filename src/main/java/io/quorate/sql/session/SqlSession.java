@@ -91,6 +91,7 @@ final class SqlSession implements Session {
         }
         StatementRunner started = new StatementRunner(this, resolver, preparation, commitTag, sink);
         commitTag = null;
+        committedImplicitly &= routerSessionId != 0;
         lastActivityMillis = System.currentTimeMillis();
         ddlStarted = false;
         runner = started;
@@ -353,6 +354,15 @@ final class SqlSession implements Session {
     @Override
     public boolean hasCommittedImplicitly() {
         return committedImplicitly;
+    }
+
+    /** A client without a router could not tell error 1290 after an implicit commit from one before it. */
+    SqlException convertRefusalAfterCommit(SqlException error) {
+        return committedImplicitly && error.getCode() == ErrorCode.WRITE_REFUSED
+                ? new SqlException(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "The open transaction was committed, but the statement was not executed: " + error.getMessage())
+                : error;
     }
 
     @Override

@@ -258,6 +258,9 @@ final class StatementRunner {
             error = convertError(e);
             session.transactions.endAttempt(error, true);
         }
+        if (error != null && commitTag == null) {
+            error = session.convertRefusalAfterCommit(error);
+        }
         if (preparation == null) {
             recordResult(outcome.update(), error);
         }
