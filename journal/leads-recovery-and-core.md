@@ -1,0 +1,24 @@
+# Leads from the tests of recovery and of the core
+
+Two models listed these suspicions without running them. A third followed each by reading today's code, and ran only those marked so.
+
+| Lead | Result |
+|---|---|
+| With three nodes over 2 s behind, the majority overrules the copy that `group repair` chose | [Fixed](bug-repair-skips-absent-nodes.md). `GroupRepairIT.copiesNoSnapshotFromUncomparedNodes` runs this case. |
+| A table that is rewritten twice during a check is not compared | [Fixed](bug-check-skips-table-rewritten-twice.md). |
+| Error 1290 follows a successful implicit commit | Fixed [behind a router](bug-committed-transaction-reported-rolled-back.md) and [without one](bug-refusal-after-implicit-commit.md), where it was reproduced. |
+| `group recover` accepts a quarantined node | [Fixed](bug-recover-accepts-quarantined-node.md). |
+| Of two restores of one backup, neither retires the other | [Fixed](bug-old-node-retires-restored-group.md). |
+| `coerceTime` and `coerceDateTime` have changed since 0.1.0 without a group version | No different value. Both changes replace one error with error 1235, and a build converts strictly, so it fails on either release. |
+| `auto_increment_increment` ends a routed session at a switchover to 0.1.0 | Likely, and not changed. That release refuses the value, so the session ends with an error and generates no wrong id. |
+| A repeated `backup create` is refused after a kill between the manifest and the cleanup | True, and not changed. The backup is complete and verifies; `incomplete/` and `transfer-id` remain beside it. |
+| EIO from one sector prevents every start | [Fixed](bug-unreadable-sector-never-repaired.md). |
+| Corruption in a metadata record does not mark the store as damaged | Fixed with the previous one: `Store` records the failure of both kinds of read. |
+| A `DELETE` on a full disk is not charged its index entries | [Fixed](bug-delete-on-full-disks-stops-group.md). |
+| A node with outdated accounts decides logins | [Fixed](bug-old-password-accepted-by-empty-node.md). |
+| A deposed primary answers 1146 or 1049 | [Fixed](bug-deposed-primary-answers-prepare.md). |
+| A transaction with a snapshot keeps reading on a quarantined or removed node | Fixed: each of its queries calls `Execution.checkReplicaReadable`. |
+| A primary with a stalled log keeps every entry in the heap | [Fixed](bug-stalled-log-disk-exhausts-primary-heap.md). |
+
+Not followed, because they concern memory or disk space and no answer: `EntryLoader` bounds its chunks by count, the MANIFEST has RocksDB's default size limit,
+and a drop of shared tables once freed no space for 45 s. The one build that was discarded as invalid in a run with damaged files left no cause to examine.
