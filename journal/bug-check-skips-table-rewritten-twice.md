@@ -9,4 +9,4 @@ uncompared, with the result `consistent`. A rewrite is faster than a check of al
 
 **Cost.** A table that is truncated without pause makes the check `incomplete`, and a backup then needs `--allow-unconfirmed`.
 
-**Test.** `PlanSequenceTest`.
+**Test.** `PlanSequenceTest`, of which two cases fail with a limit of two plans.

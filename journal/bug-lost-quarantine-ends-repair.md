@@ -9,4 +9,4 @@ covered by the pass and undamaged after its restart. The repair took that for eq
 
 **Cost.** One more round of status requests in each step that finds a difference.
 
-**Test.** `PassProgressTest`.
+**Test.** `PassProgressTest`, which fails with the exclusion disabled.

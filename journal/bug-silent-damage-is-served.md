@@ -13,6 +13,9 @@ compares that range.
 | The background check paused for a whole build, which can last 20 hours | It pauses for 5 minutes, which spares short builds | 2% of a thread during a long build | `BuildPauseTest` |
 | An emptied table, the only silent damage seen so far, was found only at the start of the next pass, up to two weeks later | The first range of every index is repeated 10 s after a promotion and every 10 minutes, so also on a snapshot's receiver | At most half of the pass's steps, in a group with very many indexes | `FirstRangeScanTest` |
 
+Without its fix, the backup was created. The other two tests cover only the schedule. In one run on five processes, a table that was emptied in the middle of
+a pass over 2.4 million rows was found 11 s after a promotion, and one that was emptied at the start of a build after 6 minutes.
+
 A backup can still miss damage if the second pass cannot compare the source, which it reports, or if the damaged rows are overwritten before that pass.
 Discarding a finished copy because its group has failed since would lose it when it is needed most.
 
