@@ -3,6 +3,7 @@ package io.quorate.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +12,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
-import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
@@ -118,32 +119,49 @@ final class KeyspaceRegistry {
     /** Returns the keyspaces in the order of {@code names}. Blocks only if it must create column families for some. */
     List<Keyspace> openKeyspaces(List<? extends KeyspaceName> names) {
         if (!hasKeyspaces(names)) {
-            createColumnFamilies(names);
+            try {
+                createColumnFamilies(names);
+            } catch (IOException e) {
+                throw new StoreException("cannot create keyspaces " + listMissing(names), e);
+            }
         }
         return names.stream().map(name -> requireNonNull(keyspaces.get(name))).toList();
     }
 
+    /** Like {@link #openKeyspaces}, for the apply thread: it waits, without the monitor, while the disk is full. */
+    List<Keyspace> openKeyspacesWhenSpaceAllows(List<? extends KeyspaceName> names) {
+        if (!hasKeyspaces(names)) {
+            database.getWriter().getSpaceRetry().writeWhenSpaceAllows(() -> createColumnFamilies(names));
+        }
+        return openKeyspaces(names);
+    }
+
     /** Creates the missing ones of {@code names} in the shared column family, as a part of {@code batch}. */
-    synchronized void createSharedKeyspaces(List<KeyspaceName.Index> names, Batch batch) {
-        for (KeyspaceName.Index name : listMissing(names)) {
-            registerSharedKeyspace(name);
-            batch.putMetadata(SHARED_KEY_PREFIX + name.keyspaceId(), new byte[0]);
+    void createSharedKeyspaces(List<KeyspaceName.Index> names, Batch batch) {
+        openKeyspacesWhenSpaceAllows(List.of(SHARED_NAME));
+        synchronized (this) {
+            for (KeyspaceName.Index name : listMissing(names)) {
+                registerSharedKeyspace(name);
+                batch.putMetadata(SHARED_KEY_PREFIX + name.keyspaceId(), new byte[0]);
+            }
         }
     }
 
-    private synchronized void createColumnFamilies(List<? extends KeyspaceName> names) {
+    private synchronized void createColumnFamilies(List<? extends KeyspaceName> names) throws IOException {
         if (closed) {
             throw new StoreException("cannot create keyspaces " + names + ": " + database + " is closed");
         }
         List<? extends KeyspaceName> missing = listMissing(names);
-        int openCount = listColumnFamilies().size();
-        try {
-            List<ColumnFamilyDescriptor> descriptors = missing.stream()
-                    .map(name -> database.getOptions().createDescriptor(name, openCount))
-                    .toList();
-            registerColumnFamilies(missing, database.getRocksDb().createColumnFamilies(descriptors));
-        } catch (RocksDBException e) {
-            throw new StoreException("cannot create keyspaces " + missing, e);
+        try (Options options = new Options(
+                database.getOptions().getDatabaseOptions(),
+                database.getOptions().getKeyspaceOptions(listColumnFamilies().size()))) {
+            ColumnFamilies.Creation creation =
+                    ColumnFamilies.createColumnFamilies(database.getRocksDb(), options, missing);
+            registerColumnFamilies(missing.subList(0, creation.handles().size()), creation.handles());
+            IOException failure = creation.failure();
+            if (failure != null) {
+                throw failure;
+            }
         }
     }
 
@@ -189,7 +207,7 @@ final class KeyspaceRegistry {
             if (deletions.count() > 0) {
                 database.getRocksDb().write(database.getOptions().getWriteOptions(), deletions);
             }
-            database.getRocksDb().dropColumnFamilies(handles);
+            ColumnFamilies.dropColumnFamilies(database.getRocksDb(), handles);
         } catch (RocksDBException e) {
             throw new StoreException("cannot drop " + dropped, e);
         }

@@ -12,7 +12,7 @@ final class KeyspaceSet extends ReferenceCounted {
     /** Creates the keyspaces of {@code tables} that do not exist yet. */
     KeyspaceSet(Database database, List<TableDefinition> tables) {
         List<KeyspaceName.Index> names = listNames(tables);
-        List<Keyspace> keyspaces = database.getKeyspaces().openKeyspaces(names);
+        List<Keyspace> keyspaces = database.getKeyspaces().openKeyspacesWhenSpaceAllows(names);
         for (int i = 0; i < names.size(); i++) {
             keyspaces.get(i).retain();
             keyspacesById.put(names.get(i).keyspaceId(), keyspaces.get(i));

@@ -61,7 +61,7 @@ public final class StagedWrites {
         this.cutOver = cutOver;
         this.target = target;
         keyspace = database.getKeyspaces()
-                .openKeyspaces(List.of(new KeyspaceName.Local(cutOver.logIndex(), STATE_KEY)))
+                .openKeyspacesWhenSpaceAllows(List.of(new KeyspaceName.Local(cutOver.logIndex(), STATE_KEY)))
                 .getFirst();
         keyEncoder = new IndexKeyEncoder(target);
         rowCodec = new RowCodec(target);
@@ -138,7 +138,7 @@ public final class StagedWrites {
     }
 
     void openTargetKeyspaces() {
-        targetKeyspaces = database.getKeyspaces().openKeyspaces(KeyspaceSet.listNames(List.of(target)));
+        targetKeyspaces = database.getKeyspaces().openKeyspacesWhenSpaceAllows(KeyspaceSet.listNames(List.of(target)));
         isModified = true;
     }
 

@@ -291,6 +291,29 @@ class DiskFaultIT {
     }
 
     @Test
+    void replicaCreatesKeyspacesOnceItsDiskHasSpace() throws Exception {
+        DiskFaultInjector injector = new DiskFaultInjector(
+                CLUSTER.getProcess(faultyNode), getDataDirectory().resolve("tables"), temporaryDirectory);
+        CLUSTER.waitUntilHealthy(GROUP);
+        waitUntil(faultyNode + " has every row", () -> countRows(faultyNode) == acknowledgedRowCount);
+        int logOffset = readNodeLog().length();
+
+        injector.startFault(Fault.FULL_DISK);
+        // The table has more indexes than a node has spare keyspaces.
+        CLUSTER.executeSql(
+                GROUP, "CREATE TABLE shop.indexed (id INT PRIMARY KEY, a INT" + ", KEY (a, id)".repeat(12) + ")");
+        insertRows(1);
+        waitUntil(
+                faultyNode + " waits for space or has exited",
+                () -> readNodeLog().substring(logOffset).contains("apply waits for disk space")
+                        || !CLUSTER.getProcess(faultyNode).isRunning());
+        injector.endFault(Fault.FULL_DISK);
+
+        assertThat(CLUSTER.getProcess(faultyNode).isRunning()).isTrue();
+        waitUntil(faultyNode + " has every row", () -> countRows(faultyNode) == acknowledgedRowCount);
+    }
+
+    @Test
     void keepsTheTablesIfEveryReadOfThemFailsDuringAStart() throws Exception {
         Path tablesDirectory = getDataDirectory().resolve("tables");
         // Dropping a table flushes the store.
