@@ -8,6 +8,7 @@ import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
 import io.quorate.migration.sort.Frames;
 import io.quorate.platform.Directories;
+import io.quorate.platform.Threads;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.Batch;
 import io.quorate.store.Keyspace;
@@ -52,6 +53,9 @@ public final class ShadowBuilder implements AutoCloseable {
     private static final List<Duration> EARLY_RETRY_DELAYS =
             List.of(Duration.ofMillis(100), Duration.ofMillis(500), Duration.ofSeconds(2));
 
+    /** After about a minute, RocksDB's read errors count as damage. A failure of the whole disk fails the manifest first. */
+    private static final int MAX_READ_ERROR_COUNT = 15;
+
     /** Keeps the flush and the drops away from the writes that were held for the cut-over. */
     private static final int CLEANUP_DELAY_MILLIS = 250;
 
@@ -79,6 +83,7 @@ public final class ShadowBuilder implements AutoCloseable {
     // The keyspaces of an attempt that the apply thread has yet to start.
     private @Nullable ShadowKeyspaces preparedKeyspaces;
     private int errorCount;
+    private int readErrorCount;
     private int taskCountAtLastRun;
 
     ShadowBuilder(BuildEnvironment environment, Path directory) {
@@ -295,8 +300,11 @@ public final class ShadowBuilder implements AutoCloseable {
         environment.throttle().checkNotCancelled();
         failure = cause.toString();
         Attempt current = attempt;
-        isAttemptInvalid =
-                !isTransient(cause) || (current != null && current.capture().hasFailed());
+        readErrorCount =
+                cause instanceof StoreException storeFailure && storeFailure.isReadError() ? readErrorCount + 1 : 0;
+        isAttemptInvalid = !isTransient(cause)
+                || readErrorCount > MAX_READ_ERROR_COUNT
+                || (current != null && current.capture().hasFailed());
         long migrationId = environment.plan().migrationId();
         if (isAttemptInvalid) {
             LOG.error("migration {}: the build is invalid and will be discarded", migrationId, cause);
@@ -316,7 +324,7 @@ public final class ShadowBuilder implements AutoCloseable {
             case UncheckedIOException unchecked -> isTransient(requireNonNull(unchecked.getCause()));
             case Frames.DamagedFrameException _, NoSuchFileException _ -> false;
             case IOException _ -> true;
-            case StoreException storeFailure -> !storeFailure.isDamage();
+            case StoreException storeFailure -> !storeFailure.isDamage() || storeFailure.isReadError();
             default -> false;
         };
     }
@@ -332,6 +340,7 @@ public final class ShadowBuilder implements AutoCloseable {
             if (recovery.work().getTaskCount() != taskCountAtLastRun) {
                 taskCountAtLastRun = recovery.work().getTaskCount();
                 errorCount = 0;
+                readErrorCount = 0;
             }
             new BuildPipeline(
                             new BuildContext(
@@ -370,6 +379,23 @@ public final class ShadowBuilder implements AutoCloseable {
         return new TaskManifest(directory.resolve(state.getDirectoryName()), fileLock);
     }
 
+    /** Delays apply, because the alternative is to discard the build. */
+    private TaskManifest openManifestWithRetries(BuildState state) throws IOException {
+        for (Duration delay : EARLY_RETRY_DELAYS) {
+            try {
+                return openManifest(state);
+            } catch (IOException | UncheckedIOException e) {
+                LOG.warn(
+                        "cannot open the build in {}; retrying in {} ms: {}",
+                        directory,
+                        delay.toMillis(),
+                        e.toString());
+                Threads.sleepUninterruptibly(delay);
+            }
+        }
+        return openManifest(state);
+    }
+
     private boolean hasStateOfEarlierRelease() {
         return environment.plan().differsInEarlierReleases()
                 && environment.store().readLocalMetadata(BuildState.getDefaultMetadataKey(environment.plan())) != null;
@@ -391,11 +417,11 @@ public final class ShadowBuilder implements AutoCloseable {
         isStateDurable = true;
         try {
             if (version1 != null) {
-                try (TaskManifest manifest = openManifest(state)) {
+                try (TaskManifest manifest = openManifestWithRetries(state)) {
                     version1.convertManifest(manifest);
                 }
             }
-            try (TaskManifest manifest = openManifest(state)) {
+            try (TaskManifest manifest = openManifestWithRetries(state)) {
                 restoreTasks(manifest, capture, task -> task.apply(batch));
             }
         } catch (IOException | UncheckedIOException e) {
@@ -455,6 +481,7 @@ public final class ShadowBuilder implements AutoCloseable {
                 progress = new ProgressTracker(environment);
                 deleteAttempt(_ -> true);
                 isAttemptInvalid = false;
+                readErrorCount = 0;
             }
         } catch (RuntimeException e) {
             environment.throttle().checkNotCancelled();

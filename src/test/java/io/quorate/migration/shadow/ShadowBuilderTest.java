@@ -22,6 +22,7 @@ import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
+import io.quorate.store.StoreException;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -56,6 +58,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** Rewrites {@code t(id, value)} and adds a unique index on {@code value}. */
 class ShadowBuilderTest {
@@ -225,14 +228,21 @@ class ShadowBuilderTest {
         assertThat(countShadowRows()).isEqualTo(ROW_COUNT);
     }
 
-    @Test
-    void repeatsOnlyTheFailedStepAfterAnIoError() {
+    @ParameterizedTest(name = "reported by RocksDB: {0}")
+    @ValueSource(booleans = {false, true})
+    void repeatsOnlyTheFailedStepAfterAnIoError(boolean isReadError) {
         AtomicReference<String[]> attemptsAtError = new AtomicReference<>();
         openBuilder(() -> {
             if (getPhase() == Phase.MERGE
                     && attemptsAtError.compareAndSet(
                             null, node.getBuildDirectory().toFile().list())) {
-                throw new UncheckedIOException(new IOException("injected error"));
+                String message = "While pread offset 0 len 53: task-0-0.sst: Input/output error";
+                throw isReadError
+                        ? new StoreException(
+                                "injected error",
+                                new RocksDBException(
+                                        message, new Status(Status.Code.IOError, Status.SubCode.None, message)))
+                        : new UncheckedIOException(new IOException("injected error"));
             }
         });
 
@@ -545,6 +555,31 @@ class ShadowBuilderTest {
         throttle.setControls(true, 1, true);
         scenario.waitUntil(node::confirmReady);
         assertThat(node.getBuilder().getProgress().copiedRowCount()).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void resumesAfterATransientErrorInOpeningItsManifest() throws IOException {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+        node.getStore().flush();
+        node.crashAndReopenStore();
+        Path directory = node.getBuildDirectory();
+        String[] attempts = directory.toFile().list();
+        Path movedDirectory = Files.move(directory, directory.resolveSibling("moved"));
+        Files.createSymbolicLink(directory, directory);
+
+        CompletableFuture<Void> faultEnd = CompletableFuture.runAsync(
+                () -> assertDoesNotThrow(() -> {
+                    // The link is replaced atomically, because a missing directory would be created anew.
+                    Path link = Files.createSymbolicLink(directory.resolveSibling("link"), movedDirectory);
+                    Files.move(link, directory, StandardCopyOption.ATOMIC_MOVE);
+                }),
+                CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS));
+        node.openBuilder(scenario.plan, BuildLimits.createDefault(2), new Throttle(new Pacer(2)), () -> {});
+        faultEnd.join();
+
+        scenario.waitUntil(node::confirmReady);
+        assertThat(directory.toFile().list()).isEqualTo(attempts);
     }
 
     @Test
