@@ -3,6 +3,7 @@ package io.quorate.replication;
 import io.quorate.replication.message.Envelope;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,9 @@ public interface ReplicationProtocol {
 
     /** While {@code expected}, a primary asks the replicas to tolerate its silence for longer. */
     void setLongPauseExpected(boolean expected);
+
+    /** Sets the peers that may discard entries for lack of disk space. A membership change must not depend on them. */
+    void setFullPeers(Set<NodeId> peers);
 
     /** Appends a DATA entry and returns its index, or {@link #REFUSED}, after which all of {@code epoch} is refused. */
     long submit(long epoch, byte[] payload);

@@ -237,6 +237,35 @@ class FullDiskIT {
         }
     }
 
+    @Test
+    void refusesARemovalThatLeavesNoMajorityWithSpace() throws Exception {
+        setCapacities(16 * CAPACITY_BYTES);
+        CLUSTER.waitUntilHealthy(GROUP);
+        List<String> replicas = CLUSTER.listReplicas(GROUP);
+        try {
+            for (String id : replicas.subList(0, 2)) {
+                INJECTORS
+                        .get(id)
+                        .setCapacity(measureUsedBytes(CLUSTER.getConfig().getNode(id)) / 2);
+            }
+            waitUntil(
+                    "two replicas are suspended",
+                    () -> CLUSTER.readGroup(GROUP).listStatuses().stream()
+                                    .filter(status -> status.alerts().toString().contains("receives no writes"))
+                                    .count()
+                            == 2);
+
+            assertThat(CLUSTER.runCommand("node", "remove", replicas.getLast(), "--yes")
+                            .assertExitCode(3)
+                            .stderr())
+                    .contains("lacks disk space");
+            insertRows(1);
+        } finally {
+            setCapacities(16 * CAPACITY_BYTES);
+        }
+        CLUSTER.waitUntilHealthy(GROUP);
+    }
+
     private static long measureUsedBytes(NodeConfig node) {
         return AbsenceIT.listFiles(node.dataDirectory().toFile())
                 .mapToLong(File::length)

@@ -102,6 +102,7 @@ public final class DiskManager implements AutoCloseable {
             driver.deleteSpareSegments();
         }
         driver.followDiskDecision(decision);
+        driver.setFullPeers(policy.listFullPeers(status.membership(), nowMillis));
         consumers.installer().setAvailableBytes(decision.snapshotBytes());
         consumers.diskSpace().setAvailableBytes(decision.buildBytes());
         consumers.diskSpace().setLogBaseIndex(status.baseIndex());

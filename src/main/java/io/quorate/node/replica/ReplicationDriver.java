@@ -32,6 +32,7 @@ import io.quorate.store.Store;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -184,6 +185,11 @@ public final class ReplicationDriver implements AutoCloseable {
             participation = decision.participation();
             executor.execute(() -> state.publishSuspension(findSuspensionReason()));
         }
+    }
+
+    /** See {@link ReplicationProtocol#setFullPeers}. */
+    public void setFullPeers(Set<NodeId> peers) {
+        executor.execute(() -> protocol.setFullPeers(peers));
     }
 
     /** See {@link DurableLog#deleteSpareSegments}. */

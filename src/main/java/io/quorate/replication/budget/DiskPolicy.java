@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Turns a node's measurements and its peers' reports into decisions (journal/disk-budget.md). Not thread-safe. */
@@ -101,6 +103,19 @@ public final class DiskPolicy {
                 deletionBytes,
                 isDispensable ? replicationBytes : Long.MAX_VALUE,
                 participation);
+    }
+
+    /** Returns the peers without headroom while a majority has some. Only then does a full peer discard entries. */
+    public Set<NodeId> listFullPeers(Membership membership, long nowMillis) {
+        if (findMajorityHeadroom(membership, nowMillis).orElse(0L) <= 0) {
+            return Set.of();
+        }
+        return reports.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(id)
+                        && membership.findMember(entry.getKey()) != null
+                        && entry.getValue().report().headroomBytes() < 0)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** After a restart, the commit index begins at the base of the log. */

@@ -5,9 +5,13 @@ import io.quorate.replication.Membership;
 import io.quorate.replication.MembershipChange;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.OperationResult;
+import io.quorate.replication.ReplicationStatus.ReplicaStatus;
 import io.quorate.replication.TrustState;
 import io.quorate.replication.message.NodeReport;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,9 +146,18 @@ final class MembershipChanger {
     }
 
     private @Nullable OperationResult appendChange(Membership updated) {
-        if (!replicas.canReachVerifiedMajority(updated)) {
+        if (!replicas.canReachVerifiedMajority(updated, Set.of())) {
             return OperationResult.ofRefusal(
                     "the change would leave the group without a reachable majority of verified nodes");
+        }
+        Set<NodeId> blockedNodes = new HashSet<>(node.fullPeers);
+        replicas.listStatuses().stream()
+                .filter(ReplicaStatus::awaitingSnapshot)
+                .forEach(status -> blockedNodes.add(status.id()));
+        if (!replicas.canReachVerifiedMajority(updated, blockedNodes)) {
+            return OperationResult.ofRefusal(
+                    "after the change, a majority would need a node that lacks disk space or awaits a snapshot: nodes="
+                            + blockedNodes.stream().map(NodeId::name).sorted().collect(Collectors.joining(",")));
         }
         requestIndex = replicas.appendMembership(updated);
         return null;

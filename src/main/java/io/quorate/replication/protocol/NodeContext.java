@@ -38,6 +38,7 @@ final class NodeContext {
     long appliedPartCount;
     Readiness hostReadiness = Readiness.READY;
     boolean longPauseExpected;
+    Set<NodeId> fullPeers = Set.of();
 
     /** Affects reads only: the removal may be uncommitted, so the node still probes and votes. */
     boolean removed;

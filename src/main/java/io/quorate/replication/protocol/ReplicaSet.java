@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -132,13 +133,13 @@ final class ReplicaSet {
                         : TrustState.STALE);
     }
 
-    /** An unverified node does not count, because it may yet turn out to be stale. */
-    boolean canReachVerifiedMajority(Membership membership) {
+    /** An unverified node does not count, because it may yet turn out to be stale. Nor does one of {@code excludedNodes}. */
+    boolean canReachVerifiedMajority(Membership membership, Set<NodeId> excludedNodes) {
         long timeoutMillis = node.settings.getReplicaTimeoutMillis();
-        return membership.isSufficient(
-                member -> getReachableTrust(member, TrustState.STALE, timeoutMillis) == TrustState.VERIFIED
-                        ? TrustState.VERIFIED
-                        : TrustState.STALE);
+        return membership.isSufficient(member -> !excludedNodes.contains(member.id())
+                        && getReachableTrust(member, TrustState.STALE, timeoutMillis) == TrustState.VERIFIED
+                ? TrustState.VERIFIED
+                : TrustState.STALE);
     }
 
     private TrustState getReachableTrust(Member member, TrustState trustBeforeReply, long timeoutMillis) {

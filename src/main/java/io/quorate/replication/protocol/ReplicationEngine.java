@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -259,6 +260,11 @@ public final class ReplicationEngine implements ReplicationProtocol {
     @Override
     public void setLongPauseExpected(boolean expected) {
         node.longPauseExpected = expected;
+    }
+
+    @Override
+    public void setFullPeers(Set<NodeId> peers) {
+        node.fullPeers = peers;
     }
 
     @Override

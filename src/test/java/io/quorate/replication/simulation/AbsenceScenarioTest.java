@@ -2,6 +2,8 @@ package io.quorate.replication.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.replication.MembershipChange;
+import io.quorate.replication.OperationResult;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,19 @@ class AbsenceScenarioTest extends GroupScenario {
         waitForCatchUp(n5);
 
         assertThat(group.checker.coverage).containsEntry("snapshot files", (long) SimulatedTransfer.FILE_COUNT);
+    }
+
+    @Test
+    void refusesARemovalWhoseMajorityNeedsANodeThatAwaitsASnapshot() {
+        commitGradually(2 * BUDGET_ENTRY_COUNT);
+        n4.crash();
+        n5.start();
+        group.waitUntil("a download", () -> n5.download != null && n5.download.fileCount() > 0);
+
+        OperationResult result = group.runOperation(
+                n1, (protocol, callback) -> protocol.changeMembership(new MembershipChange.Remove(n2.id), callback));
+
+        assertThat(result.detail()).contains("awaits a snapshot: nodes=n5");
     }
 
     @Test
