@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -45,7 +46,11 @@ final class Database extends ReferenceCounted {
     private final RowCache rowCache;
     private final DiskReadDetector diskReadDetector = new DiskReadDetector(new DiskReadMonitor()::pollDiskReads);
     private final KeyspaceRegistry keyspaces = new KeyspaceRegistry(this);
+    /** The read errors since the files were last verified. They count as damage, but may be transient. */
+    private final AtomicLong readErrorCount = new AtomicLong();
+
     private volatile boolean damaged;
+    private volatile boolean hasClearedReadErrors;
     private volatile boolean unwritable;
     private volatile @Nullable Executor deletionExecutor;
 
@@ -115,10 +120,29 @@ final class Database extends ReferenceCounted {
 
     void setDamaged(boolean isDamaged) {
         damaged = isDamaged;
+        readErrorCount.set(0);
     }
 
     boolean isDamaged() {
-        return damaged || unwritable;
+        return damaged || unwritable || readErrorCount.get() > 0;
+    }
+
+    void recordReadError() {
+        readErrorCount.incrementAndGet();
+    }
+
+    /** If read errors are the only damage, verifies every file, and clears them unless another occurs meanwhile. */
+    void clearTransientReadErrors() {
+        long errorCount = readErrorCount.get();
+        if (errorCount > 0 && !damaged && !unwritable) {
+            verifyChecksums();
+            hasClearedReadErrors = true;
+            readErrorCount.compareAndSet(errorCount, 0);
+        }
+    }
+
+    boolean hasClearedReadErrors() {
+        return hasClearedReadErrors;
     }
 
     /** Records that damage has interrupted a batch. Only a snapshot can continue the applied state. */
@@ -132,7 +156,9 @@ final class Database extends ReferenceCounted {
 
     /** Returns {@code failure}, after marking the database as damaged if its files are the cause. */
     StoreException recordFailure(StoreException failure) {
-        if (failure.isDamage()) {
+        if (failure.isDamage() && failure.isReadError()) {
+            recordReadError();
+        } else if (failure.isDamage()) {
             markDamaged();
         }
         return failure;

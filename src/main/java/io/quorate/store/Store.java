@@ -131,17 +131,36 @@ public final class Store implements AutoCloseable {
 
     /** Reads every file from the disk, and marks the store as damaged if a block is. Blocks. */
     public void verifyFiles() {
-        var _ = callDatabase(database -> {
-            try {
-                database.verifyChecksums();
-            } catch (StoreException e) {
-                if (!e.isDamage()) {
-                    throw e;
-                }
-                database.markDamaged();
+        runVerification(Database::verifyChecksums);
+    }
+
+    /** If read errors are the only damage, reads every file, and ends {@link #isDamaged} if all are intact. Blocks. */
+    public void clearTransientReadErrors() {
+        runVerification(Database::clearTransientReadErrors);
+    }
+
+    /** Returns whether {@link #clearTransientReadErrors} has verified the files since the last snapshot or start. */
+    public boolean hasClearedReadErrors() {
+        return generation.database().hasClearedReadErrors();
+    }
+
+    /** Marks the store as damaged until {@link #clearTransientReadErrors} succeeds. */
+    public void recordReadError() {
+        version.database.recordReadError();
+    }
+
+    private void runVerification(Consumer<Database> verification) {
+        try {
+            var _ = callDatabase(database -> {
+                verification.accept(database);
+                return true;
+            });
+        } catch (StoreException e) {
+            // callDatabase has recorded the damage.
+            if (!e.isDamage()) {
+                throw e;
             }
-            return true;
-        });
+        }
     }
 
     /** Sets the result of {@link #isDamaged}. */

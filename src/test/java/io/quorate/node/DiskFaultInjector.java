@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.cluster.local.LocalProcess;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** Restarts a node with a preloaded library that makes its system calls on the data directory fail or stall. */
 final class DiskFaultInjector {
@@ -19,6 +22,7 @@ final class DiskFaultInjector {
         STALLED_FSYNC,
         STALLED_READ,
         FAILED_READ,
+        INTERMITTENT_READ,
         SLOW_REDO_FILE,
         FULL_DISK
     }
@@ -71,6 +75,28 @@ final class DiskFaultInjector {
     /** Makes reads of the middle of {@code file} fail with EIO. */
     void addUnreadableSector(Path file) throws IOException {
         Files.createSymbolicLink(directory.resolve("UNREADABLE_FILE"), file.toAbsolutePath());
+    }
+
+    /** Returns a complete table file that contains {@code text} uncompressed. */
+    static Optional<Path> findTableFile(Path dataDirectory, String text) throws IOException {
+        for (File file :
+                AbsenceIT.listFiles(dataDirectory.resolve("tables").toFile()).toList()) {
+            try {
+                String content = file.getName().endsWith(".sst")
+                        ? Files.readString(file.toPath(), StandardCharsets.ISO_8859_1)
+                        : "";
+                if (content.contains(text) && content.contains("rocksdb.properties")) {
+                    return Optional.of(file.toPath());
+                }
+            } catch (NoSuchFileException _) {
+                // A compaction has deleted the file.
+            }
+        }
+        return Optional.empty();
+    }
+
+    void removeUnreadableSector() throws IOException {
+        Files.delete(directory.resolve("UNREADABLE_FILE"));
     }
 
     void endFault(Fault fault) throws IOException {

@@ -100,22 +100,37 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset
                                                   : syscall(SYS_pwrite64, descriptor, bytes, count, offset);
 }
 
-/* UNREADABLE_FILE is a symbolic link to a file whose middle byte cannot be read. */
-ssize_t pread64(int descriptor, void *bytes, size_t count, off64_t offset) {
+/* UNREADABLE_FILE is a symbolic link to a file whose middle byte cannot be read. A negative offset stands for the file position. */
+static bool covers_unreadable_sector(int descriptor, size_t count, off64_t offset) {
     char path[PATH_MAX];
     struct stat unreadable;
     struct stat status;
+    snprintf(path, sizeof path, "%s/UNREADABLE_FILE", getenv("QUORATE_FAULT_DIRECTORY"));
+    if (stat(path, &unreadable) != 0 || fstat(descriptor, &status) != 0 || status.st_dev != unreadable.st_dev ||
+        status.st_ino != unreadable.st_ino) {
+        return false;
+    }
+    off64_t start = offset < 0 ? lseek64(descriptor, 0, SEEK_CUR) : offset;
+    return start <= status.st_size / 2 && status.st_size / 2 < start + (off64_t) count;
+}
+
+ssize_t read(int descriptor, void *bytes, size_t count) {
+    return covers_unreadable_sector(descriptor, count, -1) ? return_error(EIO) : syscall(SYS_read, descriptor, bytes, count);
+}
+
+ssize_t pread64(int descriptor, void *bytes, size_t count, off64_t offset) {
     while (is_fault_active("STALLED_READ", descriptor)) {
         usleep(10000);
     }
-    if (is_fault_active("FAILED_READ", descriptor)) {
+    /* Every second read beyond the start of a table file fails, beginning with the first one of each thread. */
+    static __thread unsigned read_count;
+    if (offset > 0 && is_fault_active_for("INTERMITTENT_READ", ".sst", descriptor) && read_count++ % 2 == 0) {
         return return_error(EIO);
     }
-    snprintf(path, sizeof path, "%s/UNREADABLE_FILE", getenv("QUORATE_FAULT_DIRECTORY"));
-    bool fails = stat(path, &unreadable) == 0 && fstat(descriptor, &status) == 0 &&
-                 status.st_dev == unreadable.st_dev && status.st_ino == unreadable.st_ino &&
-                 offset <= status.st_size / 2 && status.st_size / 2 < offset + (off64_t) count;
-    return fails ? return_error(EIO) : syscall(SYS_pread64, descriptor, bytes, count, offset);
+    if (is_fault_active("FAILED_READ", descriptor) || covers_unreadable_sector(descriptor, count, offset)) {
+        return return_error(EIO);
+    }
+    return syscall(SYS_pread64, descriptor, bytes, count, offset);
 }
 
 ssize_t pread(int descriptor, void *bytes, size_t count, off_t offset) {

@@ -22,6 +22,7 @@ import java.util.function.BooleanSupplier;
 /** Starts a node's part in the consistency check, and exposes its endpoints, alerts and metrics. */
 public final class CheckService implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(2);
     private static final Duration PROMOTION_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration PROMOTION_POLL_INTERVAL = Duration.ofMillis(10);
     private static final int MAX_ALERT_COUNT = 10;
@@ -43,6 +44,7 @@ public final class CheckService implements AutoCloseable {
     /** The background check pauses for a limited time while {@code isBuildRunning}. */
     public void startTasks(BooleanSupplier isBuildRunning) {
         tasks.add(PeriodicTask.start("repair the tables", POLL_INTERVAL, damageMonitor::pollDamage));
+        tasks.add(PeriodicTask.start("verify the tables", VERIFICATION_INTERVAL, damageMonitor::pollReadErrors));
         tasks.add(PeriodicTask.start(
                 "check consistency",
                 POLL_INTERVAL,

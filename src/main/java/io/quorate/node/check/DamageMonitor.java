@@ -1,5 +1,6 @@
 package io.quorate.node.check;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.node.check.RepairArbiter.Request;
@@ -25,6 +26,13 @@ import org.slf4j.LoggerFactory;
 final class DamageMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DamageMonitor.class);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A quarantine for corrupt files ends if no intact voter is in service for this long, which exceeds a failover. */
+    private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Limits the share of time in which a node with a persistent read error reads its files again. */
+    private static final int VERIFICATION_BACKOFF_FACTOR = 4;
+
     private static final String PENDING_REASON = "it has not been compared with the copy that a group repair chose";
 
     private final CheckContext context;
@@ -40,6 +48,12 @@ final class DamageMonitor {
 
     private volatile boolean isComparisonRequired;
 
+    /** Confined to the thread of {@link #pollDamage}. */
+    private Deadline outageDeadline = Deadline.after(OUTAGE_TIMEOUT);
+
+    /** Confined to the thread of {@link #pollReadErrors}. */
+    private Deadline nextVerification = Deadline.after(Duration.ZERO);
+
     /** Must precede the start of replication, so that a quarantined node never serves. */
     DamageMonitor(CheckContext context, TableRepair repair, QuarantineFiles files) {
         this.context = context;
@@ -54,7 +68,11 @@ final class DamageMonitor {
                 (peer, request) -> arbiter.answerRequest(peer.name(), request));
         QuarantineFiles.Marker saved = files.readMarker(context.store().getAppliedIndex());
         if (saved != null) {
-            context.store().setDamaged(true);
+            if (saved.isDivergent()) {
+                context.store().setDamaged(true);
+            } else {
+                context.store().recordReadError();
+            }
             suspendService(saved);
         }
         repair.setCatchUpCondition(this::isCatchUpPermitted);
@@ -119,6 +137,16 @@ final class DamageMonitor {
         }
     }
 
+    /** Ends the damage of read errors that have stopped, unless a repair is already replacing the files. Blocks. */
+    void pollReadErrors() {
+        if (nextVerification.isExpired() && !repair.isRunning()) {
+            long startNanos = System.nanoTime();
+            context.store().clearTransientReadErrors();
+            nextVerification = Deadline.after(
+                    Duration.ofNanos(System.nanoTime() - startNanos).multipliedBy(VERIFICATION_BACKOFF_FACTOR));
+        }
+    }
+
     /** Lets this node be promoted during {@code selection}, which must commit the choice of its copy. Blocks. */
     void runAsChosenNode(Runnable selection) {
         QuarantineFiles.Marker current = marker;
@@ -137,7 +165,7 @@ final class DamageMonitor {
     void runRecovery(Runnable recovery) {
         if (marker == null
                 && isComparisonRequired
-                && !isMajority(fetchVoterDamage().keySet())) {
+                && !isMajority(fetchVoterStatuses().keySet())) {
             repair.runWithoutSuspension(() -> {
                 recovery.run();
                 updatePendingComparison();
@@ -258,7 +286,9 @@ final class DamageMonitor {
                         GroupEvent.Type.REPAIR,
                         context.store().getAppliedIndex(),
                         context.getNodeName(),
-                        "a peer's snapshot replaced the tables");
+                        context.store().hasClearedReadErrors()
+                                ? "every table file is readable and intact again"
+                                : "a peer's snapshot replaced the tables");
                 endQuarantine();
             }
         } else if (current == null && wasDamaged && !isDamageShared) {
@@ -286,20 +316,31 @@ final class DamageMonitor {
         updateService();
     }
 
-    /** If every node that could serve has a corrupt file, failing the reads of that file is better than failing all. */
+    /**
+     * If every node that could serve has a corrupt file, failing the reads of that file is better than failing all. An
+     * intact voter that is out of service may need a damaged one, as its primary or as the source of its snapshot.
+     */
     private boolean isDamageShared() {
         Set<String> voters = context.listMembers(Member::voter);
-        Map<String, Boolean> damage = fetchVoterDamage();
-        readLocalState()
-                .ifPresent(
-                        state -> damage.replaceAll((node, isDamaged) -> isDamaged || state.isSuspended(node, voters)));
-        return isMajority(damage.keySet()) && !damage.containsValue(false);
+        Map<String, Response> statuses = fetchVoterStatuses();
+        Optional<CheckState> state = readLocalState();
+        List<Response> intactVoters = statuses.entrySet().stream()
+                .filter(entry -> state.filter(local -> local.isSuspended(entry.getKey(), voters))
+                        .isEmpty())
+                .map(Map.Entry::getValue)
+                .filter(status -> !status.damaged())
+                .toList();
+        if (!isMajority(statuses.keySet()) || intactVoters.stream().anyMatch(status -> !status.outOfService())) {
+            outageDeadline = Deadline.after(OUTAGE_TIMEOUT);
+            return false;
+        }
+        return intactVoters.isEmpty() || marker == null || outageDeadline.isExpired();
     }
 
-    private Map<String, Boolean> fetchVoterDamage() {
-        Map<String, Boolean> damage = new HashMap<>(arbiter.fetchDamage());
-        damage.keySet().retainAll(context.listMembers(Member::voter));
-        return damage;
+    private Map<String, Response> fetchVoterStatuses() {
+        Map<String, Response> statuses = new HashMap<>(arbiter.fetchStatuses());
+        statuses.keySet().retainAll(context.listMembers(Member::voter));
+        return statuses;
     }
 
     private boolean isMajority(Set<String> voters) {
@@ -320,6 +361,12 @@ final class DamageMonitor {
         @Override
         public boolean isDamaged() {
             return context.store().isDamaged();
+        }
+
+        @Override
+        public boolean isOutOfService() {
+            return !context.replica().isServingReads()
+                    || context.replica().getRoleState().primary() == null;
         }
 
         @Override

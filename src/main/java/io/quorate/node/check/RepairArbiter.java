@@ -37,13 +37,15 @@ final class RepairArbiter {
      *
      * @param source the only node that a permitted repair may copy, or null if any intact node may be
      * @param senderUncompared see {@link CheckState#isUncompared}
+     * @param outOfService whether the node serves no reads or knows no primary; false from earlier releases
      */
     record Response(
             boolean damaged,
             boolean repairing,
             boolean repairPermitted,
             @Nullable String source,
-            boolean senderUncompared) {}
+            boolean senderUncompared,
+            boolean outOfService) {}
 
     /** The local node. */
     interface Host {
@@ -52,6 +54,8 @@ final class RepairArbiter {
         long getNanos();
 
         boolean isDamaged();
+
+        boolean isOutOfService();
 
         boolean isRepairRunning();
 
@@ -113,9 +117,14 @@ final class RepairArbiter {
 
     /** Returns whether each member that responds is damaged. Blocks. */
     Map<String, Boolean> fetchDamage() {
-        return host.callMembers(Request.STATUS).entrySet().stream()
+        return fetchStatuses().entrySet().stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, entry -> entry.getValue().damaged()));
+    }
+
+    /** Returns the state of each member that responds. Blocks. */
+    Map<String, Response> fetchStatuses() {
+        return host.callMembers(Request.STATUS);
     }
 
     /** On the primary: returns the nodes whose repair waits for a whole pass, with their difference indexes. */
@@ -135,7 +144,8 @@ final class RepairArbiter {
                 isStarting || host.isRepairRunning(),
                 state != null && request.requestsRepair() && tryGrantLease(sender, request, state),
                 state == null ? null : state.getRepairSource(sender),
-                state != null && state.isUncompared(sender));
+                state != null && state.isUncompared(sender),
+                host.isOutOfService());
     }
 
     private synchronized boolean tryGrantLease(String node, Request request, CheckState state) {

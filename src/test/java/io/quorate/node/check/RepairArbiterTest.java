@@ -163,6 +163,11 @@ class RepairArbiterTest {
         }
 
         @Override
+        public boolean isOutOfService() {
+            return false;
+        }
+
+        @Override
         public boolean isRepairRunning() {
             return repairingNodes.contains(name);
         }
