@@ -17,5 +17,5 @@ has no test.
 **Tests.** `CompactionDamageIT`, with a new fault in `DiskFaultInjector`, and three cases in `DiskFaultTest`, with a new fault in
 `FaultyDisk`.
 All failed without the fix.
-For a read error that passes, `DiskFaultTest.changesNothingWhileNoBlock...` covers the log, and `DiskFaultIT.keepsTheTablesIfEveryRead...`
+For a read error that passes, `DiskFaultTest.changesNothingWhileNoBlock...` covers the log, and `DiskFaultIT.keepsTheTablesIfTransientReadErrors...`
 the tables, with another fault in `DiskFaultInjector`. Both failed against the first version.

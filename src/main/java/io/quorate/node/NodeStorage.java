@@ -7,7 +7,6 @@ import io.quorate.log.FileOpener;
 import io.quorate.log.LogFiles;
 import io.quorate.log.LogSettings;
 import io.quorate.platform.Directories;
-import io.quorate.platform.FileAccess;
 import io.quorate.platform.NativeMemory;
 import io.quorate.replication.RecoveredState;
 import io.quorate.store.NativeLibrary;
@@ -15,7 +14,6 @@ import io.quorate.store.Store;
 import io.quorate.store.StoreException;
 import io.quorate.store.StoreOptions;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,32 +86,23 @@ public final class NodeStorage implements AutoCloseable {
             try {
                 return Store.open(directory.getTablesDirectory(), options);
             } catch (StoreException e) {
-                // A read error is damage only if it persists in one file. One of the whole disk may pass.
-                if (!e.isDamage() || (e.isReadError() && countUnreadableFiles(directory.getTablesDirectory()) > 1)) {
+                // A read error is damage only if it persists in one sector. Any other may be transient.
+                if (!e.isDamage()
+                        || (e.isReadError() && ReadErrorProbe.isDiskFailing(directory.getTablesDirectory()))) {
                     throw e;
                 }
-                if (!e.isReadError() || attempt == OPEN_ATTEMPT_COUNT) {
-                    LOG.error("the tables are damaged and will be rebuilt: {}", e.getMessage());
-                    return null;
+                if (e.isReadError() && attempt < OPEN_ATTEMPT_COUNT) {
+                    continue;
                 }
+                if (e.isReadError()
+                        && !ReadErrorProbe.hasUnreadableSector(
+                                directory.getTablesDirectory(), String.valueOf(e.getMessage()))) {
+                    throw e;
+                }
+                LOG.error("the tables are damaged and will be rebuilt: {}", e.getMessage());
+                return null;
             }
         }
-    }
-
-    /** Reads the first block of each file, past the page cache if possible. */
-    private static int countUnreadableFiles(Path directory) throws IOException {
-        int count = 0;
-        for (Path file : Directories.listRecursively(directory)) {
-            if (Files.isRegularFile(file)) {
-                FileAccess access = FileAccess.selectDirectIfSupported(file);
-                try (FileChannel channel = access.openChannel(file)) {
-                    access.readFully(channel, 0, ByteBuffer.allocate(1));
-                } catch (IOException _) {
-                    count++;
-                }
-            }
-        }
-        return count;
     }
 
     public LogFiles getLogFiles() {

@@ -314,7 +314,33 @@ class DiskFaultIT {
     }
 
     @Test
-    void keepsTheTablesIfEveryReadOfThemFailsDuringAStart() throws Exception {
+    void rebuildsTheTablesIfASectorIsUnreadableDuringAStart() throws Exception {
+        String content = "unreadable-row";
+        CLUSTER.executeSql(GROUP, "UPDATE shop.items SET content = '" + content + "' WHERE id = 1");
+        insertRows(1);
+        waitUntil(faultyNode + " has every row", () -> countRows(faultyNode) == acknowledgedRowCount);
+        // A stop flushes the tables.
+        LocalProcess process = CLUSTER.getProcess(faultyNode);
+        process.stop();
+        CLUSTER.startProcess(faultyNode);
+        int logOffset = readNodeLog().length();
+        // The middle of a file this small holds its properties, which a start reads.
+        Files.createSymbolicLink(
+                temporaryDirectory.resolve("UNREADABLE_FILE"),
+                DiskFaultInjector.findTableFile(getDataDirectory(), content).orElseThrow());
+
+        DiskFaultInjector injector = new DiskFaultInjector(process, getDataDirectory(), temporaryDirectory);
+
+        waitUntil(
+                faultyNode + " rebuilds its tables",
+                () -> readNodeLog().substring(logOffset).contains("will be rebuilt"));
+        injector.removeUnreadableSector();
+        CLUSTER.waitUntilHealthy(GROUP);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FAILED_READ", "INTERMITTENT_READ"})
+    void keepsTheTablesIfTransientReadErrorsFailAStart(Fault fault) throws Exception {
         Path tablesDirectory = getDataDirectory().resolve("tables");
         // Dropping a table flushes the store.
         CLUSTER.executeSql(GROUP, "CREATE TABLE shop.scratch (id INT PRIMARY KEY)", "DROP TABLE shop.scratch");
@@ -326,7 +352,7 @@ class DiskFaultIT {
                         .anyMatch(file -> file.getName().endsWith(".sst") && file.length() > 0));
         Path marker = Files.createFile(tablesDirectory.resolve("test-marker"));
         int logOffset = readNodeLog().length();
-        Files.createFile(temporaryDirectory.resolve(Fault.FAILED_READ.name()));
+        Files.createFile(temporaryDirectory.resolve(fault.name()));
 
         LocalProcess process = CLUSTER.getProcess(faultyNode);
         DiskFaultInjector injector = new DiskFaultInjector(process, tablesDirectory, temporaryDirectory);
@@ -334,7 +360,7 @@ class DiskFaultIT {
                 faultyNode + " has failed to read its tables",
                 () -> readNodeLog().substring(logOffset).contains("Input/output error"));
         waitUntil(faultyNode + " has exited or discarded them", () -> !process.isRunning() || !Files.exists(marker));
-        injector.endFault(Fault.FAILED_READ);
+        injector.endFault(fault);
 
         assertThat(marker).exists();
         assertThat(new DataDirectory(getDataDirectory()).getDamageMarker()).doesNotExist();
