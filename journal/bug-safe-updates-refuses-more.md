@@ -1,13 +1,12 @@
-# `sql_safe_updates` refuses some predicates that MySQL accepts (open)
+# `sql_safe_updates` refused some predicates that MySQL accepts
 
 Models that compared the SQL engine with MySQL found them.
 
-`WHERE id = LAST_INSERT_ID(2)`, the same call in a subquery, and `n = 1 AND n = 2` on a column without an index get error 1175. MySQL 8.4
-runs them. The refused statement changes nothing, and a `LIMIT` lets it run.
+`WHERE id = LAST_INSERT_ID(2)`, the same call in a subquery, `(k, v) <=> (1, 2)`, and `n = 1 AND n = 2` on a column without an index got error 1175.
+MySQL 8.4 runs them.
 
-`LAST_INSERT_ID(x)` has a side effect, so it is evaluated for each row and gives no key range. The form with a subquery was accepted until
-volatile subqueries ran for each row; undoing that would again store one `(SELECT UUID())` in all rows. `KeyRestriction` finds
-contradictions only in indexed columns. In each case Quorate would scan the table, which is what the setting is meant to prevent, so a
-fix has to change the access path and not only the check. It was not attempted.
+`LAST_INSERT_ID(x)` has a side effect, so it gave no key range. With a literal argument that effect is the same in every evaluation, and
+`ConditionAnalyzer` now uses the call as a key. `KeyRestriction` now derives ranges from `<=>` of rows, and finds two different integers for one column.
+Like `WHERE FALSE`, such a contradiction still scans the table. [Other differences](differential-tolerances.md#sql_safe_updates) depend on MySQL's optimizer.
 
-`MysqlDifferenceTest.acceptsPredicateUnderSafeUpdates` is the expected failure.
+`MysqlDifferenceTest.acceptsPredicateUnderSafeUpdates` was an expected failure and is now a plain test, with one more predicate.

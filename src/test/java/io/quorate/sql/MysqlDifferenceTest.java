@@ -77,14 +77,14 @@ class MysqlDifferenceTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"id = (SELECT LAST_INSERT_ID(2)), ok 1", "id = LAST_INSERT_ID(2), ok 1", "n = 1 AND n = 2, ok 0"})
+    @CsvSource({"id = (SELECT LAST_INSERT_ID(2)), ok 1", "id = LAST_INSERT_ID(2), ok 1", "n = 1 AND n = 2, ok 0", "'(id, n) <=> (2, 2)', ok 1"})
     void acceptsPredicateUnderSafeUpdates(String predicate, String expectedReply) {
         first.executeAll(
                 "CREATE TABLE u (id INT PRIMARY KEY, n INT)",
                 "INSERT INTO u VALUES (1, 1), (2, 2), (3, 3)",
                 "SET sql_safe_updates = 1");
 
-        assertStillDiffers("bug-safe-updates-refuses-more", "UPDATE u SET n = 5 WHERE " + predicate, expectedReply);
+        assertThat(first.execute("UPDATE u SET n = 5 WHERE " + predicate)).isEqualTo(expectedReply);
     }
 
     /** MySQL generates 3 again and loses the last row, unless each row has its own statement. */

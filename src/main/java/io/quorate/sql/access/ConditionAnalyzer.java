@@ -7,6 +7,7 @@ import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.syntax.Node;
+import io.quorate.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +111,20 @@ final class ConditionAnalyzer {
         };
     }
 
+    /** Such a call has a side effect, but the same one in every evaluation, so MySQL also uses it as a key. */
+    private static boolean assignsLiteralInsertId(Node node) {
+        if (node instanceof Node.ScalarSubquery(Statement.Select query)) {
+            return query.from() == null
+                    && query.selection().where() == null
+                    && query.having() == null
+                    && assignsLiteralInsertId(query.items().getFirst().expression());
+        }
+        return node instanceof Node.Call call
+                && call.name().equals("LAST_INSERT_ID")
+                && call.arguments().stream()
+                        .anyMatch(argument -> argument instanceof Node.Literal || argument instanceof Node.Parameter);
+    }
+
     /** Returns one condition on the first operand, or none if no index can answer it. */
     private List<KeyCondition> createCondition(
             String operation, KeyCondition.Operator operator, List<Node> operandNodes) {
@@ -124,9 +139,11 @@ final class ConditionAnalyzer {
             return List.of();
         }
         List<Expression> values = new ArrayList<>();
-        for (Expression value : operands.subList(1, operands.size())) {
+        for (int index = 1; index < operands.size(); index++) {
+            Expression value = operands.get(index);
             Comparison comparison = Comparison.of(operator.isEquality() ? List.of(column, value) : operands, operation);
-            if (!value.constant() || !comparison.matchesIndexOrder(column.type())) {
+            boolean hasOneValue = value.constant() || assignsLiteralInsertId(operandNodes.get(index));
+            if (!hasOneValue || !comparison.matchesIndexOrder(column.type())) {
                 return List.of();
             }
             // As in MySQL, a key has all digits of a string even if the predicate compares doubles.

@@ -12,6 +12,7 @@ import io.quorate.sql.syntax.Node;
 import io.quorate.sql.transaction.TableLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -70,13 +71,38 @@ public final class KeyRestriction {
         List<Ranges> operands = call.arguments().stream()
                 .map(operand -> bindCondition(operand, binder))
                 .toList();
-        return call.name().equals("AND")
-                ? (number, context) -> operands.stream()
+        if (call.name().equals("OR")) {
+            return (number, context) -> KeyRange.mergeRanges(operands.stream()
+                    .flatMap(operand -> operand.compute(number, context).stream())
+                    .collect(Collectors.toCollection(ArrayList::new)));
+        }
+        List<KeyCondition> equalities = listIntegerEqualities(call, binder);
+        return (number, context) -> areContradictory(equalities, context)
+                ? List.of()
+                : operands.stream()
                         .map(operand -> operand.compute(number, context))
-                        .reduce(ALL_KEYS, KeyRange::intersectRanges)
-                : (number, context) -> KeyRange.mergeRanges(operands.stream()
-                        .flatMap(operand -> operand.compute(number, context).stream())
-                        .collect(Collectors.toCollection(ArrayList::new)));
+                        .reduce(ALL_KEYS, KeyRange::intersectRanges);
+    }
+
+    private List<KeyCondition> listIntegerEqualities(Node.Call conjunction, ExpressionBinder binder) {
+        ConditionAnalyzer analyzer = new ConditionAnalyzer(binder, table.getDefinition());
+        return conjunction.splitOperands("AND").stream()
+                .filter(operand -> operand instanceof Node.Call call && call.name().equals("="))
+                .flatMap(operand -> analyzer.listAlternatives(operand).getFirst().stream())
+                .filter(equality -> table.getColumn(equality.position()).type().kind().isInteger())
+                .toList();
+    }
+
+    /** Returns whether one column must equal two integers, which MySQL detects also without an index. */
+    private static boolean areContradictory(List<KeyCondition> equalities, EvaluationContext context) {
+        Map<Integer, Long> valuesByPosition = new HashMap<>();
+        for (KeyCondition equality : equalities) {
+            if (equality.values().getFirst().evaluate(context) instanceof Long value
+                    && !valuesByPosition.computeIfAbsent(equality.position(), _ -> value).equals(value)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** MySQL derives ranges only from an equality of rows, and from a list of rows whose first column is indexed. */
@@ -97,7 +123,7 @@ public final class KeyRestriction {
         }
         return !comparison.splitOperands("AND").stream()
                 .allMatch(operand ->
-                        operand instanceof Node.Call call && call.name().equals("="));
+                        operand instanceof Node.Call call && List.of("=", "<=>").contains(call.name()));
     }
 
     /** MySQL derives no ranges if one of {@code inequalities} excludes no value that the column can have. */
