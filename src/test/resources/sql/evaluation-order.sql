@@ -110,3 +110,11 @@ DO LAST_INSERT_ID(NULL)
 --> ok 0
 SELECT LAST_INSERT_ID()
 --> (0) [INT]
+CREATE TABLE volatile_keys (id INT PRIMARY KEY)
+--> ok 0
+INSERT INTO volatile_keys VALUES (1), (2), (3), (4), (5), (6), (7)
+--> ok 7
+SET @n = 0
+--> ok 0
+SELECT (@n := @n + 1) % 3 AS r, COUNT(*) FROM volatile_keys GROUP BY r HAVING r < 2 ORDER BY r
+--> (0|2; 1|3) [INT, INT]

@@ -24,6 +24,11 @@ public final class ExpressionBinder {
     @FunctionalInterface
     public interface Resolver {
         Expression resolveNode(Node node, ExpressionBinder binder);
+
+        /** Returns the value that the row already has for {@code node}, if it must not be evaluated again. */
+        default @Nullable Expression findComputedValue(Node node) {
+            return null;
+        }
     }
 
     private final Binding binding;
@@ -57,6 +62,10 @@ public final class ExpressionBinder {
 
     public Expression bindNode(Node node) {
         binding.recordNodes(1);
+        Expression computedValue = resolver.findComputedValue(node);
+        if (computedValue != null) {
+            return computedValue;
+        }
         return switch (node) {
             case Node.Literal literal -> bindLiteral(literal);
             case Node.HexLiteral(Binary value) ->

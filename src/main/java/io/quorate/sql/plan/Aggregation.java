@@ -129,12 +129,34 @@ final class Aggregation {
 
     /** Binds a result or sort column. A volatile key of GROUP BY has the value by which its row was grouped. */
     Expression bindOutput(Node node, String clause) {
+        Expression key = findVolatileKey(node);
+        return key != null ? key : scope.createBinder(createResolver(clause)).bindNode(node);
+    }
+
+    /** Binds a HAVING clause, in which a volatile key has that value at any depth. */
+    Expression bindHaving(Node condition) {
+        ExpressionBinder.Resolver resolver = createResolver("having clause");
+        return scope.createBinder(new ExpressionBinder.Resolver() {
+                    @Override
+                    public Expression resolveNode(Node node, ExpressionBinder binder) {
+                        return resolver.resolveNode(node, binder);
+                    }
+
+                    @Override
+                    public @Nullable Expression findComputedValue(Node node) {
+                        return findVolatileKey(node);
+                    }
+                })
+                .bindCondition(condition);
+    }
+
+    private @Nullable Expression findVolatileKey(Node node) {
         for (int index = 0; index < volatileKeys.size(); index++) {
             if (scope.areEquivalent(volatileKeyNodes.get(index), node)) {
                 return bindVolatileKey(index);
             }
         }
-        return createBinder(clause).bindNode(node);
+        return null;
     }
 
     private Expression bindVolatileKey(int index) {
@@ -142,9 +164,9 @@ final class Aggregation {
                 volatileKeys.get(index).type(), true, scope.getEntries().size() + index);
     }
 
-    /** Returns a binder that also accepts aggregates. */
-    ExpressionBinder createBinder(String clause) {
-        return scope.createBinder((node, binder) -> {
+    /** Returns a resolver that also accepts aggregates. */
+    private ExpressionBinder.Resolver createResolver(String clause) {
+        return (node, binder) -> {
             if (node instanceof Node.Aggregate call) {
                 return bindAggregate(call, clause);
             }
@@ -156,7 +178,7 @@ final class Aggregation {
                 throw SqlException.unsupported("an aggregate in a subquery that reads only columns of an outer query");
             }
             return expression;
-        });
+        };
     }
 
     boolean isGrouped() {

@@ -76,7 +76,7 @@ public final class QueryPlanner {
                         query.having(), column -> groupBy.stream().noneMatch(key -> scope.areEquivalent(key, column)));
         having = havingNode == null
                 ? null
-                : aggregation.createBinder("having clause").bindCondition(havingNode);
+                : aggregation.bindHaving(havingNode);
         orderBy = query.selection().orderBy().stream()
                 .map(item -> new Statement.OrderItem(
                         selectList.resolveKey(item.expression(), true, "order clause"), item.descending()))
