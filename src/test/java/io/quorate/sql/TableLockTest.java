@@ -42,6 +42,23 @@ class TableLockTest extends EngineTestBase {
         assertThat(getSummary(waiting)).isEqualTo(expected);
     }
 
+    /** A read begins its transaction, which reads the epoch, between its check of the locks and its snapshot. */
+    @Test
+    void holdsReadThatWriteLockOvertakes() {
+        log.setEpochReadAction(() -> {
+            if (StackWalker.getInstance()
+                    .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("beginTransaction")))) {
+                log.setEpochReadAction(() -> {});
+                first.executeAll("LOCK TABLES t WRITE", "UPDATE t SET n = n - 5 WHERE id = 1");
+            }
+        });
+        var read = second.startStatement("SELECT SUM(n) FROM t");
+        assertNoReply(read);
+        first.executeAll("UPDATE t SET n = n + 5 WHERE id = 2", "UNLOCK TABLES");
+
+        assertThat(getSummary(read)).isEqualTo("0");
+    }
+
     @Test
     void grantsGlobalLockOnceSubmittedWritesAreApplied() {
         log.pauseCommits();

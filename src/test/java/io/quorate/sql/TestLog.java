@@ -23,12 +23,17 @@ public final class TestLog implements CommitService {
     private volatile CompletableFuture<Boolean> acknowledgedEntriesApplied = CompletableFuture.completedFuture(true);
     private volatile boolean servingReads = true;
     private volatile Runnable readCheckAction = () -> {};
+    private volatile Runnable epochReadAction = () -> {};
     private boolean paused;
     private boolean draining;
     private int flushCount;
 
     TestLog(Store store) {
         this.store = store;
+    }
+
+    void setEpochReadAction(Runnable action) {
+        epochReadAction = action;
     }
 
     public synchronized void pauseCommits() {
@@ -115,6 +120,7 @@ public final class TestLog implements CommitService {
 
     @Override
     public long getWritableEpoch() {
+        epochReadAction.run();
         return writableEpoch;
     }
 

@@ -37,6 +37,7 @@ import io.quorate.sql.transaction.TableWrites;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.transaction.WriteGate;
 import io.quorate.store.GroupVersion;
+import io.quorate.store.ImportTargets;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.catalog.Catalog;
@@ -291,20 +292,38 @@ final class Execution implements ExecutionContext, StatementContext {
 
     @Override
     public ReadView awaitSnapshot(TableLayout table) {
-        Store store = session.services.store;
-        String database = table.getDefinition().database();
-        if (store.getImportTargets().mayHavePartialTransaction(store.getAppliedIndex())
-                && !session.transactions.hasSnapshot()) {
-            ImportedRows.awaitWholeTransactions(store, database, createLockRequester());
+        if (session.transactions.hasSnapshot()) {
+            awaitAccess(table.getDefinition().id(), TableAccess.PLAIN_READ);
+        } else {
+            openConsistentSnapshot(table.getDefinition());
         }
-        awaitAccess(table.getDefinition().id(), TableAccess.PLAIN_READ);
         ReadView snapshot = getTransaction().getSnapshot(table);
-        ImportedRows.checkSnapshot(store, database, snapshot);
+        ImportedRows.checkSnapshot(session.services.store, table.getDefinition().database(), snapshot);
         ShownTables shownTables = findShownTables();
         if (shownTables != null) {
             shownTables.checkColumns(table.getDefinition());
         }
         return snapshot;
+    }
+
+    /** A WRITE lock or an imported transaction can begin between the waits and the snapshot, which is then discarded. */
+    private void openConsistentSnapshot(TableDefinition table) {
+        Store store = session.services.store;
+        ImportTargets imports = store.getImportTargets();
+        WriteGate gate = session.services.getTransactions().getGate();
+        while (true) {
+            long writeLockCount = gate.getWriteLockCount();
+            if (imports.mayHavePartialTransaction(store.getAppliedIndex())) {
+                ImportedRows.awaitWholeTransactions(store, table.database(), createLockRequester());
+            }
+            awaitAccess(table.id(), TableAccess.PLAIN_READ);
+            ReadView snapshot = getTransaction().openSnapshot();
+            if (gate.getWriteLockCount() == writeLockCount
+                    && !imports.hasPartialTransaction(table.database(), snapshot)) {
+                return;
+            }
+            getTransaction().closeSnapshot();
+        }
     }
 
     @Override

@@ -412,7 +412,7 @@ public final class Transaction {
         }
     }
 
-    private void closeSnapshot() {
+    public void closeSnapshot() {
         if (snapshot != null) {
             snapshot.close();
             snapshot = null;

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -81,6 +82,9 @@ public final class WriteGate {
                 }
                 // A writer sets its state before it reads the holds, so one of the two sees the other.
                 holds = Stream.concat(holds.stream(), Stream.of(this)).toList();
+                if (kind.delaysAccess(TableAccess.PLAIN_READ)) {
+                    writeLockCount.incrementAndGet();
+                }
                 for (TableWriter writer = writers.getNewest(); writer != null; writer = writer.getOlder()) {
                     if (coversTable(writer.tableId) && kind.awaitsWriter(writer)) {
                         earlierWriters.add(writer);
@@ -153,6 +157,7 @@ public final class WriteGate {
     private final TableWriter.Registry writers = new TableWriter.Registry();
     private final Set<TableWriter> abortedWriters = new HashSet<>();
     private final FairMutex schemaMutex = new FairMutex();
+    private final AtomicLong writeLockCount = new AtomicLong();
     private volatile List<Hold> holds = List.of();
 
     /** {@code primaryCheck} throws unless this node is the primary. */
@@ -252,6 +257,11 @@ public final class WriteGate {
 
     public boolean isAccessDelayed(long tableId, TableAccess access, LockOwner session) {
         return findBlocker(tableId, access, session) != null;
+    }
+
+    /** Returns the number of holds that have begun to delay plain reads. A hold delays them before it is counted. */
+    public long getWriteLockCount() {
+        return writeLockCount.get();
     }
 
     public boolean hasHolds() {
