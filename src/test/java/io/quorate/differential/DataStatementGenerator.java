@@ -61,7 +61,7 @@ final class DataStatementGenerator {
                         .formatted(generateAggregates(), column, random.nextInt(2), column);
 
             case 5 ->
-                chooseColumn(DataStatementGenerator::hasUniqueRepresentation)
+                chooseColumn(kind -> hasUniqueRepresentation(kind) || kind.isEnumOrSet())
                         .map(this::convertBitToInteger)
                         .map(name -> "SELECT DISTINCT " + name + " FROM t ORDER BY 1 DESC")
                         .orElseGet(this::getFullScan);
@@ -73,22 +73,21 @@ final class DataStatementGenerator {
         };
     }
 
+    /** Compares a column with values of other types. A write would fail on a warning for any row that its plan reads. */
+    String generateMixedQuery() {
+        return "SELECT * FROM t%s WHERE %s ORDER BY %s"
+                .formatted(generateIndexHint(), expressions.generateMixedPredicate(), listKeyColumns());
+    }
+
     String generateWrite() {
         String selection =
                 " WHERE %s ORDER BY %s LIMIT %d".formatted(generateFilter(), listKeyColumns(), random.nextInt(1, 4));
-        List<Column> requiredColumns = table.declaredColumns().stream()
-                .filter(column -> !column.nullable())
-                .toList();
         return switch (random.nextInt(8)) {
             case 0 -> "DELETE FROM t" + selection;
             case 1, 2 -> "UPDATE t SET " + generateAssignment(table.declaredColumns()) + selection;
             case 3 -> generateInsert("REPLACE");
-            // Here MySQL counts an update from NULL to NULL as a change if its row buffer holds stale bytes.
             case 4 ->
-                generateInsert("INSERT")
-                        + (requiredColumns.isEmpty()
-                                ? ""
-                                : " ON DUPLICATE KEY UPDATE " + generateAssignment(requiredColumns));
+                generateInsert("INSERT") + " ON DUPLICATE KEY UPDATE " + generateAssignment(table.declaredColumns());
             case 5 -> generateInsert("INSERT IGNORE");
             default -> generateInsert("INSERT");
         };
@@ -140,11 +139,7 @@ final class DataStatementGenerator {
 
     /** In a temporary table, MySQL turns a BIT into an integer. */
     private String convertBitToInteger(String columnName) {
-        TypeKind kind = table.declaredColumns()
-                .get(table.findColumnPosition(columnName))
-                .type()
-                .kind();
-        return kind == TypeKind.BIT ? columnName + " + 0" : columnName;
+        return getKind(columnName) == TypeKind.BIT ? columnName + " + 0" : columnName;
     }
 
     private String generateIndexHint() {
@@ -159,9 +154,25 @@ final class DataStatementGenerator {
         return chooseColumn(TypeKind::isExactNumeric)
                         .map(name -> ", SUM(%s) d, AVG(%s) e".formatted(name, name))
                         .orElse("")
-                + chooseColumn(DataStatementGenerator::hasUniqueRepresentation)
-                        .map(name -> ", MIN(%s) f, MAX(%s) g".formatted(name, name))
+                + chooseColumn(kind -> !kind.isLargeObject())
+                        .map(this::formatExtremes)
                         .orElse("");
+    }
+
+    /** Either server may return any of several equal values, such as 'a' and 'A', or 0 and -0. */
+    private String formatExtremes(String columnName) {
+        TypeKind kind = getKind(columnName);
+        if (kind.isText()) {
+            return ", STRCMP(MIN(%1$s), 'a') f, STRCMP(MAX(%1$s), 'b') g, STRCMP(MIN(%1$s), MAX(%1$s)) h".formatted(columnName);
+        }
+        return ", MIN(%1$s)%2$s f, MAX(%1$s)%2$s g".formatted(columnName, kind.isFloatingPoint() ? " + 0" : "");
+    }
+
+    private TypeKind getKind(String columnName) {
+        return table.declaredColumns()
+                .get(table.findColumnPosition(columnName))
+                .type()
+                .kind();
     }
 
     /** Returns whether equal values are identical, so that it does not matter which of them a server returns. */

@@ -19,6 +19,7 @@ final class DifferentialRun {
     private static final int ROUND_COUNT = 8;
     private static final int WRITES_PER_ROUND = 10;
     private static final int QUERIES_PER_ROUND = Integer.getInteger("differential.queriesPerRound", 30);
+    private static final int QUERIES_PER_MIXED_QUERY = 4;
 
     private final Connection quorate;
     private final ServerPair servers;
@@ -67,16 +68,16 @@ final class DifferentialRun {
     private void runDataStatements(TableDefinition table) {
         DataStatementGenerator statements = new DataStatementGenerator(table, random);
         for (int i = 0; i < WRITES_PER_ROUND; i++) {
-            String write = statements.generateWrite();
-            // Under IGNORE, MySQL stores a negative parameter in an unsigned column as the maximum, but a literal as 0.
-            boolean mayWrapAround = write.startsWith("INSERT IGNORE")
-                    && table.columns().stream().anyMatch(column -> column.type().unsigned());
-            compareChange(write, random.nextBoolean() && !mayWrapAround);
+            compareChange(statements.generateWrite(), random.nextBoolean());
             compareChange(statements.getFullScan(), random.nextBoolean());
         }
         for (int i = 0; i < QUERIES_PER_ROUND && !hasDiverged; i++) {
             String query = statements.generateQuery();
             servers.compareStatement(query, random.nextBoolean(), describeContext());
+            if (i % QUERIES_PER_MIXED_QUERY == 0) {
+                // MySQL converts a parameter to the type of the column, unlike its literal.
+                servers.compareStatement(statements.generateMixedQuery(), false, describeContext());
+            }
         }
     }
 

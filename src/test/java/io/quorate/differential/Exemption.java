@@ -14,6 +14,8 @@ enum Exemption {
     UNCHECKED_PARAMETER(0.0003),
     /** The driver cannot read MySQL's binary result, so the statement was compared as text. */
     UNREADABLE_BINARY_RESULT(0.001),
+    /** MySQL counted an upsert's update of a row with a NULL as a change, because its row buffer had stale bytes. */
+    UNCHANGED_ROW_COUNTED(0.001),
     /** Both servers rejected an ALTER TABLE for a row that does not fit, but with different codes. */
     OTHER_ROW_ERROR(0.002),
     /** Both servers rejected an ALTER TABLE with several actions, but with different codes. */

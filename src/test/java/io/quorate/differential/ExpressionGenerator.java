@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -90,11 +91,21 @@ record ExpressionGenerator(TableDefinition table, RandomSchemas schemas, Random 
 
     /** Returns a comparison of a column with values of its own type, which an index can serve and which cannot fail. */
     String generateColumnPredicate() {
+        return generatePredicate(this::generateLiteral);
+    }
+
+    /** Like {@link #generateColumnPredicate}, with values of other types and strings that are hard to convert. */
+    String generateMixedPredicate() {
+        SqlLiterals literals = new SqlLiterals(schemas, random);
+        return generatePredicate(type -> SqlLiterals.formatLiteral(literals.generateValue(type)));
+    }
+
+    private String generatePredicate(Function<ColumnType, String> literalGenerator) {
         Column column = schemas.chooseElement(
                 random.nextBoolean() || table.declaredIndexes().isEmpty()
                         ? table.declaredColumns()
                         : table.getIndexColumns(schemas.chooseElement(table.declaredIndexes())));
-        Supplier<String> literals = () -> generateLiteral(column.type());
+        Supplier<String> literals = () -> literalGenerator.apply(column.type());
         return column.name()
                 + switch (column.type().kind() == TypeKind.JSON ? 0 : random.nextInt(7)) {
                     case 0 -> random.nextBoolean() ? " IS NULL" : " IS NOT NULL";

@@ -12,13 +12,16 @@ import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
 
-/** Runs random predicates under {@code sql_safe_updates}. Quorate must refuse each one that MySQL refuses. */
+/** Runs random predicates under {@code sql_safe_updates}. Quorate must refuse each one that MySQL refuses, unless no row matches it. */
 final class SafeUpdatesRun {
     private static final int STATEMENTS_PER_SEED = 50;
     private static final int REFUSAL_CODE = ErrorCode.UPDATE_WITHOUT_KEY.getNumber();
 
     /** MySQL proves more predicates false, or deduces a key's value from them, and then accepts them. */
     private static final double MAX_ADDITIONAL_REFUSAL_FRACTION = 0.05;
+
+    /** Quorate proves a few more predicates false, such as {@code id BETWEEN 1.5 AND 1.5}. */
+    private static final double MAX_ADDITIONAL_ACCEPTANCE_FRACTION = 0.002;
 
     private static final Pattern OPERAND = Pattern.compile("\\{(.)}");
     private static final Map<String, String> TEMPLATES = Map.of(
@@ -27,14 +30,14 @@ final class SafeUpdatesRun {
             "a",
             """
                     ({c} {o} {v}); ({c} {o} {v}); ({c} {o} {v}); ({v} {o} {c}); ({c} {o} {c}); ({c} IS {n} NULL); ({c} {n} IN ({v}, {v})); \
-                    ({c} {n} BETWEEN {v} AND {i}); (({c}, {c}) {o} ({v}, {v})); (({c}, {c}) {n} IN (({i}, {i}), ({i}, {i}))); \
+                    ({c} {n} BETWEEN {v} AND {v}); (({c}, {c}) {o} ({v}, {v})); (({c}, {c}) {n} IN (({i}, {i}), ({i}, {i}))); \
                     ({c} IS {n} TRUE); {c}; ({c} + 1 {o} {v}); (s {o} {s}); (s {n} LIKE {s}); (s {n} IN ({s}, {s}))""",
             "c",
             "id; k; n; v; a; b",
             "o",
             "=; =; <>; <; <=; >; >=; <=>",
             "v",
-            "{i}; {i}; {i}; {i}; {i}; 1.5",
+            "{i}; {i}; {i}; {i}; {i}; 1.5; LAST_INSERT_ID(2)",
             // In a list of rows, MySQL rounds a fraction before it compares it with an integer column.
             "i",
             "0; 1; 1; 2; 2; 3; 3; -1; '2'; NULL; 2147483647; 99999999999",
@@ -48,6 +51,7 @@ final class SafeUpdatesRun {
     private final List<String> unsafeStatements = new ArrayList<>();
     private int statementCount;
     private int additionalRefusalCount;
+    private int additionalAcceptanceCount;
 
     SafeUpdatesRun(Connection quorate, Connection mysql) throws SQLException {
         this.quorate = quorate;
@@ -72,6 +76,8 @@ final class SafeUpdatesRun {
             statementCount++;
             if (!expected.matches(actual) && actual.hasErrorCode(REFUSAL_CODE)) {
                 additionalRefusalCount++;
+            } else if (expected.hasErrorCode(REFUSAL_CODE) && actual.equals(new Outcome.Update(0))) {
+                additionalAcceptanceCount++;
             } else if (!expected.matches(actual)) {
                 unsafeStatements.add("%s: mysql=%s quorate=%s".formatted(sql, expected, actual));
             }
@@ -79,10 +85,11 @@ final class SafeUpdatesRun {
     }
 
     void assertAgreement() {
-        System.out.printf("compared=%d additional_refusals=%d%n", statementCount, additionalRefusalCount);
+        System.out.printf("compared=%d additional_refusals=%d additional_acceptances=%d%n", statementCount, additionalRefusalCount, additionalAcceptanceCount);
         assertThat(unsafeStatements).isEmpty();
         assertThat((double) additionalRefusalCount / statementCount)
                 .isLessThanOrEqualTo(MAX_ADDITIONAL_REFUSAL_FRACTION);
+        assertThat((double) additionalAcceptanceCount / statementCount).isLessThanOrEqualTo(MAX_ADDITIONAL_ACCEPTANCE_FRACTION);
     }
 
     private static String expandTemplate(String template, Random random) {

@@ -89,7 +89,7 @@ final class ServerPair {
                 sql,
                 () -> rejectedValue
                         ? executeAndRollBack(mysql, referenceSql, true)
-                        : executeStatement(mysql, referenceSql, prepared));
+                        : executeOnReference(referenceSql, prepared));
         boolean rejectedParameter = PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode);
         Exemption exemption = null;
         if (prepared && actual instanceof Outcome.Rows && expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) {
@@ -107,7 +107,7 @@ final class ServerPair {
             expected = new Outcome.Update(0);
         }
         boolean matches = expected.matches(actual);
-        exemption = matches ? exemption : findErrorExemption(sql, expected, actual);
+        exemption = matches ? exemption : findExemption(sql, expected, actual);
         if (exemption != null) {
             report.addExemption(exemption);
         } else if (matches) {
@@ -174,6 +174,11 @@ final class ServerPair {
                 : "";
     }
 
+    /** Under IGNORE, MySQL stores a negative parameter in an unsigned column as the maximum, but its literal as 0. */
+    private Outcome executeOnReference(String sql, boolean prepared) {
+        return executeStatement(mysql, sql, prepared && !sql.startsWith("INSERT IGNORE"));
+    }
+
     private Outcome callReference(String sql, Supplier<Outcome> call) {
         try {
             return call.get();
@@ -210,7 +215,14 @@ final class ServerPair {
         return sql.matches("(?is)(ALTER TABLE|CREATE (UNIQUE )?INDEX|DROP INDEX) .*");
     }
 
-    private static @Nullable Exemption findErrorExemption(String sql, Outcome expected, Outcome actual) {
+    private static @Nullable Exemption findExemption(String sql, Outcome expected, Outcome actual) {
+        if (sql.matches("(?s)INSERT INTO t \\(.* ON DUPLICATE KEY UPDATE .*")
+                && expected instanceof Outcome.Update(long expectedCount)
+                && actual instanceof Outcome.Update(long actualCount)
+                && expectedCount > actualCount) {
+            // The caller compares the whole table next.
+            return Exemption.UNCHANGED_ROW_COUNTED;
+        }
         if (!isAlteration(sql)
                 || !(expected instanceof Outcome.Failure && actual instanceof Outcome.Failure)
                 || actual.hasErrorCode(ErrorCode.INTERNAL_ERROR.getNumber())
