@@ -163,7 +163,8 @@ final class DataStatementGenerator {
     private String formatExtremes(String columnName) {
         TypeKind kind = getKind(columnName);
         if (kind.isText()) {
-            return ", STRCMP(MIN(%1$s), 'a') f, STRCMP(MAX(%1$s), 'b') g, STRCMP(MIN(%1$s), MAX(%1$s)) h".formatted(columnName);
+            return ", STRCMP(MIN(%1$s), 'a') f, STRCMP(MAX(%1$s), 'b') g, STRCMP(MIN(%1$s), MAX(%1$s)) h"
+                    .formatted(columnName);
         }
         return ", MIN(%1$s)%2$s f, MAX(%1$s)%2$s g".formatted(columnName, kind.isFloatingPoint() ? " + 0" : "");
     }

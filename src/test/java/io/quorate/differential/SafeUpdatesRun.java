@@ -85,11 +85,14 @@ final class SafeUpdatesRun {
     }
 
     void assertAgreement() {
-        System.out.printf("compared=%d additional_refusals=%d additional_acceptances=%d%n", statementCount, additionalRefusalCount, additionalAcceptanceCount);
+        System.out.printf(
+                "compared=%d additional_refusals=%d additional_acceptances=%d%n",
+                statementCount, additionalRefusalCount, additionalAcceptanceCount);
         assertThat(unsafeStatements).isEmpty();
         assertThat((double) additionalRefusalCount / statementCount)
                 .isLessThanOrEqualTo(MAX_ADDITIONAL_REFUSAL_FRACTION);
-        assertThat((double) additionalAcceptanceCount / statementCount).isLessThanOrEqualTo(MAX_ADDITIONAL_ACCEPTANCE_FRACTION);
+        assertThat((double) additionalAcceptanceCount / statementCount)
+                .isLessThanOrEqualTo(MAX_ADDITIONAL_ACCEPTANCE_FRACTION);
     }
 
     private static String expandTemplate(String template, Random random) {

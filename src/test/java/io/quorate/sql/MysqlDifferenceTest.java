@@ -77,7 +77,12 @@ class MysqlDifferenceTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"id = (SELECT LAST_INSERT_ID(2)), ok 1", "id = LAST_INSERT_ID(2), ok 1", "n = 1 AND n = 2, ok 0", "'(id, n) <=> (2, 2)', ok 1"})
+    @CsvSource({
+        "id = (SELECT LAST_INSERT_ID(2)), ok 1",
+        "id = LAST_INSERT_ID(2), ok 1",
+        "n = 1 AND n = 2, ok 0",
+        "'(id, n) <=> (2, 2)', ok 1"
+    })
     void acceptsPredicateUnderSafeUpdates(String predicate, String expectedReply) {
         first.executeAll(
                 "CREATE TABLE u (id INT PRIMARY KEY, n INT)",

@@ -47,7 +47,8 @@ class TableLockTest extends EngineTestBase {
     void holdsReadThatWriteLockOvertakes() {
         log.setEpochReadAction(() -> {
             if (StackWalker.getInstance()
-                    .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("beginTransaction")))) {
+                    .walk(frames ->
+                            frames.anyMatch(frame -> frame.getMethodName().equals("beginTransaction")))) {
                 log.setEpochReadAction(() -> {});
                 first.executeAll("LOCK TABLES t WRITE", "UPDATE t SET n = n - 5 WHERE id = 1");
             }

@@ -87,9 +87,11 @@ public final class KeyRestriction {
     private List<KeyCondition> listIntegerEqualities(Node.Call conjunction, ExpressionBinder binder) {
         ConditionAnalyzer analyzer = new ConditionAnalyzer(binder, table.getDefinition());
         return conjunction.splitOperands("AND").stream()
-                .filter(operand -> operand instanceof Node.Call call && call.name().equals("="))
+                .filter(operand ->
+                        operand instanceof Node.Call call && call.name().equals("="))
                 .flatMap(operand -> analyzer.listAlternatives(operand).getFirst().stream())
-                .filter(equality -> table.getColumn(equality.position()).type().kind().isInteger())
+                .filter(equality ->
+                        table.getColumn(equality.position()).type().kind().isInteger())
                 .toList();
     }
 
@@ -98,7 +100,9 @@ public final class KeyRestriction {
         Map<Integer, Long> valuesByPosition = new HashMap<>();
         for (KeyCondition equality : equalities) {
             if (equality.values().getFirst().evaluate(context) instanceof Long value
-                    && !valuesByPosition.computeIfAbsent(equality.position(), _ -> value).equals(value)) {
+                    && !valuesByPosition
+                            .computeIfAbsent(equality.position(), _ -> value)
+                            .equals(value)) {
                 return true;
             }
         }

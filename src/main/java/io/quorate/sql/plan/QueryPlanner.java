@@ -74,9 +74,7 @@ public final class QueryPlanner {
                 ? null
                 : selectList.replaceAliases(
                         query.having(), column -> groupBy.stream().noneMatch(key -> scope.areEquivalent(key, column)));
-        having = havingNode == null
-                ? null
-                : aggregation.bindHaving(havingNode);
+        having = havingNode == null ? null : aggregation.bindHaving(havingNode);
         orderBy = query.selection().orderBy().stream()
                 .map(item -> new Statement.OrderItem(
                         selectList.resolveKey(item.expression(), true, "order clause"), item.descending()))
