@@ -1,12 +1,13 @@
-# A string that follows an introduced literal is not converted (open)
+# A string that followed an introduced literal was not converted
 
 A model that tested `latin1` connections found it.
 
-In `_binary'a' 'é'`, MySQL 8.4 converts the second string from `character_set_client` to `character_set_connection` before it appends it.
-`Lexer.joinAdjacentStrings` appends the bytes that it was given. With a utf8mb4 client and a `latin1` connection, MySQL gives `61E9` and
-Quorate `61C3A9`. After `SET CHARACTER SET latin1`, the tester also got error 1235 for this form and for `_latin1'a''é'`.
+In `_binary'a' 'é'`, MySQL 8.4 converts the second string from `character_set_client` to `character_set_connection` before it appends it. Quorate appended the
+client's bytes: `61C3A9` instead of `61E9` for a utf8mb4 client with a `latin1` connection, and the reverse after `SET CHARACTER SET latin1`.
 
-Both need two different character sets in one session and a non-ASCII character. One literal in hexadecimal avoids them. A fix needs the
-session's character sets where the strings are joined. It was not attempted.
+`StatementScanner.convertStatement`, which already converted the statements of `latin1` clients, now converts such a string, also after a comment. A statement is
+scanned only if it is not ASCII and one of the two character sets is `latin1`. If the result is a text literal that is not UTF-8, as for `_latin1'a' 'é'`, and the
+two sets differ, the statement gets error 1235; the documents never offered that form.
 
-`MysqlDifferenceTest.convertsStringAfterIntroducedLiteral` is the expected failure.
+The expected failure in `MysqlDifferenceTest` bypassed the protocol layer, where the conversion is. `StatementDifferentialIT.convertsStringAfterIntroducedLiteralAsMysql`
+replaces it, with the same literal and settings and more, against MySQL itself. `StatementScannerTest` and `DecoderFuzzTest` call the new signature.

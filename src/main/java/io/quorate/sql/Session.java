@@ -43,6 +43,8 @@ public interface Session extends AutoCloseable {
 
     CharacterSet getClientCharset();
 
+    CharacterSet getConnectionCharset();
+
     /** Returns {@code character_set_results}; null means that each column keeps its own character set. */
     @Nullable
     CharacterSet getResultsCharset();

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,24 @@ class StatementDifferentialIT {
 
             report.assertAgreement();
         }
+    }
+
+    /** The driver sends UTF-8 under each setting. */
+    @Test
+    void convertsStringAfterIntroducedLiteralAsMysql() throws SQLException {
+        ComparisonReport report = new ComparisonReport();
+        try (Connection quorate = CLUSTER.connectToPrimary("g1");
+                Connection mysql = MYSQL.openConnection()) {
+            ServerPair servers = new ServerPair(quorate, mysql, "introduced_literals", report);
+            for (String setting : List.of("character_set_connection = latin1", "CHARACTER SET latin1", "NAMES latin1")) {
+                servers.compareStatement("SET " + setting, false, setting);
+                for (String literal : List.of("'a' 'é'", "'é''é' /* c */ 'é''é'", "'é'\"é\"")) {
+                    servers.compareStatement("SELECT HEX(_binary" + literal + ") h, HEX('é') i", false, setting);
+                }
+            }
+        }
+
+        report.assertAgreement();
     }
 
     /** Here MySQL chooses its own algorithms. */

@@ -126,15 +126,6 @@ class MysqlDifferenceTest extends EngineTestBase {
         assertThat(first.execute("INSERT IGNORE INTO u VALUES (NULL)")).isEqualTo("error 1264");
     }
 
-    /** The statement is sent as UTF-8 in both cases. */
-    @ParameterizedTest
-    @CsvSource({"SET character_set_connection = latin1, 61E9", "SET CHARACTER SET latin1, 61C383C2A9"})
-    void convertsStringAfterIntroducedLiteral(String setting, String expectedHex) {
-        first.executeAll(setting);
-
-        assertStillDiffers("bug-adjacent-string-is-not-converted", "SELECT HEX(_binary'a' 'é')", expectedHex);
-    }
-
     private void assertStillDiffers(String bugName, String statement, String expectedReply) {
         String reply = first.execute(statement);
         ExpectedFailure.assertStillFails(bugName, () -> assertThat(reply).isEqualTo(expectedReply));

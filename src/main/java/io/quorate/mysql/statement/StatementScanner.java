@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ServerProperties;
-import io.quorate.schema.value.Text;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -51,22 +50,32 @@ public final class StatementScanner {
         return matcher.lookingAt() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
     }
 
-    /** Converts a latin1 statement to UTF-8. A literal with an introducer, such as _binary, keeps its bytes. */
-    public static byte[] convertFromLatin1(byte[] text, boolean backslashEscapes) {
+    /**
+     * Converts a statement from the {@code client} character set to UTF-8. A literal with an introducer, such as _binary,
+     * keeps its bytes. As in MySQL, the strings that continue it get those of the {@code connection} character set.
+     */
+    public static byte[] convertStatement(
+            byte[] text, CharacterSet client, CharacterSet connection, boolean backslashEscapes) {
         ByteWriter converted = new ByteWriter(text.length);
         ElementReader elements = new ElementReader(text, backslashEscapes);
-        boolean keepsBytes = false;
+        CharacterSet target = CharacterSet.UTF8MB4;
+        boolean isIntroduced = false;
         for (int start = 0, end; start < text.length; start = end) {
             end = elements.skipElement(start);
-            Text element = new Text(Arrays.copyOfRange(text, start, end));
-            // An introducer also covers the strings that follow, which a doubled quote or white space separates.
             boolean isString = text[start] == '\'' || text[start] == '"';
-            keepsBytes = isString ? keepsBytes || hasIntroducer(text, start) : keepsBytes && isWhitespace(text[start]);
-            boolean isUnchanged = keepsBytes || element.isAscii();
-            converted.writeBytes(
-                    isUnchanged
-                            ? element.bytes()
-                            : CharacterSet.LATIN1.decodeText(element.bytes()).bytes());
+            if (isString && !isIntroduced) {
+                isIntroduced = hasIntroducer(text, start);
+                target = isIntroduced ? client : CharacterSet.UTF8MB4;
+            } else if (isString && text[start - 1] != text[start]) {
+                // A doubled quote does not begin another string.
+                target = connection;
+            } else if (!isString) {
+                isIntroduced &= isWhitespace(text[start]) || skipComment(text, start) > start;
+                target = CharacterSet.UTF8MB4;
+            }
+            byte[] element = Arrays.copyOfRange(text, start, end);
+            boolean isUnchanged = target == client || target == CharacterSet.BINARY;
+            converted.writeBytes(isUnchanged ? element : target.encodeText(client.decodeText(element)));
         }
         return converted.toByteArray();
     }

@@ -173,7 +173,7 @@ final class CommandProcessor {
         if (interceptor.interceptStatement(sink)) {
             return;
         }
-        if (session.getClientCharset() == CharacterSet.LATIN1) {
+        if (needsConversion()) {
             reserveConversionMemory(text, start, end);
             byte[] converted = convertText(Arrays.copyOfRange(text, start, end));
             session.execute(converted, 0, converted.length, sink);
@@ -244,9 +244,19 @@ final class CommandProcessor {
         }
     }
 
+    private boolean needsConversion() {
+        return session.getClientCharset() == CharacterSet.LATIN1
+                || (session.getConnectionCharset() == CharacterSet.LATIN1
+                        && session.getClientCharset() != CharacterSet.BINARY);
+    }
+
     private byte[] convertText(byte[] text) {
-        return session.getClientCharset() == CharacterSet.LATIN1 && !new Text(text).isAscii()
-                ? StatementScanner.convertFromLatin1(text, !session.isNoBackslashEscapes())
+        return needsConversion() && !new Text(text).isAscii()
+                ? StatementScanner.convertStatement(
+                        text,
+                        session.getClientCharset(),
+                        session.getConnectionCharset(),
+                        !session.isNoBackslashEscapes())
                 : text;
     }
 }

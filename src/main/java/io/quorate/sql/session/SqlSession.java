@@ -300,6 +300,11 @@ final class SqlSession implements Session {
     }
 
     @Override
+    public CharacterSet getConnectionCharset() {
+        return state.getSettings().getConnectionCollation().getCharacterSet();
+    }
+
+    @Override
     public @Nullable CharacterSet getResultsCharset() {
         return state.getSettings().getResultsCharset();
     }

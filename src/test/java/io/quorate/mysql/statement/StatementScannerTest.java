@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.schema.CharacterSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,21 +62,21 @@ class StatementScannerTest {
     @Test
     void convertsLatin1ExceptInBinaryLiterals() {
         byte[] converted =
-                StatementScanner.convertFromLatin1("SELECT 'é', _binary 'é' AS é".getBytes(ISO_8859_1), true);
+                StatementScanner.convertStatement("SELECT 'é', _binary 'é' AS é".getBytes(ISO_8859_1), CharacterSet.LATIN1, CharacterSet.LATIN1, true);
         assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT 'Ã©', _binary 'é' AS Ã©");
     }
 
     @Test
     void keepsBytesOfBinaryLiteralInVersionedComment() {
         byte[] converted =
-                StatementScanner.convertFromLatin1("SELECT /*!40000 _binary'é', 'é' */".getBytes(ISO_8859_1), true);
+                StatementScanner.convertStatement("SELECT /*!40000 _binary'é', 'é' */".getBytes(ISO_8859_1), CharacterSet.LATIN1, CharacterSet.LATIN1, true);
         assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT /*!40000 _binary'é', 'Ã©' */");
     }
 
     @Test
     void keepsBytesOfNationalAndContinuedLiterals() {
-        byte[] converted = StatementScanner.convertFromLatin1(
-                "SELECT N'é', _binary'é''é' 'é', 'é' IN'é'".getBytes(ISO_8859_1), true);
+        byte[] converted = StatementScanner.convertStatement(
+                "SELECT N'é', _binary'é''é' 'é', 'é' IN'é'".getBytes(ISO_8859_1), CharacterSet.LATIN1, CharacterSet.LATIN1, true);
         assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT N'é', _binary'é''é' 'é', 'Ã©' IN'Ã©'");
     }
 }
