@@ -37,7 +37,16 @@ class TransactionTest extends EngineTestBase {
             first.executeAll("BEGIN", "SELECT * FROM t");
             second.executeAll("UPDATE t SET n = n + 1");
             assertThat(first.execute("SELECT MAX(n) FROM t")).isEqualTo("1");
+            first.executeAll("COMMIT");
         }
+    }
+
+    @Test
+    void keepsIsolationOfTransactionThatBeginCommits() {
+        first.executeAll("SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "BEGIN", "BEGIN", "SELECT * FROM t");
+        second.executeAll("UPDATE t SET n = n + 1");
+
+        assertThat(first.execute("SELECT MAX(n) FROM t")).isEqualTo("1");
     }
 
     @Test

@@ -105,10 +105,25 @@ final class SessionTransactions {
     /** Returns what SET TRANSACTION has set for the next transaction, or null. */
     Statement.@Nullable SetNextTransaction getNextCharacteristics() {
         String isolation =
-                nextRepeatableRead == null ? null : nextRepeatableRead ? "REPEATABLE-READ" : "READ-COMMITTED";
+                nextRepeatableRead == null ? null : formatIsolation(nextRepeatableRead);
         return isolation == null && nextReadOnly == null
                 ? null
                 : new Statement.SetNextTransaction(isolation, nextReadOnly);
+    }
+
+    /** Returns the characteristics of the open transaction if they are not the session's, and otherwise null. */
+    Statement.@Nullable SetNextTransaction findOwnCharacteristics() {
+        SessionSettings settings = state.getSettings();
+        return transaction == null
+                        || (transaction.isRepeatableRead() == settings.isRepeatableRead()
+                                && transaction.isReadOnly() == settings.isReadOnly())
+                ? null
+                : new Statement.SetNextTransaction(
+                        formatIsolation(transaction.isRepeatableRead()), transaction.isReadOnly());
+    }
+
+    private static String formatIsolation(boolean repeatableRead) {
+        return repeatableRead ? "REPEATABLE-READ" : "READ-COMMITTED";
     }
 
     boolean hasSnapshot() {

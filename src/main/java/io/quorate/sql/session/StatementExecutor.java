@@ -113,7 +113,12 @@ final class StatementExecutor {
     }
 
     private void beginTransaction(Statement.Begin begin) {
+        // As in MySQL, the new transaction inherits from the one that it commits.
+        Statement.SetNextTransaction inherited = transactions.findOwnCharacteristics();
         execution.commitImplicitly();
+        if (inherited != null) {
+            transactions.setNextCharacteristics(inherited);
+        }
         if (begin.consistentSnapshot()) {
             runner.confirmRead();
         }
@@ -135,6 +140,7 @@ final class StatementExecutor {
         List<String> sessionVariableNames = new ArrayList<>();
         String nextIsolation = null;
         Boolean nextReadOnly = null;
+        boolean enablesAutocommit = false;
         for (Statement.Assignment assignment : assignments) {
             if (!(assignment.target() instanceof Node.SystemVariable(String name, Node.VariableScope scope))) {
                 userAssignments.add(
@@ -150,6 +156,7 @@ final class StatementExecutor {
                 } else if (scope == Node.VariableScope.UNSPECIFIED && name.equals("transaction_read_only")) {
                     nextReadOnly = changed.isReadOnly();
                 } else {
+                    enablesAutocommit |= changed.isAutocommit() && !settings.isAutocommit();
                     settings = changed;
                     sessionVariableNames.add(name);
                 }
@@ -163,7 +170,7 @@ final class StatementExecutor {
         if (nextIsolation != null || nextReadOnly != null) {
             transactions.setNextCharacteristics(new Statement.SetNextTransaction(nextIsolation, nextReadOnly));
         }
-        if (settings.isAutocommit() && !session.isAutocommit()) {
+        if (enablesAutocommit) {
             execution.commitImplicitly();
         }
         userAssignments.forEach(Runnable::run);
