@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.value.Text;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ParameterTest extends EngineTestBase {
@@ -30,6 +31,17 @@ class ParameterTest extends EngineTestBase {
                 "INSERT INTO p VALUES ()");
 
         assertThat(first.execute("SELECT HEX(v), HEX(b), HEX(s) FROM p")).isEqualTo("89FF|89FF|E280B0C3BF");
+    }
+
+    @Test
+    void storesNoReplacementCharacterForInvalidText() {
+        first.executeAll("CREATE TABLE p (id SERIAL PRIMARY KEY, s VARCHAR(20))");
+        for (String function : List.of("TRIM", "UPPER", "JSON_QUOTE", "REVERSE")) {
+            PreparedStatement insert = first.prepare("INSERT INTO p (s) VALUES (" + function + "(?))");
+
+            assertThat(first.execute(insert, new Text(new byte[] {'a', -1}))).as(function).isEqualTo("error 1235");
+            assertThat(first.execute(insert, Text.of("a\uFFFD"))).as(function).isEqualTo("ok 1");
+        }
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.quorate.sql.function;
 
+import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
 import java.math.BigDecimal;
@@ -8,6 +10,8 @@ import java.time.LocalDateTime;
 
 /** The converted arguments of one evaluation of a function. A byte string is decoded to one character a byte. */
 record Arguments(Object[] values, EvaluationContext context) {
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
     int getCount() {
         return values.length;
     }
@@ -17,7 +21,16 @@ record Arguments(Object[] values, EvaluationContext context) {
     }
 
     String getString(int index) {
-        return Conversions.decodeString(values[index]);
+        return decodeValidString(values[index]);
+    }
+
+    /** Only a literal or a parameter can be invalid. Decoding it would replace its bytes by U+FFFD. */
+    static String decodeValidString(Object value) {
+        String string = Conversions.decodeString(value);
+        if (string.indexOf(REPLACEMENT_CHARACTER) >= 0 && !value.equals(Text.of(string))) {
+            throw SqlException.unsupported("a string that is not valid UTF-8 as the argument of a text function");
+        }
+        return string;
     }
 
     /** Returns an integer, limited to the range of {@code long}. */

@@ -96,7 +96,7 @@ final class JsonFunctions {
 
     static Text quoteString(Text string, EvaluationContext context) {
         ValueAccounting.reserveForBuffer(MAX_ESCAPE_LENGTH * string.bytes().length, context);
-        return Text.of(JsonText.quoteString(string.toString()));
+        return Text.of(JsonText.quoteString(Arguments.decodeValidString(string)));
     }
 
     private static void recordScan(JsonValue value, EvaluationContext context) {
