@@ -22,3 +22,17 @@ SET @w = 'Ab'
 --> ok 0
 SELECT @w = 'ab'
 --> (1) [INT]
+SET NAMES utf8mb4
+--> ok 0
+SET @before = 'a'
+--> ok 0
+SET NAMES utf8mb4 COLLATE utf8mb4_bin
+--> ok 0
+SET @during = 'a'
+--> ok 0
+SELECT @before = 'A', @during = 'A'
+--> (1|0) [INT, INT]
+SET NAMES utf8mb4
+--> ok 0
+SELECT @before = 'A', @during = 'A'
+--> (1|0) [INT, INT]

@@ -126,6 +126,13 @@ class MysqlDifferenceTest extends EngineTestBase {
         assertThat(first.execute("INSERT IGNORE INTO u VALUES (NULL)")).isEqualTo("error 1264");
     }
 
+    @Test
+    void keepsUnsignedTypeOfUserVariable() {
+        first.executeAll("SET @u = CAST(1 AS UNSIGNED)");
+
+        assertStillDiffers("bug-user-variable-loses-unsigned", "SELECT @u - 2", "error 1690");
+    }
+
     private void assertStillDiffers(String bugName, String statement, String expectedReply) {
         String reply = first.execute(statement);
         ExpectedFailure.assertStillFails(bugName, () -> assertThat(reply).isEqualTo(expectedReply));

@@ -49,6 +49,16 @@ class StatementEffectTest extends EngineTestBase {
     }
 
     @Test
+    void movesNegativeZeroWithSession() {
+        first.executeAll("SET @z = -0e0");
+        byte[] state = first.callSession(Session::exportState);
+
+        second.updateSession(session -> session.importState(state));
+
+        assertThat(second.execute("SELECT @z")).isEqualTo("-0");
+    }
+
+    @Test
     void failsOnlyTheStatementThatSearchesTableNewerThanSnapshot() {
         first.executeAll("BEGIN", "INSERT INTO t (id) VALUES (3)", "SELECT id FROM t");
         second.executeAll("CREATE TABLE u (id INT PRIMARY KEY)");

@@ -39,7 +39,7 @@ final class SessionState {
 
     private final Map<String, Object> userVariables = new HashMap<>();
 
-    /** The user variables that do not have the connection's collation, but that of the column that they were read from. */
+    /** The user variables that do not have the connection's collation, but that of a column or of an earlier setting. */
     private final Map<String, Collation> variableCollations = new HashMap<>();
 
     private final MemoryAccount userVariableMemory;
@@ -71,6 +71,11 @@ final class SessionState {
 
     void setSettings(SessionSettings newSettings) {
         if (!newSettings.equals(settings)) {
+            Collation previousCollation = settings.getConnectionCollation();
+            if (newSettings.getConnectionCollation() != previousCollation) {
+                userVariables.forEach((name, value) ->
+                        variableCollations.computeIfAbsent(name, _ -> value instanceof Text ? previousCollation : null));
+            }
             settings = newSettings;
             markChanged();
         }
@@ -184,7 +189,7 @@ final class SessionState {
         }
         BigDecimal number = NumericText.parse(new String(bytes, ISO_8859_1)).value();
         if (valueClass == Double.class) {
-            return number.doubleValue();
+            return bytes[0] == '-' && number.signum() == 0 ? -0.0 : number.doubleValue();
         }
         return valueClass == BigDecimal.class ? number : Numbers.narrowInteger(number.toBigInteger());
     }
