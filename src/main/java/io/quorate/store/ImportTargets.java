@@ -40,6 +40,10 @@ public final class ImportTargets {
         importIdsByDatabase = Map.copyOf(idsByDatabase);
     }
 
+    public boolean isTarget(String database) {
+        return importIdsByDatabase.containsKey(database);
+    }
+
     /** Throws error 1044 if an import writes to {@code database}. */
     public void checkWriteAccess(String database) {
         String id = importIdsByDatabase.get(database);

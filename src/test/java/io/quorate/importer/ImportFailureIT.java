@@ -582,6 +582,22 @@ class ImportFailureIT {
         app.assertSameTables(FILTERED_SOURCE);
     }
 
+    @Test
+    void showsOneStateUnderReadLocks() throws Exception {
+        startAndFollow();
+        try (Connection holder = CLUSTER.connectToPrimary("g1");
+                Connection other = CLUSTER.connectToPrimary("g1")) {
+            String query = "SELECT COUNT(*) FROM app.items";
+            executeSql(holder, "LOCK TABLES app.items READ, app.keyless READ");
+            executeOn(SOURCE, "INSERT INTO app.items (id) VALUES (4)");
+            ClusterFixture.waitUntil("the row is imported", () -> queryLong(other, query) == 4);
+
+            assertThat(queryLong(holder, query)).isEqualTo(3);
+            executeSql(holder, "UNLOCK TABLES");
+            assertThat(queryLong(holder, query)).isEqualTo(4);
+        }
+    }
+
     private void startAndFollow() throws IOException {
         app.startImport(SOURCE, "--wait").assertExitCode(0);
     }

@@ -6,6 +6,7 @@ import io.quorate.sql.ddl.TableName;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
+import io.quorate.store.ImportTargets;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,7 +32,7 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
                         statement.writeTables().stream().map(table -> TableLock.of(table, true, planning)))
                 .toList();
         if (onReplica) {
-            held.lockSnapshot(locks, session.transactions.lockOwner);
+            lockSnapshot(locks);
             return;
         }
         session.checkRole(Role.WRITER, "LOCK TABLES on the primary");
@@ -39,6 +40,26 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
             held.checkNoGlobalLock();
         }
         held.lockTables(locks, session.requireWritableEpoch(), execution.createLockRequester());
+        ImportTargets imports = session.services.store.getImportTargets();
+        if (locks.stream().allMatch(lock -> !lock.isExclusive() && imports.isTarget(lock.getDatabase()))) {
+            // An import does not wait for locks, and nobody else can write its tables.
+            try {
+                lockSnapshot(locks);
+            } catch (RuntimeException e) {
+                held.unlockTables();
+                throw e;
+            }
+        }
+    }
+
+    private void lockSnapshot(List<TableLock> locks) {
+        SqlSession session = execution.session;
+        locks.stream()
+                .map(TableLock::getDatabase)
+                .distinct()
+                .forEach(database -> ImportedRows.awaitWholeTransactions(
+                        session.services.store, database, execution.createLockRequester()));
+        session.transactions.locks.lockSnapshot(locks, session.transactions.lockOwner);
     }
 
     private TableName qualifyAlias(TableSource.Named table) {

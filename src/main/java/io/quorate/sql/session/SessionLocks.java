@@ -26,7 +26,7 @@ final class SessionLocks {
     private List<TableLock> tableLocks = List.of();
     private @Nullable TableHold globalHold;
 
-    /** What the session reads under LOCK TABLES ... READ LOCAL on a replica. */
+    /** What the session reads under LOCK TABLES ... READ LOCAL on a replica, or under READ locks of imported tables. */
     private @Nullable Transaction snapshot;
 
     /** The epoch in which the holds were taken, or NO_EPOCH if there are none. */

@@ -41,6 +41,10 @@ final class TableLock {
         return named != null && named.id() == table.id();
     }
 
+    String getDatabase() {
+        return table.database();
+    }
+
     boolean isExclusive() {
         return exclusive;
     }
