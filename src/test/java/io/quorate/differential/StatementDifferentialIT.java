@@ -124,7 +124,8 @@ class StatementDifferentialIT {
         try (Connection quorate = CLUSTER.connectToPrimary("g1");
                 Connection mysql = MYSQL.openConnection()) {
             ServerPair servers = new ServerPair(quorate, mysql, "introduced_literals", report);
-            for (String setting : List.of("character_set_connection = latin1", "CHARACTER SET latin1", "NAMES latin1")) {
+            for (String setting :
+                    List.of("character_set_connection = latin1", "CHARACTER SET latin1", "NAMES latin1")) {
                 servers.compareStatement("SET " + setting, false, setting);
                 for (String literal : List.of("'a' 'é'", "'é''é' /* c */ 'é''é'", "'é'\"é\"")) {
                     servers.compareStatement("SELECT HEX(_binary" + literal + ") h, HEX('é') i", false, setting);

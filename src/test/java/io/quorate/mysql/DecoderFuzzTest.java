@@ -120,7 +120,8 @@ class DecoderFuzzTest {
         int refusedCount = fuzzDecoder(List.of(valid), text -> {
             int end = StatementScanner.findStatementEnd(text, 0, true);
             assertThat(StatementScanner.findNextStatement(text, end)).isBetween(end, text.length);
-            assertThat(StatementScanner.convertStatement(text, CharacterSet.LATIN1, CharacterSet.LATIN1, true)).hasSizeGreaterThanOrEqualTo(text.length);
+            assertThat(StatementScanner.convertStatement(text, CharacterSet.LATIN1, CharacterSet.LATIN1, true))
+                    .hasSizeGreaterThanOrEqualTo(text.length);
             assertThat(StatementScanner.findKillTarget(text, 0).orElse(0)).isNotNegative();
         });
         assertThat(refusedCount).isZero();

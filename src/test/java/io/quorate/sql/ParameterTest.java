@@ -39,7 +39,9 @@ class ParameterTest extends EngineTestBase {
         for (String function : List.of("TRIM", "UPPER", "JSON_QUOTE", "REVERSE")) {
             PreparedStatement insert = first.prepare("INSERT INTO p (s) VALUES (" + function + "(?))");
 
-            assertThat(first.execute(insert, new Text(new byte[] {'a', -1}))).as(function).isEqualTo("error 1235");
+            assertThat(first.execute(insert, new Text(new byte[] {'a', -1})))
+                    .as(function)
+                    .isEqualTo("error 1235");
             assertThat(first.execute(insert, Text.of("a\uFFFD"))).as(function).isEqualTo("ok 1");
         }
     }

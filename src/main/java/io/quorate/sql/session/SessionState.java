@@ -73,8 +73,8 @@ final class SessionState {
         if (!newSettings.equals(settings)) {
             Collation previousCollation = settings.getConnectionCollation();
             if (newSettings.getConnectionCollation() != previousCollation) {
-                userVariables.forEach((name, value) ->
-                        variableCollations.computeIfAbsent(name, _ -> value instanceof Text ? previousCollation : null));
+                userVariables.forEach((name, value) -> variableCollations.computeIfAbsent(
+                        name, _ -> value instanceof Text ? previousCollation : null));
             }
             settings = newSettings;
             markChanged();

@@ -104,8 +104,7 @@ final class SessionTransactions {
 
     /** Returns what SET TRANSACTION has set for the next transaction, or null. */
     Statement.@Nullable SetNextTransaction getNextCharacteristics() {
-        String isolation =
-                nextRepeatableRead == null ? null : formatIsolation(nextRepeatableRead);
+        String isolation = nextRepeatableRead == null ? null : formatIsolation(nextRepeatableRead);
         return isolation == null && nextReadOnly == null
                 ? null
                 : new Statement.SetNextTransaction(isolation, nextReadOnly);

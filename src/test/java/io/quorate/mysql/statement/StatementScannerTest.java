@@ -61,22 +61,28 @@ class StatementScannerTest {
 
     @Test
     void convertsLatin1ExceptInBinaryLiterals() {
-        byte[] converted =
-                StatementScanner.convertStatement("SELECT 'é', _binary 'é' AS é".getBytes(ISO_8859_1), CharacterSet.LATIN1, CharacterSet.LATIN1, true);
+        byte[] converted = StatementScanner.convertStatement(
+                "SELECT 'é', _binary 'é' AS é".getBytes(ISO_8859_1), CharacterSet.LATIN1, CharacterSet.LATIN1, true);
         assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT 'Ã©', _binary 'é' AS Ã©");
     }
 
     @Test
     void keepsBytesOfBinaryLiteralInVersionedComment() {
-        byte[] converted =
-                StatementScanner.convertStatement("SELECT /*!40000 _binary'é', 'é' */".getBytes(ISO_8859_1), CharacterSet.LATIN1, CharacterSet.LATIN1, true);
+        byte[] converted = StatementScanner.convertStatement(
+                "SELECT /*!40000 _binary'é', 'é' */".getBytes(ISO_8859_1),
+                CharacterSet.LATIN1,
+                CharacterSet.LATIN1,
+                true);
         assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT /*!40000 _binary'é', 'Ã©' */");
     }
 
     @Test
     void keepsBytesOfNationalAndContinuedLiterals() {
         byte[] converted = StatementScanner.convertStatement(
-                "SELECT N'é', _binary'é''é' 'é', 'é' IN'é'".getBytes(ISO_8859_1), CharacterSet.LATIN1, CharacterSet.LATIN1, true);
+                "SELECT N'é', _binary'é''é' 'é', 'é' IN'é'".getBytes(ISO_8859_1),
+                CharacterSet.LATIN1,
+                CharacterSet.LATIN1,
+                true);
         assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT N'é', _binary'é''é' 'é', 'Ã©' IN'Ã©'");
     }
 }
