@@ -246,7 +246,7 @@ final class CommandProcessor {
 
     private boolean needsConversion() {
         return session.getClientCharset() == CharacterSet.LATIN1
-                || (session.getConnectionCharset() == CharacterSet.LATIN1
+                || (session.getConnectionCharset() != session.getClientCharset()
                         && session.getClientCharset() != CharacterSet.BINARY);
     }
 

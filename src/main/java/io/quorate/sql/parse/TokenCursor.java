@@ -118,6 +118,17 @@ public final class TokenCursor {
                 .toString();
     }
 
+    /** Returns the tokens of {@code statement} other than its _binary literals, whose bytes no character set applies to. */
+    public static Text removeBinaryLiterals(StatementText statement) {
+        ByteWriter result = new ByteWriter();
+        for (Token token : new TokenCursor(statement).tokens) {
+            if (!(token.value() instanceof Node.Literal literal && literal.value() instanceof Binary)) {
+                result.writeBytes(Arrays.copyOfRange(statement.bytes(), token.start(), token.end()));
+            }
+        }
+        return new Text(result.toByteArray());
+    }
+
     private Token createToken(Lexer lexer) {
         TokenType type = lexer.getType();
         Object value = switch (type) {

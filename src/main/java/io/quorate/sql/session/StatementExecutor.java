@@ -10,6 +10,7 @@ import io.quorate.sql.UpdateResult;
 import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
+import io.quorate.sql.parse.StatementText;
 import io.quorate.sql.parse.TokenCursor;
 import io.quorate.sql.plan.Explanation;
 import io.quorate.sql.runtime.ExecutionControl;
@@ -84,7 +85,7 @@ final class StatementExecutor {
         }
         CharacterSet narrower = source.containsAll(target) ? target : source;
         Invocation invocation = execution.invocation;
-        if (ClientText.isInvalid(new Text(invocation.statement().getText().bytes()), narrower)
+        if (hasInvalidText(invocation.statement().getText(), narrower)
                 || Stream.concat(
                                 Stream.<@Nullable Object[]>of(invocation.parameters()),
                                 invocation.additionalRows().stream())
@@ -92,6 +93,13 @@ final class StatementExecutor {
                         .anyMatch(value -> ClientText.isInvalid(value, narrower))) {
             throw ClientText.createUnsupportedError(narrower);
         }
+    }
+
+    /** DDL is decoded as a whole, so its _binary literals count too. */
+    private boolean hasInvalidText(StatementText text, CharacterSet characterSet) {
+        return ClientText.isInvalid(new Text(text.bytes()), characterSet)
+                && (execution.getStatement() instanceof Statement.Ddl
+                        || ClientText.isInvalid(TokenCursor.removeBinaryLiterals(text), characterSet));
     }
 
     private static Outcome runCommand(Runnable command) {
