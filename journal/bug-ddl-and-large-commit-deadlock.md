@@ -6,4 +6,4 @@ After a few statements, every statement that needs a worker hung on the primary,
 A large transaction waited for the permit of large commits while it held a worker slot. The DDL statement held that permit, gave up its slot during its commit, and needed
 a slot again before it released the permit. It takes one large commit for each slot, so one on two processors.
 
-The transaction now waits without its slot. No other wait in the SQL engine blocks with one. `LargeCommitTest` fails without the fix.
+The transaction now waits without its slot. The one other wait with a slot, that of an `ALTER TABLE` for the space of a recent drop, ends after 20 s. `LargeCommitTest` fails without the fix.
