@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,15 +51,23 @@ public final class Transaction {
 
         @Override
         public void acknowledgeEarly() {
-            executor.execute(() -> pending.acknowledged.complete(null));
+            runOnExecutor(() -> pending.acknowledged.complete(null));
         }
 
         @Override
         public void complete(@Nullable SqlException error) {
-            executor.execute(() -> {
+            runOnExecutor(() -> {
                 finishCommit(pending, error);
                 ExecutionControl.completeFuture(pending.acknowledged, error);
             });
+        }
+
+        private void runOnExecutor(Runnable action) {
+            try {
+                executor.execute(action);
+            } catch (RejectedExecutionException _) {
+                // The node is shutting down, and the session has ended with its event loop.
+            }
         }
     }
 
