@@ -30,7 +30,7 @@ public final class Casts {
         return switch (type.kind()) {
             case BIGINT -> bindIntegerCast(operand, type);
             case DECIMAL ->
-                Conversions.toDecimal(operand)
+                Conversions.castToDecimal(operand)
                         .mapValue(type, (value, context) -> fitDecimal((BigDecimal) value, type, context));
             case DOUBLE ->
                 Conversions.toDouble(operand)

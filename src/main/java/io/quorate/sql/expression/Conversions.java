@@ -145,6 +145,28 @@ public final class Conversions {
                 : number.mapValue(type, (value, _) -> Numbers.toDecimal((Number) value));
     }
 
+    /** Like {@link #toDecimal}, and also reports a blank string, as MySQL's CAST does. */
+    static Expression castToDecimal(Expression operand) {
+        Expression decimal = toDecimal(operand);
+        if (!isNumericString(operand)) {
+            return decimal;
+        }
+        return operand.mapValue(decimal.type(), (value, context) -> {
+                    if (context.usesVersion2Results()
+                            || NumericText.parse(decodeString(value)).status() != NumericText.Status.INVALID) {
+                        return parseNumber(operand, value, "DECIMAL", context);
+                    }
+                    context.reportInvalidData(
+                            !operand.constant()
+                                    ? new SqlException(
+                                            ErrorCode.INCORRECT_COLUMN_VALUE,
+                                            "Incorrect DECIMAL value: '" + ValueFormat.describeValue(value, 0) + "'")
+                                    : createTruncationError("DECIMAL", value));
+                    return BigDecimal.ZERO;
+                })
+                .cacheIfConstant();
+    }
+
     /**
      * Converts to a {@code Long}, or a {@code BigInteger} of at most 64 bits: strings are truncated and numbers
      * rounded.
