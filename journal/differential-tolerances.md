@@ -1,0 +1,60 @@
+# What the differential tests tolerate
+
+A model listed what the differential tests avoid or accept. Another removed tolerances, ran the result against MySQL 8.4, and classified each difference.
+The changed test classes are `DataStatementGenerator`, `ExpressionGenerator`, `DifferentialRun`, `ServerPair`, `Exemption` and `SafeUpdatesRun`.
+
+## Removed
+
+| Tolerance | Now | What showed |
+|---|---|---|
+| Filters compared a column only with its own type | After every fourth query, another compares a column with values of any type, often through an index | Only MySQL's contradictions below |
+| No `MIN` or `MAX` of text, `ENUM`, `SET` or floats; no `DISTINCT` of `ENUM` or `SET` | All are generated. Text is compared through `STRCMP`, and floats after `+ 0`. | Compared directly, the servers return different ones of equal values, such as 'a' and 'A' or 0 and -0 |
+| No prepared `INSERT IGNORE` on a table with an unsigned column | Quorate gets the parameters, and MySQL their literals | Nothing |
+| No upsert of a nullable column | Generated, and the table is compared afterwards | MySQL counts a few unchanged rows with a NULL as changed. `UNCHANGED_ROW_COUNTED` bounds that at 0.1%. |
+| `sql_safe_updates`: no fractional upper bound in `BETWEEN` | Generated, as is `LAST_INSERT_ID(2)` | [Fixed refusals](bug-safe-updates-refuses-more.md), and those below |
+
+Temporary scripts covered three more:
+
+| Tolerance | Run | Result |
+|---|---|---|
+| Explicit and generated ids are not mixed | 5,300 statements near a column's maximum | [A lost row](bug-upsert-with-mixed-ids-differs.md), now fixed |
+| No `IGNORE` under generated columns or checks | 3,600 statements | No difference |
+| Warnings are not compared | `@@warning_count` after 600 statements | [A missing warning](bug-cast-of-blank-string-stores-zero.md), now fixed. Otherwise a value with two faults has one warning more or less. |
+
+## Kept, because MySQL contradicts itself
+
+[An earlier table](bug-mysql-answer-depends-on-plan.md) has more. Quorate gives the answer of the last column.
+
+| Statement | MySQL | MySQL, equivalent statement |
+|---|---|---|
+| `WHERE d > -0.4`, for a `DECIMAL(10,0)` of 0 | No row | True in a select list, and with `d + 0` |
+| `u IN (0, '18446744073709551616')`, for a `BIGINT UNSIGNED` of 2^64 - 1 | Finds it, by comparing doubles | No row with `=` |
+| `t IN ('00:00:00', DATE '9998-12-31')`, for a `TIME` of 0 | No row | Finds it with `=` |
+| `GROUP BY` or `DISTINCT` of '' and '\0 \0' under `utf8mb4_unicode_ci` | Two groups | One with `SQL_BIG_RESULT`, and `=` finds them equal |
+| A negative parameter compared with a `BIT(64)` or `YEAR` | Reads it as unsigned | Not for the literal, so the filters with other types are sent as text |
+
+For the same reason MySQL runs without index ranges. Its indexes and its `=` disagree, and Quorate's must agree.
+
+An `INSERT` that omits a required column fails on both servers. MySQL first computes generated columns from that column's zero value, and can report their error,
+such as a division by zero or a zero date. Quorate reports the cause, 1364.
+
+## `sql_safe_updates`
+
+MySQL's verdict follows its optimizer and not the predicate's meaning: it refuses `id < 1.5 OR id >= 2` and accepts `id <= 1 OR id >= 2`. Quorate accepts both. It also accepts
+`id BETWEEN 1.5 AND 1.5`, which no row matches; the test bounds such cases at 0.2%. It refused 3.7% of 10,000 random predicates that MySQL accepts. Most of those can match
+no row, such as `a < a` and `b > 99999999999`. A refusal changes nothing.
+
+## Not examined
+
+Parameters in select lists, the list of features behind error 1235, the interchangeable errors of `ALTER TABLE`, the widths of computed types, insert ids, and the tolerances of the
+locking and regular expression tests. One run showed that MySQL refuses to make the first unique `NOT NULL` key invisible even if it has a prefix, which Quorate accepts.
+
+## Fresh seeds
+
+All but the first ran on a group of one node.
+
+| Test | Seeds | Statements | Differences |
+|---|---|---|---|
+| Statements, with text and floats compared directly and other types also as parameters | 910,000 to 910,149 | 63,694 | 138, which led to the tables above |
+| Statements, 100 queries a round | 920,000 to 920,199 | 235,200 | 5, all in the second table |
+| Stored expressions | 2,000 to 2,219 | 18,991 | 4, all error 1364 as above |

@@ -1,0 +1,32 @@
+# Leads about SQL and imports
+
+Models that tested the SQL engine and the importer left these suspicions without a script. Another model checked each, against MySQL 8.4 where that applies.
+
+## SQL
+
+| Lead | Result |
+|---|---|
+| A false 1062 under `auto_increment_increment` | [Fixed](bug-replace-deletes-row-at-auto-increment-maximum.md) earlier |
+| 1213 for a table newer than the snapshot; a name of both source and target in an upsert; the collation of a user variable | [Fixed](bug-small-differences.md) earlier |
+| `GROUP BY` an alias of `FLOOR(RAND() * 3)` gives two groups with one key | The select list was fixed earlier. `HAVING` had the same fault: [fixed](bug-having-evaluates-group-key-again.md). |
+| A read between its lock check and its snapshot sees a `WRITE` holder's intermediate state | Reproduced with a hook, and [fixed](bug-read-overtaken-by-write-lock.md) |
+| `dt = '...00.6'` finds the rounded row in MySQL only | Reproduced. MySQL finds it through an index and not with `IGNORE INDEX`. No change. |
+| Connector/J's server-side `setObject(BigInteger)` of 2^64 - 1 gets 1264 | The driver sends the same parameter as for the `long` -1: `SELECT CONCAT(?)` on MySQL returns -1 for both. MySQL accepts it only because it also stores a true -1 as 2^64 - 1. Copying that would store wrong values silently, so no change; a `BigDecimal` or string parameter is exact. |
+| `LOCK TABLES ... WRITE` does not wait for a transaction that has only read the table | Not run. That reader keeps its snapshot, so it sees none of the holder's writes, and its next statement on the table waits. Only the timing differs. |
+| `LIMIT 2, 1 FOR UPDATE` locks one more row at `READ COMMITTED` | Not run. An additional lock cannot lose a write or change a result. |
+| `LockingRead.lockRows` has no bound while a sorted row changes | From the code: each repetition needs another session's commit to a selected row, which then stays locked. It returns no wrong row. Not run. |
+| Errors 1197 and 1041 inside a statement; `UniqueKeyFilter` under memory pressure | Not checked |
+
+## Imports
+
+| Lead | Result |
+|---|---|
+| A revert or retry with an `import:` id skips the 1044 guard | `MigrationEndpoints.checkId` refuses such an id for a start and a revert, which a tester confirmed. From the code, a retry adds only the indexes that the import itself needs. |
+| `verify` may clear a duplicate key failure; a `TRUNCATE` from a latin1 session | [Both](bug-ops-import-keeps-duplicate-unique-keys.md) [fixed](bug-ops-import-misses-latin1-truncate.md) earlier |
+| A resumed scan makes a chunk whose start exceeds its end | It can. A cursor with such bounds returned no row, and the chunk above the last key covers the range. A tester's resumed import was correct. |
+| A hidden generated primary key passes `start` | Reproduced. The import's sessions now set `show_gipk_in_create_table_and_information_schema`, so `start` lists the invisible column instead of stopping at the table's first change. `ImportFailureIT.refusesGeneratedPrimaryKeyThatSourceHides` failed without that. |
+| Counters above 2^63 | Correct: `ImportFailureIT.takesOverCounterAboveSignedRange` |
+| A virtual column that depends on the time zone | Such a definition is error 1235, so `start` lists it |
+| Source keys `-0e0` and `0e0` overwrite each other | InnoDB refuses the second as a duplicate, also in a composite key |
+| A JSON double is refused because it does not round-trip | Not reproduced in an import. The imprecise parser is MySQL's: it changed the last digit of 344 of 2,000 random doubles, and Quorate keeps them. An import reads the shortest text of the stored double. |
+| A paused primary holds the source's writes for 5 s | True by `SourceConnection.lockTable`, and now documented. No data is affected. |
