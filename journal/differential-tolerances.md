@@ -51,10 +51,15 @@ locking and regular expression tests. One run showed that MySQL refuses to make 
 
 ## Fresh seeds
 
-All but the first ran on a group of one node.
+All but the first ran on a group of one node. The remaining differences fail a run with those seeds, because no exemption hides them.
 
 | Test | Seeds | Statements | Differences |
 |---|---|---|---|
 | Statements, with text and floats compared directly and other types also as parameters | 910,000 to 910,149 | 63,694 | 138, which led to the tables above |
 | Statements, 100 queries a round | 920,000 to 920,199 | 235,200 | 5, all in the second table |
 | Stored expressions | 2,000 to 2,219 | 18,991 | 4, all error 1364 as above |
+| Statements | 930,000 to 930,099 | 49,992 | 1, the `TIME` list of the second table |
+| Stored expressions | The same | 8,536 | 1, error 1364 |
+| JSON; values and conversions; generated ids; `sql_safe_updates` | The same | 10,504; 107,000; 2,712; 5,000 | None beyond the bounded exemptions |
+| Grammar; regular expressions | 930,000 to 930,039 | 30,003; 4,697 | None |
+| `sql_safe_updates` | 1 to 200 | 10,000 | 1, of the form `id < 1.5 OR id >= 2` |
