@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -67,6 +68,9 @@ public final class LocalBuilds implements AutoCloseable {
     private final List<ShadowBuilder> endedBuilders = new ArrayList<>();
     // By build id. Includes the ended ones, whose state is in the store until the batch that ends them is written.
     private final Map<Long, ShadowBuilder> exportedBuilders = new ConcurrentHashMap<>();
+    // Completes once the running last attempts of exports have ended. Guarded by the monitor of exportLock.
+    private CompletableFuture<?> lastAttemptsEnd = CompletableFuture.completedFuture(null);
+    private final Object exportLock = new Object();
     private volatile @Nullable LeftOutTable leftOutTable;
     private boolean isAdopting;
 
@@ -187,14 +191,30 @@ public final class LocalBuilds implements AutoCloseable {
      * the apply thread.
      */
     public <T> T exportBuilds(Path target, Supplier<T> checkpointCreator) {
-        for (int attempt = 1; ; attempt++) {
+        for (int attempt = 1; attempt < MAX_EXPORT_ATTEMPTS; attempt++) {
             SortedMap<Long, ShadowBuilder> builders = new TreeMap<>(exportedBuilders);
             T checkpoint = exportBuilders(builders, target, checkpointCreator);
             // The checkpoint can have data of a build that started meanwhile, which a receiver would have to discard.
-            if (builders.entrySet().containsAll(exportedBuilders.entrySet()) || attempt == MAX_EXPORT_ATTEMPTS) {
+            if (builders.entrySet().containsAll(exportedBuilders.entrySet())) {
                 return checkpoint;
             }
             Directories.deleteRecursively(target);
+        }
+        return exportWithoutNewBuilds(target, checkpointCreator);
+    }
+
+    /** A build that opens meanwhile starts only afterwards, so the checkpoint has nothing of it. */
+    private <T> T exportWithoutNewBuilds(Path target, Supplier<T> checkpointCreator) {
+        CompletableFuture<Boolean> end = new CompletableFuture<>();
+        SortedMap<Long, ShadowBuilder> builders;
+        synchronized (exportLock) {
+            lastAttemptsEnd = CompletableFuture.allOf(lastAttemptsEnd, end);
+            builders = new TreeMap<>(exportedBuilders);
+        }
+        try {
+            return exportBuilders(builders, target, checkpointCreator);
+        } finally {
+            end.complete(true);
         }
     }
 
@@ -381,11 +401,23 @@ public final class LocalBuilds implements AutoCloseable {
     }
 
     private ShadowBuilder openBuilder(long buildId, ShadowPlan plan) {
-        ShadowBuilder builder =
-                ShadowBuilder.open(store, applyExecutor, pacer, resolveDirectory(buildId), plan, changeListener);
-        exportedBuilders.values().removeIf(ShadowBuilder::isCleanedUp);
-        exportedBuilders.put(buildId, builder);
-        return builder;
+        synchronized (exportLock) {
+            ShadowBuilder builder = ShadowBuilder.open(
+                    store, deferApplyTasks(lastAttemptsEnd), pacer, resolveDirectory(buildId), plan, changeListener);
+            exportedBuilders.values().removeIf(ShadowBuilder::isCleanedUp);
+            exportedBuilders.put(buildId, builder);
+            return builder;
+        }
+    }
+
+    /** Returns an executor that submits no task before {@code start} completes. A build writes nothing before its first task. */
+    private ApplyExecutor deferApplyTasks(CompletableFuture<?> start) {
+        return new ApplyExecutor() {
+            @Override
+            public <T extends @Nullable Object> CompletableFuture<T> submit(Function<Batch, T> task) {
+                return start.isDone() ? applyExecutor.submit(task) : start.thenCompose(_ -> applyExecutor.submit(task));
+            }
+        };
     }
 
     void setControls(Stage.Running stage, Controls controls) {

@@ -41,6 +41,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -405,6 +406,28 @@ class StoredMigrationsTest implements ApplyExecutor {
         });
 
         assertThat(ExportedFiles.containsBuilds(target)).isTrue();
+    }
+
+    @Test
+    void exportsNoDataOfABuildWithoutItsFilesIfOneStartsDuringEachAttempt() {
+        Path target = directory.resolve("export");
+        AtomicInteger attemptCount = new AtomicInteger();
+
+        long copiedRowCount = builds.exportBuilds(target, () -> {
+            if (attemptCount.get() > 0) {
+                applyEntry(createRollback("m" + attemptCount.get(), 1));
+            }
+            submitRewrite("m" + attemptCount.incrementAndGet(), Controls.DEFAULT);
+            Deadline deadline = Deadline.after(Duration.ofSeconds(attemptCount.get() < 3 ? 0 : 2));
+            runTasksUntil("the build has had time to run", deadline::isExpired);
+            fixture.getStore().createCheckpoint(target);
+            return builds.listReports().getFirst().progress().copiedRowCount();
+        });
+
+        assertThat(attemptCount).hasValue(3);
+        assertThat(copiedRowCount).isZero();
+        runTasksUntil(
+                "the build is ready", () -> builds.listReports().getFirst().isReady());
     }
 
     @Test
