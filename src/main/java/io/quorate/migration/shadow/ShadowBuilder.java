@@ -247,17 +247,31 @@ public final class ShadowBuilder implements AutoCloseable {
         });
     }
 
+    /** Repeats a failed deletion, as on a full disk, until {@link #close}. The next start deletes what remains then. */
     private void cleanUp(Predicate<Keyspace> shouldDrop) {
-        closeRequest
-                .completeOnTimeout(false, CLEANUP_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+        boolean isLastAttempt = waitForClose(CLEANUP_DELAY_MILLIS);
+        while (!tryDeleteAttempt(shouldDrop) && !isLastAttempt) {
+            isLastAttempt = waitForClose(RETRY_INTERVAL.toMillis());
+        }
+        releaseAttempt();
+        cleanup.complete(true);
+    }
+
+    private boolean waitForClose(long timeoutMillis) {
+        return closeRequest
+                .copy()
+                .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
                 .join();
+    }
+
+    private boolean tryDeleteAttempt(Predicate<Keyspace> shouldDrop) {
         try {
             deleteAttempt(shouldDrop);
+            return true;
         } catch (RuntimeException e) {
-            LOG.warn("cannot delete the temporary data in {}; the next start deletes it", directory, e);
-            releaseAttempt();
+            LOG.warn("cannot delete the temporary data in {} yet: {}", directory, e.toString());
+            return false;
         }
-        cleanup.complete(true);
     }
 
     private void runUntilCancelled() {

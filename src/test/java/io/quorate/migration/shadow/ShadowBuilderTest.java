@@ -650,6 +650,30 @@ class ShadowBuilderTest {
         assertBuildIsDeleted();
     }
 
+    @Test
+    void repeatsAFailedDeletionOfADiscardedBuild() throws Exception {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+        Path parent = node.getBuildDirectory().getParent();
+        Path movedParent = Files.move(parent, parent.resolveSibling("moved"));
+        Files.createSymbolicLink(parent, parent);
+
+        node.submit(batch -> {
+                    node.getBuilder().discard(batch);
+                    return true;
+                })
+                .join();
+        // Several times the delay of the first deletion.
+        Thread.sleep(1000);
+        Files.move(
+                Files.createSymbolicLink(parent.resolveSibling("link"), movedParent),
+                parent,
+                StandardCopyOption.ATOMIC_MOVE);
+
+        scenario.waitUntil(node.getBuilder()::isCleanedUp);
+        assertBuildIsDeleted();
+    }
+
     /** Returns a listener that corrupts each of the first attempts once their one range of rows is ingested. */
     private Runnable createCorruptingListener(Corruption corruption, int corruptionCount) {
         AtomicReference<Phase> previousPhase = new AtomicReference<>();
