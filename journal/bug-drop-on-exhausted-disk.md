@@ -1,12 +1,28 @@
-# DROP frees nothing on a disk without a free byte (open)
+# DROP freed nothing after another program had filled the disk
 
-The developer of the disk policy recorded that, after another program has filled the disk, a `DROP` frees nothing and the node stops.
+**Found.** The developer of the disk policy recorded it. On a real file system without a free byte, `DROP TABLE` got 1180, the node
+stepped down, and it served nothing until an operator freed space.
 
-**Fixed.** Apply now waits for as long as the disk is full, and continues when it has space. `DiskSpaceRetryTest` shows that.
+**Cause.** A drop is durable at once, so it must follow a flush, and RocksDB must append to its manifest. Once a flush has failed, RocksDB
+also rejects every write, including the batch of the `DROP`, until it finds a memtable's worth of free space. Retained log is the only
+other space that a node can give up, and it may have none, or have it on another file system.
 
-**Open.** A drop is durable at once, so it must follow a flush of the batch that removes the table, and RocksDB must append to its
-manifest. Both need space. A node first gives up its retained log and its spare segments, which is enough unless the other program takes
-that space too. A preallocated file would be taken in the same way once it is deleted, so none was added. An operator has to stop the
-program or free the size of the memtables.
+**Fix.** A node with data preallocates `tables/space-reserve`, with the size of its memtables but at most an eighth of the reserve. When
+space is low it truncates the file for the duration of a flush or drop, and then takes back what is left. Releasing it once, at a
+threshold, was rejected, because a program that keeps writing has taken it before the operator sends a `DROP`. The node also releases
+it after a failed flush, while its log waits for space, and at a start.
 
-**Test.** `ExhaustedDiskIT`, which is expected to fail.
+| Other program, on a tmpfs of 400 MiB with 60 MiB of rows; one run each | Before | After |
+|---|---|---|
+| Fills the disk of the tables once | No `DROP`, no reads | `DROP` frees the table at once |
+| Fills it, and then takes 1.3 MB/s | Not run | Freed within 6 s, also on three nodes with the log on that disk |
+| Takes all free space every 50 ms | Not run | `DROP` succeeds and reads work, but nothing is freed until the program stops |
+
+**Cost.** 16 MiB of disk in the small profile, and up to 256 MiB in the standard one. Below 32 GiB, the file may be smaller than full memtables.
+
+**Open.** A program that takes every byte as soon as it is free still wins. Every durable change of RocksDB extends or creates a file, and no
+program can pass its blocks from one file to another. Deleting the table's files first would free nothing while RocksDB holds them open,
+and truncating them would destroy the snapshots and backups that link them. That program would also take the space that `DROP` frees.
+
+**Tests.** `ExhaustedDiskIT.dropFreesSpaceAfterAnotherProgramHasFilledTheDisk` failed without the release of the file.
+`dropFreesSpaceOnADiskWithoutAFreeByte` shows the open case, and is expected to fail. Each test now has its own cluster.

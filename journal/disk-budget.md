@@ -41,8 +41,7 @@ docs/disk-space.md lists its thresholds.
 
 ## Not solved
 
-If another program leaves no space at all after the log has been trimmed, the flush that must precede a drop cannot run, and
-an operator has to free a few megabytes.
+If another program takes all space as soon as it is free, [the flush that must precede a drop cannot run](bug-drop-on-exhausted-disk.md).
 
 ## Replay
 

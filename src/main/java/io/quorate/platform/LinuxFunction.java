@@ -1,5 +1,8 @@
 package io.quorate.platform;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
@@ -7,6 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A function of the C library that returns {@code int}, for hints that a program is correct without. */
 final class LinuxFunction {
+    static final LinuxFunction OPEN = new LinuxFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    static final LinuxFunction CLOSE = new LinuxFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+    // The flags of OPEN.
+    static final int READ_ONLY = 0;
+    static final int WRITE_ONLY = 1;
+
     private final String name;
     private final @Nullable MethodHandle handle;
 

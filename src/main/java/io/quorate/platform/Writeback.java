@@ -1,6 +1,5 @@
 package io.quorate.platform;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -13,19 +12,15 @@ import java.nio.file.Path;
  * It affects timing only: nothing becomes durable, and the writer's own fsync reports any error.
  */
 public final class Writeback implements AutoCloseable {
-    private static final LinuxFunction OPEN =
-            new LinuxFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
-    private static final LinuxFunction CLOSE = new LinuxFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     private static final LinuxFunction SYNC_FILE_RANGE = new LinuxFunction(
             "sync_file_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-    private static final int READ_ONLY = 0;
     private static final int WRITE_AND_WAIT = 2 | 4;
 
     private final int descriptor;
 
     public Writeback(Path path) {
         try (Arena arena = Arena.ofConfined()) {
-            descriptor = OPEN.call(arena.allocateFrom(path.toString()), READ_ONLY);
+            descriptor = LinuxFunction.OPEN.call(arena.allocateFrom(path.toString()), LinuxFunction.READ_ONLY);
         }
     }
 
@@ -37,6 +32,6 @@ public final class Writeback implements AutoCloseable {
     /** Must be called once only. */
     @Override
     public void close() {
-        CLOSE.call(descriptor);
+        LinuxFunction.CLOSE.call(descriptor);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.platform.Directories;
 import io.quorate.platform.DiskReadMonitor;
+import io.quorate.platform.SpaceReserve;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.store.cache.RowCache;
@@ -43,6 +44,7 @@ final class Database extends ReferenceCounted {
     private final RocksDB rocksDb;
     private final BatchWriter writer;
     private final Flusher flusher = new Flusher(this);
+    private final SpaceReserve spaceReserve;
     private final RowCache rowCache;
     private final DiskReadDetector diskReadDetector = new DiskReadDetector(new DiskReadMonitor()::pollDiskReads);
     private final KeyspaceRegistry keyspaces = new KeyspaceRegistry(this);
@@ -60,6 +62,7 @@ final class Database extends ReferenceCounted {
         this.rocksDb = rocksDb;
         writer = new BatchWriter(rocksDb, options.getWriteOptions());
         this.rowCache = rowCache;
+        spaceReserve = new SpaceReserve(directory.resolve("..").normalize());
     }
 
     static Database open(Path directory, StoreOptions storeOptions, Cache cache, boolean isReadOnly) {
@@ -199,6 +202,20 @@ final class Database extends ReferenceCounted {
 
     void flushThrough(long sequence) {
         flusher.flushThrough(sequence);
+    }
+
+    /** Returns the reserve in the parent directory, which every generation of a store uses in turn. */
+    SpaceReserve getSpaceReserve() {
+        return spaceReserve;
+    }
+
+    /** Returns the size of the table files and the memtables. */
+    long measureDataBytes() {
+        try {
+            return options.getTrackedFileBytes() + rocksDb.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot measure the memtables of " + this, e);
+        }
     }
 
     /** Returns the size of the table files that no version uses while a compaction runs, and otherwise 0. */

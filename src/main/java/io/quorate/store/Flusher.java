@@ -29,9 +29,12 @@ final class Flusher {
 
     /** Makes the writes up to {@code sequence} durable. Concurrent calls share flushes, and add one memtable at most. */
     synchronized void flushThrough(long sequence) {
-        if (isFlushed(sequence)) {
-            return;
+        if (!isFlushed(sequence)) {
+            database.getSpaceReserve().runWrite(() -> flushUntilDurable(sequence));
         }
+    }
+
+    private void flushUntilDurable(long sequence) {
         try {
             long errorCount = countBackgroundErrors();
             boolean isStarted = false;

@@ -79,8 +79,10 @@ final class KeyspaceMaintenance implements AutoCloseable {
         }
         dueKeyspaces.forEach((database, keyspaces) -> runTask(database, () -> {
             try {
-                database.flush();
-                database.getKeyspaces().dropKeyspaces(keyspaces, this::executeDeletion);
+                database.getSpaceReserve().runWrite(() -> {
+                    database.flush();
+                    database.getKeyspaces().dropKeyspaces(keyspaces, this::executeDeletion);
+                });
             } catch (StoreException e) {
                 if (e.getCause() == null || !DiskSpaceRetry.isDiskFull(e.getCause())) {
                     throw e;

@@ -20,6 +20,9 @@ import org.rocksdb.Cache;
  * applied index, exactly, and the node applies the log from there.
  */
 public final class Store implements AutoCloseable {
+    /** A smaller store reserves no space, because one machine may run hundreds of idle nodes. */
+    private static final long MIN_DATA_BYTES_FOR_RESERVE = 1 << 20;
+
     private final StoreDirectory directory;
     private final StoreOptions options;
     private final Cache cache;
@@ -248,6 +251,15 @@ public final class Store implements AutoCloseable {
     public void deleteObsoleteFiles() {
         var _ = callDatabase(database -> {
             database.deleteObsoleteFiles();
+            return true;
+        });
+    }
+
+    /** Keeps the disk space of one flush, but at most {@code maxBytes}, from other programs. Call it periodically. Blocks. */
+    public void reserveFlushSpace(long maxBytes) {
+        var _ = callDatabase(database -> {
+            boolean isEmpty = database.measureDataBytes() < MIN_DATA_BYTES_FOR_RESERVE;
+            database.getSpaceReserve().setTargetBytes(isEmpty ? 0 : Math.min(maxBytes, options.writeBufferBytes()));
             return true;
         });
     }

@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import io.quorate.platform.Directories;
+import io.quorate.platform.SpaceReserve;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,8 @@ final class StoreDirectory {
         this.root = root;
         try {
             Files.createDirectories(root);
+            // Opening a database writes files, for which the disk may have no other space.
+            Files.deleteIfExists(root.resolve(SpaceReserve.FILE_NAME));
             List<Long> generations = listGenerations();
             generation = generations.stream().reduce(1L, Math::max);
             Files.createDirectories(getCurrentPath());

@@ -40,6 +40,9 @@ public final class DiskManager implements AutoCloseable {
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(2);
 
+    /** The preallocated space for flushes may take this part of a reserve. */
+    private static final int FLUSH_SPACE_DIVISOR = 8;
+
     /** The users of disk space besides the log and client writes.  */
     public record Consumers(DiskSpace diskSpace, SnapshotServer snapshots, SnapshotInstaller installer) {}
 
@@ -78,6 +81,7 @@ public final class DiskManager implements AutoCloseable {
         tasks.add(PeriodicTask.start("divide the disk", DECISION_INTERVAL, this::runPolicy));
         tasks.add(PeriodicTask.start("maintain the storage", DECISION_INTERVAL, driver::maintainStorage));
         tasks.add(PeriodicTask.start("compact deleted rows", COMPACTION_INTERVAL, this::compactDeletedRows));
+        tasks.add(PeriodicTask.start("reserve space for flushes", DECISION_INTERVAL, this::reserveFlushSpace));
         tasks.add(PeriodicTask.start("probe the disk of the tables", PROBE_INTERVAL, probe::readBlock));
     }
 
@@ -138,6 +142,15 @@ public final class DiskManager implements AutoCloseable {
         }
     }
 
+    /** A log that waits gets the space, because no DROP can be applied before it is in the log. */
+    private void reserveFlushSpace() {
+        Measurement measurement = latest;
+        if (measurement != null) {
+            long maxBytes = measurement.usage().tableSpace().reserveBytes() / FLUSH_SPACE_DIVISOR;
+            store.reserveFlushSpace(driver.isLogWaitingForSpace() ? 0 : maxBytes);
+        }
+    }
+
     private void compactDeletedRows() {
         Measurement measurement = latest;
         if (measurement == null || !measurement.decision().reclaimsSpace()) {
@@ -148,7 +161,9 @@ public final class DiskManager implements AutoCloseable {
             store.deleteObsoleteFiles();
         }
         boolean isFull = measurement.decision().isFull();
-        if (isFull && store.getFlushedIndex() < store.getAppliedIndex()) {
+        // After a failed flush, only another one releases the space that RocksDB needs to accept writes again.
+        boolean needsFlush = isFull || measurement.usage().tableSpace().isBelow(Threshold.DELETIONS);
+        if (needsFlush && store.getFlushedIndex() < store.getAppliedIndex()) {
             store.flush();
         }
         long reserveBytes = measurement.usage().tableSpace().reserveBytes();

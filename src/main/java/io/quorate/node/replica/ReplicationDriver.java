@@ -192,6 +192,11 @@ public final class ReplicationDriver implements AutoCloseable {
         executor.execute(() -> protocol.setFullPeers(peers));
     }
 
+    /** See {@link DurableLog#isDiskFull}. */
+    public boolean isLogWaitingForSpace() {
+        return log.isDiskFull();
+    }
+
     /** See {@link DurableLog#deleteSpareSegments}. */
     public void deleteSpareSegments() {
         log.deleteSpareSegments();

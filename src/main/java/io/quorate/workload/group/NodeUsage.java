@@ -1,6 +1,7 @@
 package io.quorate.workload.group;
 
 import io.quorate.cluster.OperationException;
+import io.quorate.platform.SpaceReserve;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 /**
  * The resources that a node uses. The figures of the process are 0 while it is down, and restart with it.
  *
- * @param fileBytes the size of the data directory without the log, in which hard links count once
+ * @param fileBytes the size of the data directory without the log and the space reserve, in which hard links count once
  */
 public record NodeUsage(long fileBytes, long residentBytes, long cpuMillis, long writtenBytes) {
     static NodeUsage measureUsage(Path dataDirectory, Optional<ProcessHandle> process) {
@@ -35,7 +36,8 @@ public record NodeUsage(long fileBytes, long residentBytes, long cpuMillis, long
     }
 
     private static void collectFileSizes(File file, File excluded, Map<Object, Long> sizesByInode) {
-        File[] children = file.listFiles(child -> !child.equals(excluded));
+        File[] children = file.listFiles(
+                child -> !child.equals(excluded) && !child.getName().equals(SpaceReserve.FILE_NAME));
         if (children != null) {
             Stream.of(children).forEach(child -> collectFileSizes(child, excluded, sizesByInode));
             return;
